@@ -11,6 +11,9 @@ were checked against the heap alone.
 **Fix.** The room that a node offers its groups is the less of what its heap can hold and what its disk can save. A group's next snapshot counts at
 the size of its state, where it counted at that of its last file. Offers are written into each entry, so no gate is needed.
 
-**Cost.** A disk counts as low sooner, by up to the size of the largest group. The manual's sizing leaves room for that.
+The first version kept three quarters of the reserve free even if another program had taken part of it. One such node then stopped all named workers, and even
+their checkpoints, which the independent test of the nodes' fixes found. The shares are now of whatever is left, and a small checkpoint always passes.
+
+**Cost.** One replica that could not save more results refuses them for its whole group. A disk counts as low sooner, by up to the size of the largest group. The manual's sizing leaves room for that.
 
 **Tests.** `SmallDisksStoriesTest`.

@@ -126,7 +126,11 @@ public final class RedisCall implements Keyspace {
         try {
             script = RedisScript.read(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
         } catch (MalformedException e) {
-            host.complete(Status.BAD_ARGUMENT.result("not a run of Redis commands: " + e.getMessage()));
+            // A primary logs only the start of a long call for which there is no room.
+            host.complete(
+                    full && rules().admitsEveryCall()
+                            ? Status.FULL.result("a node is short of memory or disk for so long a command")
+                            : Status.BAD_ARGUMENT.result("not a run of Redis commands: " + e.getMessage()));
             return null;
         }
         if (call.isRead() && !script.onlyReads()) {

@@ -40,6 +40,14 @@ class RedisCallTest {
     }
 
     @Test
+    void commandsThatWereCutShortForWantOfRoomAreRefusedForThat() {
+        CallView whole = script(generated(1, 1), false, "SET k " + "x".repeat(10_000));
+        group.full = true;
+
+        assertThat(group.call(new CallView().wrap(whole.bytes(), 0, 5000))).isEqualTo(Status.FULL);
+    }
+
+    @Test
     void aPeekShowsEveryChangeThoughTheValueIsTheSameAgain() {
         Object absent = versionOfK(group);
         run("SET k 5", "DEL k");

@@ -81,10 +81,11 @@ public final class MemoryBudget {
     /** The offers are in order of group. Every node grants in that order, so the first gets room on all its replicas. */
     public void divide(long totalStateBytes, NodeCondition condition, List<RoomOffer> offers, long now) {
         stateBytes = totalStateBytes;
-        long savable = condition.savableBytes();
+        long diskForRecords = condition.diskReserveBytes() / RESERVES_PER_LIMIT;
+        // No lower than lets a small checkpoint through, since that frees results.
+        long savable = Math.max(-diskForRecords, condition.savableBytes());
         long free = Math.min(freeBytes(), savable);
-        long forData = Math.min(
-                settings.stateBytes() - stateBytes, savable - settings.diskReserveBytes() / RESERVES_PER_LIMIT);
+        long forData = Math.min(settings.stateBytes() - stateBytes, savable - diskForRecords);
         long sharedOut = Math.max(0, free) / SHARED_OUT_ONE_IN;
         long grantable = free - sharedOut;
         Room limits = new Room(0, Math.min(forData, grantable), grantable, condition.isDiskLow())

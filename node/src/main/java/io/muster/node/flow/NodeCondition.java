@@ -98,9 +98,15 @@ public final class NodeCondition {
      * Half of the reserve is left for the log, and a quarter for checkpoints, which may go past this.
      */
     long savableBytes() {
-        long reserve = settings.diskReserveBytes();
+        long reserve = diskReserveBytes();
         long forLog = Math.max(0, reserve / 2 - store.logBytes());
         return (freeDiskBytes - forLog - reserve / 4 - unsavedBytes - largestSnapshot) / 2;
+    }
+
+    /** Another program may have left less than the whole reserve, and a node with little data can still do with that. */
+    long diskReserveBytes() {
+        long whole = settings.diskReserveBytes();
+        return Math.min(whole, Math.min(whole, freeDiskBytes) + store.logBytes() + stateBytes);
     }
 
     /**

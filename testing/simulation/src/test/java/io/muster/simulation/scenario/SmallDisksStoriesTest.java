@@ -59,6 +59,32 @@ class SmallDisksStoriesTest extends Story {
     }
 
     @Test
+    void aNamedWorkerGoesOnBesideANodeWhoseReserveIsHalfGone() {
+        assertReturns(clientOnlyOf(a).call(ModelRequest.of("value", "small", "set", new byte[MIB / 8])), null);
+        assertReturns(send(ModelRequest.of("counter", "claims", "add", 1)), 1);
+        c.drive().disk().setCapacity(2 * MIB);
+        world.runFor(SECOND);
+        SimulatedClient worker = cluster.connectAs("worker", null);
+
+        assertThat(resultOf(worker.follow(worker.muster().callAsync("counter", "claims", "add", 1)))
+                        .status())
+                .isEqualTo(Status.OK);
+    }
+
+    @Test
+    void aSmallCheckpointIsSavedHoweverLowADiskIs() {
+        SimulatedClient worker = cluster.connectAs("worker", null);
+        assertReturns(clientOnlyOf(a).call(ModelRequest.of("value", "data", "set", new byte[MIB / 2])), null);
+        c.drive().disk().setCapacity(7 * MIB / 4);
+        world.runFor(SECOND);
+
+        assertThat(resultOf(worker.follow(worker.muster().checkpointAsync(new byte[1])))
+                        .status())
+                .isEqualTo(Status.OK);
+        assertThat(c.running()).isNotNull();
+    }
+
+    @Test
     void largeWritesThatAreRefusedStayOutOfTheLog() {
         SimulatedClient writer = clientOnlyOf(a);
         assertReturns(writer.call(ModelRequest.of("value", "small", "set", new byte[MIB / 4])), null);
