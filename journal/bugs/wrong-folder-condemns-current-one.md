@@ -21,8 +21,8 @@ lost by then, and an empty disk in its place would know still less.
 | Only overlook the strays, and forget nothing | Tried. The old copy started over on the true folder's vote before it had judged that folder, and then refused it. |
 | Ignore a refusal from a node that has lost its data | It may know of a run that served. And its watermark would still spread. |
 
-**What is left.** This is from reading. An old copy that has yet to hear from the third node still refuses the true folder, which then loses its mark. The refusal is
-taken back once the third node has spoken, but the true folder then needs `trust-disk`, as after a reboot.
+**What is left.** An old copy that has yet to hear from the third node still refuses the true folder, which then loses its mark. The refusal is
+taken back once the third node has spoken, but the true folder then needs `trust-disk`, as after a reboot. `norOneThatCannotKnowThatItIsOld` shows it, and is expected to fail.
 
 **Cost.** A node that starts over shakes hands again with peers that have not served, and writes its watermarks once more.
 
