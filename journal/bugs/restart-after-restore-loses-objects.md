@@ -17,7 +17,8 @@ form takes its later pieces too, since an upgrade may be the first restart. `sal
 way. Having `restore-finish` carry a count of batches would not serve a second `restore` command that only finishes what the first had
 loaded.
 
-**Cost.** While an object of another type is half loaded, its parts take heap beside it.
+**Cost.** While an object of another type was half loaded, its parts took heap beside it. That
+[kept backups from being restored](allreduce-backup-does-not-restore.md), so `PartlyRestored` has since been removed.
 
 **Tests.** `ReloadedRestoreTest` reloads a replica after every piece of every type that has several, and splits it half-way. Also
 `RestoreTest.aGroupThatLacksPartOfTheBackupStaysClosedUntilAnotherAttemptIsWhole`, `HalfRestoredTest` and

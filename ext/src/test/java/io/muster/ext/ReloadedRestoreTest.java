@@ -132,7 +132,14 @@ class ReloadedRestoreTest {
         assertComesBackWhole();
     }
 
+    @Test
+    void aLargeCheckpoint() {
+        change("checkpoint", "save", 1, randomBytes(1_500_000));
+        assertComesBackWhole(read("checkpoint", "get"));
+    }
+
     private void assertComesBackWhole(CallView... reads) {
+        long peakBytes = 0;
         List<byte[]> pieces = Pieces.of(source.state);
         assertThat(pieces).as("the header and several parts").hasSizeGreaterThan(2);
         Twins target = new Twins(STATES);
@@ -140,11 +147,15 @@ class ReloadedRestoreTest {
         for (int i = 0; i < pieces.size(); i++) {
             assertThat(target.call(range("restore-load", 1, i + 1, pieces.get(i), true)))
                     .isInstanceOf(Map.class);
+            peakBytes = Math.max(peakBytes, target.steady.state.view().bytes());
             if (i == pieces.size() / 2) {
                 target.append(replica -> replica.state = replica.state.splitOff(Slots.COUNT / 2));
             }
         }
         target.call(range("restore-finish", 1));
+        long wholeBytes =
+                Math.max(source.state.view().bytes(), target.steady.state.view().bytes());
+        assertThat((double) peakBytes / wholeBytes).as("its heap on the way").isLessThan(1.01);
 
         Replica atOnce = new Replica(STATES);
         atOnce.state = atOnce.state.splitOff(Slots.COUNT / 2);

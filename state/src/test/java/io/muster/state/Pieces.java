@@ -18,7 +18,7 @@ public final class Pieces {
             unpackers.add(new Unpacker((_, _, piece) -> pieces.add(piece.toArray()), new ListSpill()));
             Replica.drain(state.freeze()).forEach(unpackers.getLast()::add);
         }
-        unpackers.forEach(Unpacker::finish);
+        Unpacker.finish(unpackers);
         return pieces;
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.muster.protocol.CallView;
+import io.muster.protocol.Position;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.Status;
 import io.muster.state.api.GroupState;
@@ -240,5 +241,31 @@ class RestoreTest {
                 .isEqualTo(value);
         assertThat(target.call(Caller.named("w49", 1).call("value", name, "get")))
                 .isEqualTo(Status.SUPERSEDED);
+    }
+
+    @Test
+    void recordsOfAGroupThatHadNotHeardOfACheckpointAreNotCountedAsLaterChanges() {
+        Replica upper = new Replica(source.state.splitOff(Slots.COUNT / 2));
+        for (boolean upperHeard : List.of(true, false)) {
+            String name = "w-" + upperHeard;
+            String queue = Replica.nameIn(!upperHeard, "q");
+            Replica unaware = upperHeard ? source : upper;
+            unaware.call(Caller.at(name, new Position(1, 1, 1, 0, 0))
+                    .call("queue", queue, "put", (Object) new byte[100_000]));
+            unaware.call(Caller.at(name, new Position(1, 2, 2, 0, 0)).call("queue", queue, "poll"));
+            (upperHeard ? upper : source).call(addAfterCheckpoint(upperHeard));
+        }
+        restore(source.state, upper.state);
+
+        for (boolean upperHeard : List.of(true, false)) {
+            assertThat(target.call(Caller.reader().call("$range", "0", "changes", "w-" + upperHeard, 4)))
+                    .isEqualTo(List.of(1L, (long) Slots.COUNT, 0L));
+            assertThat(target.call(addAfterCheckpoint(upperHeard))).isEqualTo(1L);
+        }
+        assertThat(target.state.view().bytes()).as("the old results are freed").isLessThan(100_000);
+    }
+
+    private static CallView addAfterCheckpoint(boolean upper) {
+        return Caller.at("w-" + upper, new Position(4, 4, 1, 0, 0)).add(Replica.nameIn(upper, "n"));
     }
 }

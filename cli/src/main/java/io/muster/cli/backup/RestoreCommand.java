@@ -77,7 +77,7 @@ public final class RestoreCommand implements Callable<Integer> {
             if (!read.equals(backup)) {
                 throw CommandFailure.refused(file + " changed while it was read: restore into a new cluster");
             }
-            unpackers.values().forEach(Unpacker::finish);
+            Unpacker.finish(unpackers.values());
             loading.flush();
         }
         ranges.change(groups, "restore-finish", attempt);

@@ -219,6 +219,11 @@ public enum LogRules {
         return isSince(4);
     }
 
+    /** Before, a restore into fewer groups kept a worker's records from before its last checkpoint. */
+    public boolean restoresOnlyRecordsSinceCheckpoints() {
+        return isSince(4);
+    }
+
     /** Before, a semaphore did not know who held its leases. */
     public boolean knowsHolders() {
         return isSince(4);

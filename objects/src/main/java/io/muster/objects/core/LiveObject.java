@@ -41,16 +41,11 @@ public interface LiveObject {
     /** The state as it is now, whatever calls follow. It must return quickly however large the object is. */
     Saved save();
 
-    /** Adds one part of a saved state, in order, to an object fresh from {@link ObjectType#create()}. */
-    void restore(ByteReader part);
-
     /**
-     * Whether it can be saved and restored between any two of its parts, and then take the rest. A restore keeps the
-     * parts of any other object until the last has come.
+     * Adds one part of a saved state, in order, to an object fresh from {@link ObjectType#create()}. A snapshot may be taken
+     * between any two parts, so the object must be able to be saved and restored there, and then take the rest.
      */
-    default boolean resumesRestore() {
-        return false;
-    }
+    void restore(ByteReader part);
 
     /**
      * Takes each part of one saved state in turn, and tells the heap that {@link #restore} would add for it beyond a few

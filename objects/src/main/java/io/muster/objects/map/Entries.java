@@ -228,11 +228,6 @@ abstract class Entries implements LiveObject {
     }
 
     @Override
-    public final boolean resumesRestore() {
-        return true;
-    }
-
-    @Override
     public final long dataBytes() {
         return weight + (long) (HEAP_BYTES_PER_ENTRY + HEAP_BYTES_PER_VALUE) * size;
     }

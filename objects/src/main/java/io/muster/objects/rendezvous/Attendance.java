@@ -32,6 +32,7 @@ final class Attendance {
     private int arrivals;
     private long forgottenBefore;
     private int restored;
+    private boolean isRestoringRounds;
 
     int arrivals() {
         return arrivals;
@@ -136,8 +137,11 @@ final class Attendance {
     }
 
     RecordRuns save(RecordRuns records, int partyTag, int lastRoundTag, int forgottenTag) {
-        return roster.save(records, partyTag)
-                .add(lastRoundTag, Arrays.copyOf(lastRounds, roster.size()))
+        roster.save(records, partyTag);
+        if (isRestoringRounds) {
+            return records.add(lastRoundTag, Arrays.copyOf(lastRounds, restored));
+        }
+        return records.add(lastRoundTag, Arrays.copyOf(lastRounds, roster.size()))
                 .add(forgottenTag, new long[] {forgottenBefore});
     }
 
@@ -149,11 +153,13 @@ final class Attendance {
 
     void restoreLastRound(ByteReader record) {
         lastRounds[restored++] = record.varint();
+        isRestoringRounds = restored < roster.size();
     }
 
     void restoreForgotten(ByteReader record) {
         forgottenBefore = record.varint();
-        // Release 0.3.0 saved half-restored barriers, whose last parties were yet to get their rounds.
+        isRestoringRounds = false;
+        // The last parties of a barrier that was saved half-restored are yet to get their rounds.
         while (restored > 0 && lastRounds[restored - 1] == EVERY_ROUND) {
             restored--;
         }

@@ -169,11 +169,6 @@ public final class LiveQueue implements LiveObject {
     }
 
     @Override
-    public boolean resumesRestore() {
-        return true;
-    }
-
-    @Override
     public long bytes() {
         return 56 + addedBytes - removedBytes + takers.bytes();
     }

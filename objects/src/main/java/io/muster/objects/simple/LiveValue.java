@@ -151,11 +151,6 @@ public final class LiveValue implements LiveObject {
     }
 
     @Override
-    public boolean resumesRestore() {
-        return true;
-    }
-
-    @Override
     public long dataBytes() {
         return StoredValues.weight(stored);
     }

@@ -33,6 +33,16 @@ class HalfRestoredTest {
         assertResumes(source, FakeHost::reload);
     }
 
+    @Test
+    void aBarrierTellsPartiesOfVersion1FromThoseThatHaveYetToGetTheirRounds() {
+        FakeHost source = new FakeHost(LiveBarrier.TYPE);
+        for (int party = 0; party < 20_000; party++) {
+            source.rules = party < 19_000 ? LogRules.VERSION_1 : LogRules.CURRENT;
+            source.call("arrive", 30_000, "w" + party, 0);
+        }
+        assertResumes(source, FakeHost::reload);
+    }
+
     private static void assertResumes(FakeHost source, Consumer<FakeHost> saveAsBefore) {
         List<byte[]> parts = source.parts();
         assertThat(parts).hasSizeGreaterThan(2);

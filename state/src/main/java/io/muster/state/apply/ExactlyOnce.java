@@ -70,6 +70,11 @@ final class ExactlyOnce {
         }
         Waiter overdue = host.rules().heedsLimitsOfCopies() ? overdueWaiter(client, envelope) : null;
         if (known.answerLogged(client, envelope, replies)) {
+            CallRecord oldRead =
+                    client != null && host.rules().marksRecords() ? known.unmarkedReadOf(client, envelope) : null;
+            if (client != null && oldRead != null) {
+                clients.markAsRead(client, oldRead);
+            }
             if (overdue != null) {
                 host.ring(space, overdue, replies);
             }

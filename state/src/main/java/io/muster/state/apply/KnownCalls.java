@@ -36,15 +36,32 @@ final class KnownCalls {
     }
 
     /**
-     * Returns false, having done nothing, for a new call, and for one that differs from its record. That may be a member of a
-     * total, which must first come again with its arguments.
+     * Returns false, having done nothing, for a new call, for a read whose record is yet to be marked, and for a call that
+     * differs from its record. That may be a member of a total, which must first come again with its arguments.
      */
     boolean answerIfSure(@Nullable Client client, Envelope envelope, Replies replies) {
         Client holder = findRecord(client, envelope);
         // A fence's age is told by the group's clock, which moves only with the log.
         boolean isFenced = client != null && client.isFencedAgainst(envelope.call());
         return (holder == null ? !isFenced : envelope.hasFingerprint(record.fingerprint))
+                && !isUnmarkedRead(holder, envelope)
                 && answer(holder, client, envelope, replies);
+    }
+
+    /** The record that the call repeats, if that shows a record of release 0.3.0 or earlier to be of a read. It is reused. */
+    @Nullable
+    CallRecord unmarkedReadOf(Client client, Envelope envelope) {
+        return isUnmarkedRead(findRecord(client, envelope), envelope) ? record : null;
+    }
+
+    private boolean isUnmarkedRead(@Nullable Client holder, Envelope envelope) {
+        CallView call = envelope.call();
+        return holder != null
+                && holder.isPositional()
+                && record.mark == 0
+                && call.kind() == CallHeader.POSITIONAL
+                && !call.isChange()
+                && envelope.hasFingerprint(record.fingerprint);
     }
 
     private boolean answer(@Nullable Client holder, @Nullable Client client, Envelope envelope, Replies replies) {

@@ -14,7 +14,6 @@ import io.muster.state.core.Slots;
 import io.muster.state.core.SnapshotFormat;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
-import io.muster.state.namespace.PartlyRestored;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
@@ -53,7 +52,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
                 int length = in.count();
                 piece.wrap(batch, in.skip(length), length);
                 if (slot < end && slot + slots > start) {
-                    load(slot, piece);
+                    load(slot, slots, piece);
                 }
             }
         } catch (RuntimeException e) {
@@ -66,7 +65,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
         }
     }
 
-    private void load(int slot, ByteReader in) {
+    private void load(int slot, int slots, ByteReader in) {
         int tag = in.u8();
         if (tag == SnapshotFormat.HEADER) {
             in.varint();
@@ -87,7 +86,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
             if (tag == SnapshotFormat.OBJECT) {
                 loadObject(space, slot, in);
             } else {
-                loadClient(space, slot, tag, in);
+                loadClient(space, slot, slots, tag, in);
             }
         }
     }
@@ -105,14 +104,11 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
         ByteReader part = new ByteReader(in.array(), in.skip(length), length);
         boolean last = in.bool();
         if (first) {
-            LiveObject created = typeNamed(typeName).create();
             found = replace(
                     space,
                     key,
                     found,
-                    new StoredObject(name, last || created.resumesRestore() ? created : new PartlyRestored(created)));
-        } else if (last && found != null && found.live instanceof PartlyRestored partly) {
-            found = replace(space, key, found, new StoredObject(name, partly.object));
+                    new StoredObject(name, typeNamed(typeName).create()));
         }
         StoredObject object = Objects.requireNonNull(found);
         host.change(space, key, object, Replies.NONE, context -> {
@@ -162,7 +158,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
         }
     }
 
-    private void loadClient(NamespaceState space, int slot, int tag, ByteReader in) {
+    private void loadClient(NamespaceState space, int slot, int slots, int tag, ByteReader in) {
         Clients clients = space.clients;
         int kind = in.upTo(CallHeader.LAST_KIND);
         byte[] name = in.blob();
@@ -178,6 +174,9 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
             client.raiseFloor(number);
             if (client.isPositional()) {
                 client.stamp = Math.max(client.stamp, SnapshotFormat.readNumber(in));
+                if (number < client.floor() && host.rules().restoresOnlyRecordsSinceCheckpoints()) {
+                    client.freeRecordsIn(slot, slot + slots); // Their group had not heard of the checkpoint.
+                }
             }
         } else if (client.mayHold(number) && !client.findRecord(number, record)) {
             record.sequence = number;

@@ -56,9 +56,6 @@ public final class SnapshotFormat {
     /** After {@link #CHARGED}, with nothing in it: {@link GroupClocks#overdrawn} is set. */
     public static final int OVERDRAWN = 14;
 
-    /** As {@link #OBJECT}, for one of which a restore has loaded only the parts that follow. */
-    public static final int PARTLY_RESTORED = 20;
-
     /** Before any object, unless it is zero: {@link GroupClocks#faults}. */
     public static final int FAULTS = 21;
 

@@ -42,8 +42,7 @@ final class SavedObject implements SavedItem {
         int from = out.size();
         if (!started) {
             started = true;
-            out.u8(object.live instanceof PartlyRestored ? SnapshotFormat.PARTLY_RESTORED : SnapshotFormat.OBJECT)
-                    .varint(namespace);
+            out.u8(SnapshotFormat.OBJECT).varint(namespace);
             out.text(object.live.type().name()).blob(object.name);
         }
         if (hasParts) {

@@ -129,6 +129,20 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
         return bytes;
     }
 
+    /** Frees the records of a range of slots, none of which may be parked. It looks at every record. */
+    public void freeRecordsIn(int fromSlot, int toSlot) {
+        long[] cells = takeRecords();
+        CallRecord record = new CallRecord();
+        for (int at = 0; at < cells.length; at += CallRecord.CELLS) {
+            record.readFrom(cells, at);
+            if (fromSlot <= record.slot && record.slot < toSlot) {
+                CallRecord.releaseResult(cells, at, results);
+            } else {
+                addRecord(record);
+            }
+        }
+    }
+
     boolean mayHaveUnmarked() {
         return false;
     }

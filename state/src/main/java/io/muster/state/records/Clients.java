@@ -128,6 +128,13 @@ public final class Clients {
         }
     }
 
+    /** So that a fence no longer counts it as a change. */
+    public void markAsRead(Client client, CallRecord record) {
+        snapshots.beforeChange(namespace, client);
+        record.mark = CallRecord.READ;
+        client.replaceRecord(record);
+    }
+
     public long nextReview() {
         Client first = reviews.peek();
         return first == null ? GroupClocks.NEVER : first.reviewAt;

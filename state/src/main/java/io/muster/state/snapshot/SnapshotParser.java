@@ -33,7 +33,7 @@ final class SnapshotParser {
 
         default void retiredNumber(long number) {}
 
-        default void object(long generation, ByteReader type, byte[] name, long key, boolean whole) {}
+        default void object(long generation, ByteReader type, byte[] name, long key) {}
 
         default void part(ByteReader part) {}
 
@@ -108,8 +108,7 @@ final class SnapshotParser {
                     namespaces.clocks.retire(readNumber(in));
                     visitor.retiredNumber(namespaces.clocks.retiredNumber);
                 }
-                case SnapshotFormat.OBJECT -> readObject(in, true);
-                case SnapshotFormat.PARTLY_RESTORED -> readObject(in, false);
+                case SnapshotFormat.OBJECT -> readObject(in);
                 case SnapshotFormat.PART -> readPart(in);
                 case SnapshotFormat.TIMER -> readTimer(in);
                 case SnapshotFormat.WAITER -> readWaiter(in);
@@ -134,7 +133,7 @@ final class SnapshotParser {
         visitor.header();
     }
 
-    private void readObject(ByteReader in, boolean whole) {
+    private void readObject(ByteReader in) {
         beginItem(SnapshotFormat.OBJECT);
         long generation = readNumber(in);
         ByteReader type = slice(in, in.count());
@@ -143,7 +142,7 @@ final class SnapshotParser {
                 ? Slots.keyIn(Slots.DIRECTORY, name, 0, name.length)
                 : Slots.keyOfName(name, 0, name.length);
         requireOwned(Slots.ofKey(key));
-        visitor.object(generation, type, name, key, whole);
+        visitor.object(generation, type, name, key);
     }
 
     private void readPart(ByteReader in) {

@@ -14,7 +14,6 @@ import io.muster.state.core.Slots;
 import io.muster.state.namespace.Alarm;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
-import io.muster.state.namespace.PartlyRestored;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.namespace.Waiter;
 import io.muster.state.namespace.Waits;
@@ -89,7 +88,7 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
     }
 
     @Override
-    public void object(long generation, ByteReader typeName, byte[] name, long objectKey, boolean whole) {
+    public void object(long generation, ByteReader typeName, byte[] name, long objectKey) {
         space = namespaces.restoreGeneration(generation);
         ObjectType type = types.named(typeName.array(), typeName.position(), typeName.remaining());
         if (type == null) {
@@ -98,7 +97,7 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
         }
         key = objectKey;
         require(space.objects.find(key, name, 0, name.length) == null, "an object appears twice");
-        item = new StoredObject(name, whole ? type.create() : new PartlyRestored(type.create()));
+        item = new StoredObject(name, type.create());
     }
 
     @Override

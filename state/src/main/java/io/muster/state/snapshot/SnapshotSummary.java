@@ -11,8 +11,8 @@ public final class SnapshotSummary {
     private final SnapshotParser reader =
             new SnapshotParser(new GroupNamespaces(new GroupClocks(1)), new SnapshotParser.Visitor() {
                 @Override
-                public void object(long generation, ByteReader type, byte[] name, long key, boolean whole) {
-                    objects += Slots.ofKey(key) == Slots.DIRECTORY || !whole ? 0 : 1;
+                public void object(long generation, ByteReader type, byte[] name, long key) {
+                    objects += Slots.ofKey(key) == Slots.DIRECTORY ? 0 : 1;
                 }
             });
 

@@ -16,6 +16,7 @@ import io.muster.state.core.SnapshotFormat;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.records.CallRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -90,9 +91,16 @@ public final class Unpacker {
 
     /**
      * Hands on the clients' floors. They must follow the records of every group's snapshot, since a floor frees results
-     * that a later record might refer to.
+     * that a later record might refer to. They go twice, since only the highest of a worker's floors shows which groups'
+     * records are from before its checkpoint.
      */
-    public void finish() {
+    public static void finish(Collection<Unpacker> ofAllGroups) {
+        for (int pass = 0; pass < 2; pass++) {
+            ofAllGroups.forEach(Unpacker::emitFloors);
+        }
+    }
+
+    private void emitFloors() {
         floorPlaces.forEach(place -> {
             body.raw(spill.get(place));
             emit(reader.start(), reader.end());
@@ -141,10 +149,10 @@ public final class Unpacker {
         }
 
         @Override
-        public void object(long generation, ByteReader type, byte[] name, long key, boolean whole) {
+        public void object(long generation, ByteReader type, byte[] name, long key) {
             byte[] typeName = type.raw(type.remaining());
             identity = body.varint(generation).blob(typeName).blob(name).take();
-            wanted = whole && !new String(typeName, UTF_8).equals(Gate.CLUSTER_TYPE);
+            wanted = !new String(typeName, UTF_8).equals(Gate.CLUSTER_TYPE);
             slot = Slots.ofKey(key);
             first = true;
             weigher = weigherOf(new String(typeName, UTF_8));

@@ -12,6 +12,7 @@ import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FencesTest {
     private Replica group = new Replica();
@@ -98,5 +99,36 @@ class FencesTest {
         assertThat(group.call(change(1, 1, 1).add("c"))).isEqualTo(1L);
         assertThat(group.call(change(1, 2, 2).add("c"))).isEqualTo(Status.EXPIRED);
         assertThat(group.call(change(1, 2, 1).add("other"))).isEqualTo(1L);
+    }
+
+    @Test
+    void aReadFromBeforeAnUpgradeIsNotCountedOnceARerunHasRepeatedIt() {
+        CallView read = readBetweenTwoChangesAndUpgrade();
+
+        assertThat(group.retry(read)).as("it must go through the log").isZero();
+        assertThat(group.call(read)).isEqualTo(1L);
+        assertThat(group.call(change(1, 2, 2).add("c"))).isEqualTo(2L);
+        group = group.restored();
+
+        assertThat(ask()).isEqualTo(changes(2));
+        assertThat(group.answer(group.retry(read))).isEqualTo(1L);
+    }
+
+    @Test
+    @ExpectedToFail("a record of 0.3.0 does not say whether it is of a read")
+    void aReadFromBeforeAnUpgradeIsNotCountedIfNoRerunRepeatsIt() {
+        readBetweenTwoChangesAndUpgrade();
+        assertThat(ask()).isEqualTo(changes(2));
+    }
+
+    private CallView readBetweenTwoChangesAndUpgrade() {
+        CallView read = Caller.at("ada", new Position(1, 2, 1, 1, 7)).call("counter", "c", "get");
+        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_3));
+        group.call(change(1, 1, 1).add("c"));
+        group.call(read);
+        group.call(change(1, 2, 2).add("c"));
+        group = group.restored();
+        group.state.allow(Room.UNLIMITED);
+        return read;
     }
 }

@@ -98,7 +98,7 @@ public final class SimulatedBackup {
                 unpackers.getLast().add(chunk);
             }
         }
-        unpackers.forEach(Unpacker::finish);
+        Unpacker.finish(unpackers);
     }
 
     private record MemorySpill(List<byte[]> kept) implements Unpacker.Spill {

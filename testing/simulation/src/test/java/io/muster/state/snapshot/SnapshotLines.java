@@ -32,7 +32,7 @@ public final class SnapshotLines implements SnapshotParser.Visitor {
     }
 
     @Override
-    public void object(long generation, ByteReader type, byte[] name, long key, boolean whole) {
+    public void object(long generation, ByteReader type, byte[] name, long key) {
         item = new String(type.raw(type.remaining()), UTF_8) + " " + generation + "/" + new String(name, UTF_8);
     }
 
