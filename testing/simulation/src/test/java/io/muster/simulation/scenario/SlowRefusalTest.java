@@ -1,0 +1,54 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.client.Namespace;
+import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A named call finds no room in its group, and is too large to wait in its relay, as in seed 210000393. */
+class SlowRefusalTest extends Story {
+    private static final int QUOTA_BYTES = 1 << 20;
+
+    private final SimulatedClient worker;
+
+    SlowRefusalTest() {
+        CompletableFuture<Namespace> made = clientOf(a).muster().namespaces().createAsync("run", null, QUOTA_BYTES);
+        within(10 * SECOND, made::isDone);
+        worker = cluster.connectAs("ada", made.join());
+        assertThat(set("filler", QUOTA_BYTES + 10_000)).isEqualTo(Status.OK);
+        world.runFor(10 * SECOND);
+    }
+
+    @Override
+    Setup setup() {
+        return new Setup(3).groups(1, 3).queuedBytes(512);
+    }
+
+    @Test
+    void aCallThatIsLoggedQuicklyHearsItsRefusal() {
+        assertThat(set("model", 200_000)).isEqualTo(Status.NO_ROOM);
+    }
+
+    @Test
+    @ExpectedToFail("each copy is handed back before its refusal comes, and the refusal has no record")
+    void soDoesOneWhosePiecesTakeSecondsToLog() {
+        cluster.members().forEach(machine -> machine.drive().slowBy(100 * MILLISECOND));
+
+        assertThat(set("model", 200_000)).isEqualTo(Status.NO_ROOM);
+    }
+
+    private Status set(String name, int bytes) {
+        Answer answer = worker.follow(worker.muster().callAsync("value", name, "set", new byte[bytes]));
+        within(MINUTE, answer::isGiven);
+        return answer.result().status();
+    }
+}
