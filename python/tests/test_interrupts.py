@@ -93,6 +93,24 @@ def test_closing_takes_an_item_back_from_a_task_whose_loop_has_stopped(run, clie
             loop.run_until_complete(take)
 
 
+def test_two_interrupts_do_not_lock_a_lone_party_out_of_its_barrier(client):
+    barrier = client.with_deadline(30).barrier("alone", 1)
+    for number, function in enumerate(["begin", "released"]):
+
+        def interrupt(frame, event, _result, function=function):
+            code = frame.f_code
+            if event == "return" and code.co_name == function and code.co_filename.endswith("barrier_history.py"):
+                raise KeyboardInterrupt
+
+        try:
+            sys.setprofile(interrupt)
+            with pytest.raises(KeyboardInterrupt):
+                barrier.wait()
+        finally:
+            sys.setprofile(None)
+        assert barrier.wait() == number
+
+
 @contextlib.contextmanager
 def handled_while_waiting(handler, has_begun):
     """Runs the handler as a signal's, when this thread is about to poll for a wait that has begun."""

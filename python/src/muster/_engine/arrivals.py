@@ -103,6 +103,14 @@ class Arrivals:
         if call not in self._ledger or not _may_count(call):
             self.ended(call, None)
 
+    def start_over(self, calls: list[Call]) -> None:
+        """Ends the arrivals that an exception left with no call, or a lone party's next would look like its second."""
+        present = {call.arrival.party for call in calls if call.arrival is not None}
+        for barrier in list(self._barriers.values()):
+            for party in list(barrier.parties.values()):
+                if party.last_ended == NEVER and party not in present:
+                    party.last_ended = party.last_began
+
     def _note_round(self, call: Call, result: Result) -> None:
         barrier = None if call.links else self._barriers.get(frames.target_of(call.operation))
         if barrier is not None and type(result.value) is int and call.effect != "change":

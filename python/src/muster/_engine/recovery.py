@@ -21,6 +21,7 @@ def recover(tracker: RequestTracker, calls: Calls, requests: list[Request[Any]])
         if call.undo is not None:
             call.undo.detach()
     owned = _calls_with_callers(requests, kept)
+    tracker.arrivals.start_over([*kept, *owned])
     for call in sorted([*kept, *owned], key=lambda call: call.request_id):
         if call in owned or (call.result is None and not call.is_named()):
             tracker.send(call)
