@@ -125,6 +125,10 @@ public final class LiveSemaphore implements LiveObject {
         }
     }
 
+    public boolean hasExpiryBy(long time) {
+        return !expiring.isEmpty() && expiring.first().expiry <= time;
+    }
+
     private long available() {
         return Math.max(0, permits - held);
     }

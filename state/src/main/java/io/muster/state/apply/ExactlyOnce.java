@@ -132,7 +132,7 @@ final class ExactlyOnce {
             if (hasMoved) {
                 envelope.answer(Withdrawals.LAPSED, replies);
             } else if (waiter != null && envelope.call().castsDoubt()) {
-                waiter.doubted = namespaces.mayDoubtWaits = true;
+                waiter.doubted = waiter.reportedMissing = namespaces.mayDoubtWaits = true;
                 return true;
             }
             return hasMoved;

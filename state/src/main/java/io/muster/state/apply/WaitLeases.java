@@ -2,6 +2,7 @@ package io.muster.state.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.simple.LiveSemaphore;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.state.namespace.GroupNamespaces;
@@ -40,6 +41,9 @@ public final class WaitLeases {
 
     /** A whole renewal has been missed. */
     private static final int CHECKS_TO_DOUBT = 3;
+
+    /** The longest that a call is put off, with its relay's pause before the next copy and the lag of the group's clock. */
+    private static final long LONGEST_DELAY_MILLIS = (CHECKS_TO_LAPSE + 4) * RENEW_EVERY_MILLIS;
 
     private static final Set<String> SERVING_METHODS = Set.of("put", "release", "init");
     private static final int LAPSED_PER_CALL = 2048;
@@ -89,12 +93,28 @@ public final class WaitLeases {
         long places = call.type().is(QUEUE_BYTES) ? 1 + callsAhead : Long.MAX_VALUE;
         LongArrayList doubted = doubtedAmongFirst(places, object.waits, namespaces.clocks.now);
         // Clients that keep dying could otherwise hold the call up for ever.
-        if (!doubted.isEmpty() && object.waits.checksInDoubt <= CHECKS_TO_LAPSE) {
+        if (!doubted.isEmpty()
+                && object.waits.checksInDoubt <= CHECKS_TO_LAPSE
+                && !isUrgent(object.waits, namespaces.clocks.now)) {
             return null;
         }
         List<List<?>> calls = new ArrayList<>();
         addLapses(space, object.waits, doubted, calls);
         return calls;
+    }
+
+    /** A release that waited for missing clients could find its lease expired, so they lose their places instead. */
+    private static boolean isUrgent(Waits waits, long now) {
+        if (!(waits.object.live instanceof LiveSemaphore semaphore)
+                || !semaphore.hasExpiryBy(now + LONGEST_DELAY_MILLIS)) {
+            return false;
+        }
+        for (Waiter waiter : waits.waiters()) {
+            if (waiter.doubted && !waiter.reportedMissing && waiter.checksSinceCopy < CHECKS_TO_DOUBT) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** A wait whose limit is about to pass fills no place. The group's clock is up to a second behind. */

@@ -23,6 +23,9 @@ public final class Waiter extends Alarm {
     /** Whether something since its last copy says that its client may have gone. It is not replicated either. */
     public boolean doubted;
 
+    /** Whether its own relay said so, as opposed to a failover or a broken link, which put live clients in doubt too. */
+    public boolean reportedMissing;
+
     // A late copy must not take the place of a live one, and a named worker may run twice at once.
     private @Nullable Address newest;
 
@@ -46,7 +49,7 @@ public final class Waiter extends Alarm {
     /** Adds a return address. If that pushes the oldest out, it is told to ask again, in case it is still alive. */
     public void attach(int origin, long tag, Replies replies) {
         checksSinceCopy = 0;
-        doubted = false;
+        doubted = reportedMissing = false;
         replies.parked(origin, tag);
         int count = 0;
         for (Address address = newest; address != null; address = address.older, count++) {

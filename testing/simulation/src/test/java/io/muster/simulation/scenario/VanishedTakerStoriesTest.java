@@ -135,6 +135,21 @@ class VanishedTakerStoriesTest extends Story {
     }
 
     @Test
+    void aSilentWaiterHoldsUpNoReleaseUntilItsLeaseHasExpired() {
+        SimulatedClient holder = clientOf(c);
+        resultOf(holder.follow(holder.muster().callAsync("semaphore", TAG + "lock", "init", 1)));
+        var acquire = holder.muster().awaitAsync("semaphore", TAG + "lock", "acquire", 1, 6000);
+        Object lease = resultOf(holder.follow(acquire)).value();
+        SimulatedClient waiter = clientOf(b);
+        assertNoAnswerFor(SECOND, waiter.follow(waiter.muster().awaitAsync("semaphore", TAG + "lock", "acquire", 1)));
+        waiter.process().pause();
+        world.runFor(3300 * MILLISECOND);
+
+        assertReturns(holder.follow(holder.muster().callAsync("semaphore", TAG + "lock", "release", lease)), true);
+        assertReturns(holder.follow(holder.muster().callAsync("semaphore", TAG + "lock", "available")), 1);
+    }
+
+    @Test
     void aClientThatDiesWithItsHomeAndThePrimarySwallowsNothing() {
         SimulatedClient client = taker(a);
         client.process().pause();
