@@ -177,7 +177,7 @@ semaphores, odd ones only random calls and chains, and twice as many were short 
 | 111003992, 111028685, 131007878 | The check's, mended. An unnamed `acquire` ended `EXPIRED` with its permits held, and no clean `close` followed. The ledger took the next equal call for its answer. |
 | 130000603, 131005261 | The search could not decide a map with many calls side by side. With chained calls tried in the order they began, both pass in under 10 s. |
 | 130002709, and the unfinished 110015968, 110030673 and 130005573 | The search could not decide them, and all pass on 6d980b85, which records what allreduces refused. We saw that it was an allreduce in all but 110030673. |
-| 114003939 | **Open: a permit leaked past a clean `close`.** A rerun's `reacquire` was granted after its caller had given up. Its next one reached its limit, because another worker's rerun had overdrawn the semaphore. The client takes that answer to mean that the lease is not held. It should keep the earlier grant in mind. |
+| 114003939 | **A permit leaked past a clean `close`.** A rerun's `reacquire` was granted after its caller had given up. Its next one reached its limit, because another worker's rerun had overdrawn the semaphore. The client took that answer to mean that the lease was not held. See bugs/reacquire-limit-hides-held-lease.md. |
 | 113004816 | Two copies of a folder started over at once, and a bystander recorded the one that lost, since it held nothing. It then became a learner beside two voters, and its refusal left only a salvage. Such a process is [no longer recorded](bugs/wrong-folder-condemns-current-one.md). |
 | 114008382, 122001131 | **Open, the simulator's.** One of two voters lost its disk while their group had a learner. That rightly takes a salvage, but the run demands progress. |
 | 112001190, 114005603, 114009958 | **Open, the simulator's.** A sole voter was both rolled back and moved, and its replicas differ from its earlier self's. With no other node, safety is impossible. |

@@ -17,4 +17,4 @@ Waits that are in doubt only because of a failover or a broken link still get un
 
 **What is left.** A `put`, or the `release` of a longer lease, still waits for up to about six seconds, as the manual says. The cluster cannot
 tell such a client from a frozen one. A wait limit leaves no wait behind, so it suits polling better. A lease with only a few seconds left
-can still expire while its `release` waits after a node's failure.
+can still expire while its `release` waits after a node's failure. `test_given_up_waits.py` has the expected failure for the `put`.

@@ -11,6 +11,8 @@ differs between a run and its rerun.
 **Fix.** In both clients a step counts as open only once its caller has been left without a recorded outcome: it has given up, or was refused.
 
 **Cost.** A worker that reads while its step is under way, and whose rerun skips that read, gets that result for its next equal read, as in 0.3.0.
+The rerun's calls are the same whether it repeats the read or skips it and makes a later one, so its client cannot get both right.
+`test_reruns.py` has the expected failure.
 
 **Tests.** The trace "a step that is under way moves no read past the next change, unless its caller gives up".
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -158,3 +159,14 @@ def test_random_waits_give_ups_and_deletes_lose_no_item_or_permit(run, client, p
     assert len(found) == len(set(found))
     assert set(put) - deleted <= set(found)
     assert client.semaphore("slots").available() == 2
+
+
+@pytest.mark.xfail(strict=True, raises=muster.OutcomeUnknownError, reason="a blocking client is silent between calls")
+def test_a_taker_between_two_tries_holds_up_no_put(run, client):
+    with muster.Client(namespace=run) as poller:
+        poller.queue("polled").poll()
+        with contextlib.suppress(muster.OutcomeUnknownError):
+            poller.with_deadline(0.5).queue("polled").take()
+        time.sleep(5.5)  # The middle of the time for which its wait is in doubt.
+        client.with_deadline(1).queue("polled").put("job")
+        assert poller.queue("polled").take() == "job"

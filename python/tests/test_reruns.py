@@ -307,3 +307,18 @@ def test_an_arrival_keeps_its_place_whether_or_not_another_call_is_under_way(run
             return seen
 
     assert [asyncio.run(work(False)), asyncio.run(work(True))] == [0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read during a step has the place of one after it")
+def test_a_rerun_that_skips_a_read_during_its_step_reads_from_after_that_step(run, client):
+    async def work(looks_meanwhile):
+        async with muster.AsyncClient(namespace=run, name="worker") as me:
+            config = asyncio.ensure_future(me.step("config").value("config").wait())
+            await asyncio.sleep(0)
+            if looks_meanwhile:
+                await me.value("config").get()
+            client.value("config").set(1)
+            await config
+            return await me.value("config").get()
+
+    assert [asyncio.run(work(True)), asyncio.run(work(False))] == [1, 1]
