@@ -56,7 +56,7 @@ public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses, Set
         Map<Integer, Long> limits = new TreeMap<>();
         statuses.forEach((id, status) -> limits.put(id, status.pressure().stateLimitBytes()));
         String danger = health.whyUnsafeToDrain(member.id());
-        return danger != null ? danger : DrainForecast.whyNoRoom(map, member, health::bytesOf, limits);
+        return danger != null ? danger : DrainForecast.whyNoRoom(map, member, health::bytesOf, limits, blank);
     }
 
     /** Why stopping the node now would stall a group, or null if it is safe. */

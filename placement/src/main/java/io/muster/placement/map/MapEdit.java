@@ -94,6 +94,10 @@ public final class MapEdit {
         }
     }
 
+    public void giveUp(Member member) {
+        setState(member, Member.State.DEAD);
+    }
+
     /** A primary tells where its group's range ends, and which plan it has reached, if any. */
     public void report(int id, int end, long reachedPlan) {
         GroupPlacement group = group(id);
@@ -132,7 +136,7 @@ public final class MapEdit {
             }
             case KEEP_WHOLE -> put(group(subject).splittingAt(GroupPlacement.NONE, version));
             case LEAD -> put(group(subject).ledBy(order.values().getFirst(), version));
-            case GIVE_UP -> setState(member(subject), Member.State.DEAD);
+            case GIVE_UP -> giveUp(member(subject));
             case REMOVE -> put(member(subject).as(subject, Member.State.REMOVED, version));
             case PLANNED -> planned = base.groups().size() == subject;
         }

@@ -6,10 +6,12 @@ import io.muster.placement.map.MapEdit;
 import io.muster.placement.map.Member;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the other nodes would hold after a drain, by the plan that the directory would make. Zones make shares unequal. */
@@ -17,19 +19,46 @@ public final class DrainForecast {
     private DrainForecast() {}
 
     /**
-     * Why the others could not hold the node's data, or null if they could. Three of them must be active.
+     * Why the others could not hold the node's data, or null if they could. Three of them must be active and running. One
+     * that is down may come back or be given up, so the data must fit either way.
      *
      * @param bytesOf the size of each of the map's groups
      * @param limitBytes how much data a node may hold, by its id, for those that have said
+     * @param blank the nodes that run on an empty folder, and so have not said
      */
     public static @Nullable String whyNoRoom(
-            ClusterMap map, Member leaving, IntToLongFunction bytesOf, Map<Integer, Long> limitBytes) {
+            ClusterMap map,
+            Member leaving,
+            IntToLongFunction bytesOf,
+            Map<Integer, Long> limitBytes,
+            Set<Integer> blank) {
         if (map.groups().stream().noneMatch(group -> group.nodes().contains(leaving.id()))) {
             return null;
         }
         MapEdit edit = new MapEdit(map);
         edit.drain(leaving);
-        Draft draft = new Draft(edit.result());
+        String overfull = whichOverfills(edit.result(), bytesOf, limitBytes);
+        List<Member> down = edit.result().activeMembers().stream()
+                .filter(member -> !limitBytes.containsKey(member.id()) && !blank.contains(member.id()))
+                .toList();
+        if (overfull != null || down.isEmpty()) {
+            return overfull;
+        }
+        down.forEach(edit::giveUp);
+        overfull = whichOverfills(edit.result(), bytesOf, limitBytes);
+        return overfull == null
+                ? null
+                : "without %s, from which there is no answer, %s"
+                        .formatted(down.stream().map(Member::address).collect(Collectors.joining(" and ")), overfull);
+    }
+
+    /** A node that has not said how much it may hold is taken to be as small as the smallest that has. */
+    private static @Nullable String whichOverfills(
+            ClusterMap map, IntToLongFunction bytesOf, Map<Integer, Long> knownLimits) {
+        long smallest = knownLimits.values().stream().min(Long::compare).orElse(0L);
+        Map<Integer, Long> limitBytes = new TreeMap<>(knownLimits);
+        map.activeMembers().forEach(member -> limitBytes.putIfAbsent(member.id(), smallest));
+        Draft draft = new Draft(map);
         while (!draft.advance()) {
             // It works in short steps for the sake of a node's thread, which this is not.
         }
@@ -48,10 +77,11 @@ public final class DrainForecast {
                 .filter(limit ->
                         receivers.contains(limit.getKey()) && held.getOrDefault(limit.getKey(), 0L) > limit.getValue())
                 .min(Comparator.comparingLong(limit -> limit.getValue() - held.getOrDefault(limit.getKey(), 0L)))
-                .map(limit -> "%s would hold about %d MiB, and has room for %d MiB. Add nodes or delete data first"
+                .map(limit -> "%s would hold about %d MiB, and %s room for %d MiB. Add nodes or delete data first"
                         .formatted(
                                 map.addressOf(limit.getKey()),
                                 Math.ceilDiv(held.getOrDefault(limit.getKey(), 0L), 1 << 20),
+                                knownLimits.containsKey(limit.getKey()) ? "has" : "until it answers is taken to have",
                                 limit.getValue() >> 20))
                 .orElse(null);
     }

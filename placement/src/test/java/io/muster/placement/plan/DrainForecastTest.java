@@ -6,6 +6,7 @@ import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Layouts;
 import io.muster.placement.map.Member;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -22,11 +23,32 @@ class DrainForecastTest {
         assertThat(whyNoRoomWithoutTheLast(Layouts.founded(6, 0), 55)).contains("has room for");
     }
 
+    @Test
+    void theDataMustFitWithoutANodeThatIsDownButNotYetGivenUp() {
+        assertThat(whyNoRoomWithoutTheLast(Layouts.founded(5, 0), 90)).isNull();
+        assertThat(whyNoRoomWithoutTheLast(Layouts.founded(5, 0), 90, 3))
+                .startsWith("without host-3:7400, from which there is no answer, ")
+                .contains("has room for");
+        assertThat(whyNoRoomWithoutTheLast(Layouts.founded(5, 0), 105, 3)).isNull();
+    }
+
+    @Test
+    void aNodeThatIsDownCanItselfBeDrained() {
+        assertThat(whyNoRoomWithoutTheLast(Layouts.founded(5, 0), 90, 4)).isNull();
+    }
+
+    @Test
+    void theLastNodeOfAZoneMustHaveRoomEvenIfItIsDown() {
+        assertThat(whyNoRoomWithoutTheLast(Layouts.founded(6, 3), 90, 2)).startsWith("host-2:7400 would hold");
+        assertThat(whyNoRoomWithoutTheLast(Layouts.founded(6, 3), 105, 2)).isNull();
+    }
+
     /** Each node has room for this share of one copy of the data. */
-    private static String whyNoRoomWithoutTheLast(ClusterMap map, int percent) {
+    private static String whyNoRoomWithoutTheLast(ClusterMap map, int percent, Integer... down) {
         long groupBytes = 10 << 20;
         long limit = groupBytes * map.groups().size() * percent / 100;
         Map<Integer, Long> limits = map.members().stream().collect(Collectors.toMap(Member::id, _ -> limit));
-        return DrainForecast.whyNoRoom(map, map.members().getLast(), _ -> groupBytes, limits);
+        limits.keySet().removeAll(Set.of(down));
+        return DrainForecast.whyNoRoom(map, map.members().getLast(), _ -> groupBytes, limits, Set.of());
     }
 }
