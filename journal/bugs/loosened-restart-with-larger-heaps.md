@@ -9,4 +9,4 @@ clears could not fail those seeds.
 would hold more than its limit once it had caught up. Any other stall fails the seed.
 
 **What it showed.** [A replica's stale pieces kept out the snapshot that would free them](stale-pieces-keep-snapshot-out.md). And in seed 210000393, a named call of
-196 KB took longer to log than its crowded relay waits, so its client kept sending it, and never heard `NO_ROOM`. That is left as it is.
+196 KB took longer to log than its crowded relay waits, so its client kept sending it, and never heard `NO_ROOM`. That has [its own entry](named-call-never-hears-no-room.md).

@@ -157,7 +157,10 @@ final class CallRunner {
     void onReply(long tag, byte[] bytes, int offset, int length) {
         PendingCall found = pending.find(tag);
         if (found == null) {
-            return; // The answer to a second copy.
+            if (bytes[offset] == Status.NO_ROOM.code()) {
+                relay.resender.onLateRefusal(tag);
+            }
+            return; // The answer to a second copy, or to a call that was handed back.
         }
         Status status = Status.of(bytes[offset]);
         budget.count(status);

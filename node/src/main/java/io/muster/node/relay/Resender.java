@@ -34,6 +34,7 @@ final class Resender {
     private final HandedBack handedBack;
     private final CallSender sender;
     private final WaitingCalls waiting;
+    private final LateRefusals lateRefusals = new LateRefusals();
     private final Object2LongMap<Session> refetched = new Object2LongOpenHashMap<>();
     private final LongSet renewedLeases = new LongOpenHashSet();
     private long nextScanAt;
@@ -56,6 +57,11 @@ final class Resender {
             waiting.park(call);
             call.resendAt += sender.guardDelay(call);
         }
+    }
+
+    /** A group has found no room for a call that the relay no longer has. */
+    void onLateRefusal(long tag) {
+        lateRefusals.onRefused(tag, home.nowMillis());
     }
 
     void resendTo(int group) {
@@ -119,6 +125,9 @@ final class Resender {
         IntSet slowGroups = new IntOpenHashSet();
         pending.forEachUnderWay(call -> {
             if (pending.isAbandoned(call)) {
+                if (call instanceof ClientCall own && own.isPart()) { // Its chain may have been handed back.
+                    lateRefusals.onDropped(call.tag, call.group, call.receivedAt);
+                }
                 letGo(call);
                 return;
             }
@@ -128,14 +137,23 @@ final class Resender {
             }
             resendIfDue(call);
             if (now - call.receivedAt >= STALLED_MILLIS + CallSender.millisForBytes(call)
-                    && (call.slot >= 0 || (call instanceof ClientChain chain && chain.partsLeft > 0))) {
-                waiting.park(call);
+                    && (call.slot >= 0 || (call instanceof ClientChain chain && chain.partsLeft > 0))
+                    && !lateRefusals.mustKeep(call, now)) {
+                parkStalled(call);
             }
         });
         waiting.visitSome(now, slowGroups);
         refetched.clear();
         if (!slowGroups.isEmpty()) {
             home.checkRoutes(slowGroups.toIntArray());
+        }
+    }
+
+    private void parkStalled(PendingCall call) {
+        long tag = call.tag;
+        waiting.park(call);
+        if (pending.find(tag) == null) {
+            lateRefusals.onDropped(tag, call.group, call.receivedAt);
         }
     }
 

@@ -12,7 +12,6 @@ import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A named call finds no room in its group, and is too large to wait in its relay, as in seed 210000393. */
 class SlowRefusalTest extends Story {
@@ -39,7 +38,6 @@ class SlowRefusalTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("each copy is handed back before its refusal comes, and the refusal has no record")
     void soDoesOneWhosePiecesTakeSecondsToLog() {
         cluster.members().forEach(machine -> machine.drive().slowBy(100 * MILLISECOND));
 
