@@ -182,7 +182,7 @@ semaphores, odd ones only random calls and chains, and twice as many were short 
 | 114008382, 122001131 | **Open, the simulator's.** One of two voters lost its disk while their group had a learner. That rightly takes a salvage, but the run demands progress. |
 | 112001190, 114005603, 114009958 | **Open, the simulator's.** A sole voter was both rolled back and moved, and its replicas differ from its earlier self's. With no other node, safety is impossible. |
 | 111013599, 111014671 | **Not fully traced.** A replica refused a snapshot for want of heap, again and again, and its group had no primary. That is how [stale pieces](bugs/stale-pieces-keep-snapshot-out.md) showed, but we did not try that fix on these seeds. |
-| 114010228 | **Open, and not fully traced.** Under unequal heaps and a queue of 1,621 bytes, a crowd's large merges were logged for three minutes and never ran. Each node held 53 KB, and the limit was 436 KB or more. |
+| 114010228 | Not fully traced, but it passes with [the fix for a late `NO_ROOM`](bugs/named-call-never-hears-no-room.md). Under unequal heaps and a queue of 1,621 bytes, a crowd's large merges were logged for three minutes and never ran. Each node held 53 KB, and the limit was 436 KB or more. |
 | 113004820, unfinished | **Open, and not fully traced.** The work stalled after a disk was harmed in a small group. Meanwhile the platform went on running workers twice, and had started over 10,000, so the run was too slow to reach its limit. |
 
 "A chain went on after it had failed" and the clients' undocumented exceptions, which earlier runs had shown, did not come again.
