@@ -335,8 +335,11 @@ public final class Replica {
         Stream.concat(membership.everyone().stream(), host.plannedNodes().stream())
                 .distinct()
                 .filter(node -> node != state.self)
-                .forEach(node -> host.send(
-                        node, new RecoveryRequest(term(), state.life, committed.version(), committed.isVoter(node))));
+                .forEach(node -> {
+                    // A promotion is in force before it is committed, and may need the new voter to commit it.
+                    boolean asVoter = committed.isVoter(node) || (committed.has(node) && membership.isVoter(node));
+                    host.send(node, new RecoveryRequest(term(), state.life, committed.version(), asVoter));
+                });
     }
 
     /** Slightly sooner than this replica's own timeout, so that the first follower to stand is not turned down. */
