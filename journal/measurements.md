@@ -443,3 +443,17 @@ The times are for the whole command.
 | `backup`, into 136 MB | 2.5, 2.9 and 3.3 s |
 | Its pause, from the first group's to the last one's end | 32, 31 and 17 ms |
 | `restore` into 3 nodes | 6.6 s |
+
+## What the fixes of 0.4.0 cost
+
+Each build took turns with 38ae9627 on an otherwise idle machine of 32 cores, with the manual's method. No call failed, and no answer was wrong.
+
+| Build | Round of 32 KiB, median ms | Round of 4 KiB, median ms | `mix`, p99 ms |
+|---|---|---|---|
+| 38ae9627 | 301, 147, 140 | 73, 67, 64 | 23, 12, 16 |
+| 1bcb7d91 | 149, 142, 143 | 70, 64, 68 | 15, 16, 20 |
+| 38ae9627, later | 343, 142, 149 | 242, 65, 63 | 37, 25, 10 |
+| e1164435 | 162, 145, 140 | 80, 73, 69 | 39, 20, 17 |
+
+In the later series, the host withheld CPU during the first run of each. The small round of e1164435 was about a tenth slower in both undisturbed
+pairs, and the cause has not been looked for.
