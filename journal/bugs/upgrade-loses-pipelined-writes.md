@@ -21,6 +21,6 @@ entries name tickets and waiters by those, so every hold that really had been re
 and what was numbered in those milliseconds is numbered one lower. Reading ahead in the log would mend that, but only on a replica that has the
 whole log, so replicas could differ. Restoring the backup that 0.3.0 took replays nothing, and is exact.
 
-**Cost.** Up to 256 KiB for each group that has replayed such holds, until its next pipeline or start.
+**Cost.** [Up to 8 MiB](upgrade-loses-concurrent-pipelines.md) for each group that has replayed such holds, until its next pipeline or start.
 
 **Tests.** Four in `WaveTest` on old holds. `aCallThatAnOldHoldPutOffIsReplayedAfterIt` is expected to fail.

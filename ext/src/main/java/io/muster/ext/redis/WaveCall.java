@@ -38,6 +38,9 @@ public final class WaveCall {
     private static final int MOST_SHOWN_BYTES = 8 << 10;
     private static final int UNDECIDED = -1;
 
+    /** No form of a value takes this many times the heap of another. */
+    private static final int MOST_ERROR_OF_ESTIMATE = 3;
+
     // A wave's intents in one slot.
     private static final String RECORD = "record";
     private static final String LOCK = "lock";
@@ -138,7 +141,9 @@ public final class WaveCall {
             return haveShortReplies(steps, object -> object.live.dataBytes()) && reservesRoom(steps) && lock(content);
         }
         if (!haveShortReplies(steps, WaveCall::oldEstimate)) {
-            doubts.add(place(), wave, content);
+            if (haveShortReplies(steps, object -> object.bytes() / MOST_ERROR_OF_ESTIMATE)) {
+                doubts.add(place(), wave, content, group.host.now());
+            }
             return false;
         }
         doubts.granted.put(place(), wave);

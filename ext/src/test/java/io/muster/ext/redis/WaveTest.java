@@ -70,6 +70,19 @@ class WaveTest {
         assertThat(group.state.view().objectCount()).isEqualTo(1);
     }
 
+    @Test
+    void manyLargeOldHoldsAtOnceAreAllRemembered() {
+        replayFromASnapshotOf(200, 1L);
+        String ballast = "SET {b}note " + "x".repeat(45_000);
+        for (int id = 1; id <= 24; id++) {
+            make(hold(
+                    new Wave(id, wave.home()), "b", new long[] {0, 1, 2}, "HINCRBY b done 1", "HGET b done", ballast));
+        }
+        make(wave.run(Slots.ofName("b"), 3));
+
+        assertThat(group.call(generated(3, 1).call("map", "b", "get", "done"))).isEqualTo(1L);
+    }
+
     /** Merged vectors take more heap. Their replica refused the hold, and ran the calls that followed it. */
     @Test
     void anOldHoldThatWasRefusedPutsNothingOffOnAReplicaThatWouldHaveGrantedIt() {
