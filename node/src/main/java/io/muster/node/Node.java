@@ -130,13 +130,15 @@ public final class Node {
         replyBatcher =
                 new ReplyBatcher(id, peers, junctions, relays, sharedResults, settings.queuedBytes(), clock::nanos);
         condition = new NodeCondition(outside.store(), settings);
+        int upgradedFrom = UpgradedFrom.formatIn(contents.records());
         groups = new Replicas(new ReplicaServices(
                 id,
                 settings,
                 clock,
                 outside.random(),
                 outside.store(),
-                outside.states().upgradedFrom(UpgradedFrom.formatIn(contents.records())),
+                outside.states().upgradedFrom(upgradedFrom),
+                upgradedFrom,
                 outside.nodeThread(),
                 outside.followerThread(),
                 peers,

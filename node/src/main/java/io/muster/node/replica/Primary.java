@@ -7,14 +7,19 @@ import io.muster.node.status.PathEvent;
 import io.muster.node.tasks.OfferedPieces;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
+import io.muster.node.wire.SystemCall;
+import io.muster.objects.compat.LogRules;
+import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.replication.Leader;
 import io.muster.state.api.GroupState;
+import io.muster.state.apply.OperatorMethods;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /** A group's front door for one term: takes writes for its {@link Proposer}, and holds reads until they are confirmed. */
 final class Primary {
@@ -87,6 +92,12 @@ final class Primary {
         nextAuditAt = services.clock().now()
                 + services.random().nextLong(services.settings().auditMillis())
                 + services.settings().auditMillis() / 2;
+        if (LogRules.mayHaveReplayedWrongly(services.upgradedFrom())) {
+            String range = Integer.toString(group.id);
+            proposer.addOwn(Envelopes.unawaited(
+                    services.self(),
+                    new SystemCall(Operation.RANGE_TYPE, range, OperatorMethods.ALIGN_NUMBERS, List.of(), true)));
+        }
     }
 
     boolean hasWork() {

@@ -23,6 +23,7 @@ public record ReplicaServices(
         RandomGenerator random,
         Store store,
         GroupState.Factory states,
+        int upgradedFrom,
         Executor nodeThread,
         Executor followerThread,
         Peers peers,

@@ -43,6 +43,11 @@ public enum LogRules {
                         .orElseThrow();
     }
 
+    /** Whether the release of this format can have left replicas different, by where their snapshots lay at its upgrade. */
+    public static boolean mayHaveReplayedWrongly(int format) {
+        return format == VERSION_2.version || format == VERSION_3.version;
+    }
+
     /** The format's number, with which an entry is marked. */
     public int version() {
         return version;
@@ -256,6 +261,11 @@ public enum LogRules {
 
     /** Before, a drain could not say which members its check of memory had counted on. */
     public boolean checksRosterOfDrains() {
+        return isSince(4);
+    }
+
+    /** Before, {@code $range} had no method for that. */
+    public boolean alignsNumbers() {
         return isSince(4);
     }
 

@@ -64,7 +64,7 @@ public final class Gate {
     byte @Nullable [] refusal(CallView call) {
         boolean range = RangeMethods.handles(call);
         String method = call.method().toString();
-        if (call.type().toString().equals(CLUSTER_TYPE)) {
+        if (call.type().toString().equals(CLUSTER_TYPE) || (range && method.equals(OperatorMethods.ALIGN_NUMBERS))) {
             return null;
         }
         if (!isRestoring()) {

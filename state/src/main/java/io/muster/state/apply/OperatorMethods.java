@@ -20,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code restore-begin ATTEMPT BACKUP [LARGEST_ITEM]}, {@code restore-load ATTEMPT NUMBER BYTES COMPLETE [UNPACKED]},
  *       {@code restore-finish
  *       ATTEMPT} and {@code restore-cancel ATTEMPT}.
+ *   <li>{@code align-numbers}, which a primary logs first of all on an upgraded folder.
  *   <li>Those of the {@link CallHook}.
  * </ul>
  */
 public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
+    public static final String ALIGN_NUMBERS = "align-numbers";
+
     byte[] run(CallView call, boolean full) {
         String method = call.method().toString();
         ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
@@ -78,6 +81,12 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
             case "restore-finish" ->
                 gate.finishRestore(number(in), loader.host().rules());
             case "restore-cancel" -> gate.cancelRestore(number(in));
+            case ALIGN_NUMBERS -> {
+                if (!loader.host().rules().alignsNumbers()) {
+                    throw noSuchMethod(method);
+                }
+                loader.namespaces().clocks.alignNumbers();
+            }
             default -> throw noSuchMethod(method);
         }
     }

@@ -218,9 +218,13 @@ public final class StateMachine implements GroupState {
         host.budget.renew();
         // What a restore has loaded keeps the time that it had left until the group opens.
         clocks.advance(gate.isRestoring() && host.rules().guardsRestores() ? 0 : elapsedMillis, clusterTime);
-        if (!gate.opensBy(clocks.now)) {
-            return;
+        if (gate.opensBy(clocks.now)) {
+            doWhatIsDue(replies);
         }
+        clocks.keepNumbersAligned();
+    }
+
+    private void doWhatIsDue(Replies replies) {
         for (int work = 0; work < WORK_PER_ADVANCE; ) {
             NamespaceState due = namespaces.nextDue();
             if (due == null || due.scheduledAt > clocks.now) {

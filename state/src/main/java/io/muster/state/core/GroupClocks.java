@@ -13,6 +13,11 @@ public final class GroupClocks {
     /** A failover may put the cluster's time so far ahead of the group's. More is not counted as waiting. */
     public static final long LONGEST_GAP_MILLIS = 30_000;
 
+    /** Above any number that a group reached under an earlier release. */
+    private static final long FIRST_ALIGNED_NUMBER = 1L << 48;
+
+    private static final long ALIGNED_NUMBERS_PER_MILLI = 1 << 16;
+
     public final long forgetAfterMillis;
 
     /** How long the group has had a primary. */
@@ -85,5 +90,17 @@ public final class GroupClocks {
         horizon = SnapshotFormat.readNumber(in);
         nextNumber = SnapshotFormat.readNumber(in);
         SnapshotFormat.require(now <= MAX_MILLIS, "its clock is out of range");
+    }
+
+    /** Entries name tickets and waiters by number, so replicas that an earlier release left apart must count alike again. */
+    public void alignNumbers() {
+        nextNumber = Math.max(nextNumber, FIRST_ALIGNED_NUMBER + now * ALIGNED_NUMBERS_PER_MILLI);
+    }
+
+    /** Comes after timers have rung, since one that only some replicas have takes a number there. */
+    public void keepNumbersAligned() {
+        if (nextNumber >= FIRST_ALIGNED_NUMBER) {
+            alignNumbers();
+        }
     }
 }

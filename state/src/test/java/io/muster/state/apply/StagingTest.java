@@ -78,6 +78,22 @@ class StagingTest extends StagingStory {
     }
 
     @Test
+    void alignedReplicasGiveTheSameTicketThoughOneHasALeftoverPieceWhoseTimerRings() {
+        Replica sound = replica.restored();
+        stage(write("counter", "add", 1));
+        List<Object> tickets = Stream.of(replica, sound)
+                .map(each -> {
+                    replica = each;
+                    replica.call(Caller.logged().call("$range", SLOT, OperatorMethods.ALIGN_NUMBERS));
+                    replica.pass(StagedWrites.PATIENCE_MILLIS);
+                    replica.call(Caller.logged().call("$range", SLOT, Staging.DISCARD, BATCH, 0));
+                    return stage(write("counter", "add", 2));
+                })
+                .toList();
+        assertThat(tickets.getFirst()).isInstanceOf(Long.class).isEqualTo(tickets.getLast());
+    }
+
+    @Test
     void roomIsTakenWhenStagingSoAFullNodeStillApplies() {
         Room none = new Room(0, 0, 0, false);
         replica.state.allow(none);

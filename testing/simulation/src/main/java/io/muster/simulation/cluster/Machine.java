@@ -16,6 +16,7 @@ import io.muster.simulation.kernel.World;
 import io.muster.state.api.GroupState;
 import io.muster.storage.Store;
 import io.muster.storage.StoreThreads;
+import io.muster.storage.UpgradedFrom;
 import io.muster.storage.log.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,6 +50,7 @@ public final class Machine {
     private boolean retired;
     private boolean copies;
     private boolean upgrading;
+    private int upgradedFrom = UpgradedFrom.NONE;
     private long hiddenFromClientsUntil;
     private long wallClockError;
     private long chunkCost;
@@ -239,6 +241,11 @@ public final class Machine {
         upgrading = true;
     }
 
+    /** From its next start, the folder says that a release of this format has run on it. */
+    public void markUpgradedFrom(int format) {
+        upgradedFrom = format;
+    }
+
     void foundAgain(ReplicaAudit fresh) {
         exit();
         wipeAndInit();
@@ -284,6 +291,9 @@ public final class Machine {
         if (upgrading) {
             upgrading = false;
             contents.records().headMap(Store.LAST_COPIED_KEY).clear();
+        }
+        if (upgradedFrom != UpgradedFrom.NONE) {
+            UpgradedFrom.note(upgradedFrom, contents.records());
         }
         NodeIdentity identity = NodeIdentity.load(contents);
         if (identity != null) {
