@@ -322,3 +322,19 @@ def test_a_rerun_that_skips_a_read_during_its_step_reads_from_after_that_step(ru
             return await me.value("config").get()
 
     assert [asyncio.run(work(True)), asyncio.run(work(False))] == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a given-up step that waits moves every later read")
+def test_a_rerun_keeps_its_reads_although_a_step_missed_its_deadline_in_the_first_run_only(run, client):
+    def work(deadline):
+        with worker(run) as me:
+            me.counter("begun").add()
+            with contextlib.suppress(OutcomeUnknownError):
+                me.with_deadline(deadline).step("hint").value("hint").wait()
+            me.counter("loaded").add()
+            me.counter("refined" if me.counter("built").get() else "built").add()
+
+    work(0.5)
+    client.value("hint").set(1)
+    work(30)
+    assert [client.counter(name).get() for name in ("built", "refined")] == [1, 0]

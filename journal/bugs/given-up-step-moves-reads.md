@@ -1,0 +1,17 @@
+# A given-up step made a rerun lose its reads
+
+**Found by** the independent test of the newest fixes.
+
+**How it showed.** A named worker gave up a waiting step and did not repeat it. Later it read an unrelated counter and branched on it.
+The rerun's read saw the present, and both branches counted. 0.3.0 passes both cases.
+
+1. The step was begun before a checkpoint and given up after it. The rerun resumed from the checkpoint, so it never made the step.
+2. In a worker with one thread, the step missed its deadline in the first run only.
+
+**Cause.** A waiting step that is left without a recorded outcome moves every read until it is repeated or a checkpoint is saved (see
+rerun-reads-from-before-retried-step). Since open-step-moves-all-reads, it was counted where it ended, even past a checkpoint.
+
+**What is left.** Both cases are open. No fix of case 2 has been tried. Simply not moving those reads would bring back
+rerun-reads-from-before-retried-step, since the client cannot tell at the read whether the step will be repeated.
+
+**Tests.** `test_a_rerun_keeps_its_reads_although_a_step_missed_its_deadline_in_the_first_run_only` shows case 2 and is expected to fail.
