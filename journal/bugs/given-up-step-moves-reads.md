@@ -11,7 +11,14 @@ The rerun's read saw the present, and both branches counted. 0.3.0 passes both c
 **Cause.** A waiting step that is left without a recorded outcome moves every read until it is repeated or a checkpoint is saved (see
 rerun-reads-from-before-retried-step). Since open-step-moves-all-reads, it was counted where it ended, even past a checkpoint.
 
-**What is left.** Both cases are open. No fix of case 2 has been tried. Simply not moving those reads would bring back
+**Fix.** In both clients, a step is left open only if no checkpoint has been begun since it was. That fixes case 1.
+
+**Cost.** A read between the end of such a step and its repeat has no position of its own, as when the step is given up before the checkpoint.
+So a rerun that skips both that read and the repeat can get the read's old result.
+
+**What is left.** Case 2 is open, and no fix of it has been tried. Simply not moving those reads would bring back
 rerun-reads-from-before-retried-step, since the client cannot tell at the read whether the step will be repeated.
 
-**Tests.** `test_a_rerun_keeps_its_reads_although_a_step_missed_its_deadline_in_the_first_run_only` shows case 2 and is expected to fail.
+**Tests.** Case 1 has the trace "a step that was begun before a checkpoint is not left open after it", which both clients follow, and
+`test_a_rerun_keeps_its_reads_although_a_step_from_before_its_checkpoint_was_given_up`.
+`test_a_rerun_keeps_its_reads_although_a_step_missed_its_deadline_in_the_first_run_only` shows case 2 and is expected to fail.

@@ -338,3 +338,20 @@ def test_a_rerun_keeps_its_reads_although_a_step_missed_its_deadline_in_the_firs
     client.value("hint").set(1)
     work(30)
     assert [client.counter(name).get() for name in ("built", "refined")] == [1, 0]
+
+
+def test_a_rerun_keeps_its_reads_although_a_step_from_before_its_checkpoint_was_given_up(run, client):
+    async def work():
+        async with muster.AsyncClient(namespace=run, name="worker") as me:
+            if await me.resume() is None:
+                hint = asyncio.ensure_future(me.step("hint").value("hint").wait())
+                await asyncio.sleep(0)
+                await me.counter("loaded").add()
+                await me.checkpoint(b"loaded")
+                hint.cancel()
+                await asyncio.wait([hint])
+            await me.counter("refined" if await me.counter("built").get() else "built").add()
+
+    asyncio.run(work())
+    asyncio.run(work())
+    assert [client.counter(name).get() for name in ("built", "refined")] == [1, 0]

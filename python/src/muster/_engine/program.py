@@ -41,6 +41,7 @@ class ProgramOrder:
         #: Calls that ended without a recorded outcome. Only repeating them lets the program go on.
         self._unsettled: dict[int, Call] = {}
         self._numbering = Numbering(1, 1)
+        self._checkpoints_begun = 0
         self._carried: carried.Carried = []
         #: The objects that were changed before the first resume, if that found no checkpoint. None until then.
         self._changed_before_resume: set[str] | None = None
@@ -100,12 +101,13 @@ class ProgramOrder:
         """Takes a request with a step key or a number of its own."""
         if request.effect not in ("read", "renew") and not self._task_loops & request.loops:
             hashed, name = _hash_of_step(request), object_of(request)
-            request.moves_reads = True
+            request.checkpoints_before = self._checkpoints_begun
             self._numbering.in_turn(lambda positions: positions.stepped(hashed, name))
 
     def step_left_open(self, request: Request[Any]) -> None:
         """Its caller goes on without a recorded outcome. One that is merely under way may have ended in a rerun."""
-        if request.moves_reads:
+        # A rerun that resumes from a later checkpoint never makes the step.
+        if request.checkpoints_before == self._checkpoints_begun:
             self._numbering.open_steps.add(_hash_of_step(request), object_of(request))
 
     def step_settled(self, request: Request[Any]) -> None:
@@ -224,6 +226,7 @@ class ProgramOrder:
         self._unsettled[call.sequence] = call
 
     def _follow(self, checkpoint: Call, floor: int) -> None:
+        self._checkpoints_begun += 1
         self._numbering = Numbering(floor, floor)
         self._numbering.prerequisites.add(checkpoint, [])
 

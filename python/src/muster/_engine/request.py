@@ -64,8 +64,8 @@ class Request(Generic[T]):
     identity: Identity | None = None
     #: Of an arrival: the thread or task that made it.
     caller: object = None
-    #: Whether it is a step that later reads are counted from.
-    moves_reads = False
+    #: Of a step that later reads are counted from: how many checkpoints had been begun before it.
+    checkpoints_before: int | None = None
     deadline = NEVER
     wait_limit_at = NEVER
     done = False

@@ -29,6 +29,7 @@ final class ProgramOrder {
 
     private CarriedChains carried = new CarriedChains();
     private Numbering numbering = new Numbering(1, 1);
+    private long checkpointsBegun;
 
     /** The objects that were changed before the first resume, if that found no checkpoint. Null until then. */
     private @Nullable Set<String> changedBeforeResume;
@@ -106,14 +107,15 @@ final class ProgramOrder {
         if (Positions.movesAnchor(request) && !isForTask(request)) {
             long hash = hashOfStep(request);
             String object = StepSums.objectOf(request);
-            request.movesReads = true;
+            request.checkpointsBefore = checkpointsBegun;
             inTurn(positions -> positions.stepped(hash, object));
         }
     }
 
     /** Its caller goes on without a recorded outcome. One that is merely under way may have ended in a rerun. */
     void stepLeftOpen(Request<?> request) {
-        if (request.movesReads) {
+        // A rerun that resumes from a later checkpoint never makes the step.
+        if (request.checkpointsBefore == checkpointsBegun) {
             numbering.openSteps.add(hashOfStep(request), StepSums.objectOf(request));
         }
     }
@@ -236,6 +238,7 @@ final class ProgramOrder {
     }
 
     private Call beginFloor(Call save, long floor) {
+        checkpointsBegun++;
         numbering = new Numbering(floor, floor);
         numbering.follow(save);
         return save;

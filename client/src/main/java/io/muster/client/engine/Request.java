@@ -89,8 +89,8 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     /** In program order: the sum of the steps that bore on it and had been left open when it was made. */
     long openSteps;
 
-    /** Whether it is a step that later reads are counted from. */
-    boolean movesReads;
+    /** Of a step that later reads are counted from: how many checkpoints had been begun before it. */
+    long checkpointsBefore = -1;
 
     long deadline;
     long waitLimitAt = Time.NEVER;
