@@ -16,3 +16,6 @@ began again.
 **Tests.** `test_a_large_attempt_over_a_slow_link_is_sent_once` and `TasksTest.aSlowClusterHasOneRenewalAtATimeOnEachOfTwoConnections`.
 
 **Case.** `sets/slow-link-stages-for-ever`.
+
+**Seen since.** Python's `test_a_large_attempt_over_a_slow_link_is_sent_once` failed once on e1164435, at a load of over 200 on 32 cores: part of the attempt
+was sent again. The cause has not been traced, and the test is unchanged.

@@ -416,8 +416,11 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         return reservedBytes > 0 && !awaitsMemory && conversation.isIdle() && unsentBytes() == 0;
     }
 
+    /** A trickle of input must not keep unread replies in memory for ever. */
     private long progress() {
-        return transferredBytes + decoder.heldBytes() - unsentBytes();
+        long unsent = unsentBytes();
+        long unfinished = decoder.heldBytes();
+        return transferredBytes + (unsent > READ_AHEAD_BYTES ? unfinished / READ_BYTES : unfinished) - unsent;
     }
 
     private void watch() {
