@@ -8,6 +8,8 @@
 
 **Fix.** `backup` and `salvage` write beside the file behind the link. A link to nothing is refused, since its volume may not be mounted.
 
+**Cost.** A backup to a link whose target does not exist yet is refused.
+
 **Test.** `ShellScriptsIT.aBackupToALinkReplacesTheFileBehindIt`.
 
 **Case.** `outside/backup-replaces-the-link`.

@@ -8,6 +8,8 @@ days ahead of theirs, which groups refuse.
 **Fix.** After a step of over an hour, a node that leads no group counts as not knowing the time until it hears a peer, as after a start. It gives
 no stamps meanwhile, and sends its clients on.
 
+**Cost.** Such a node serves no clients until it hears a peer.
+
 **Test.** `UnfitNodeStoriesTest.aCutOffNodeWhoseClockJumpsGivesOutNoStampsThatTheOthersRefuse`.
 
 **Case.** `user/cut-off-node-with-fast-clock`.

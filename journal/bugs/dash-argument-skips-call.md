@@ -9,6 +9,8 @@
 **Fix.** No command clusters short options, and `call` has none, so such a word is an argument there and wrong usage elsewhere. Help or the
 version beside any other argument exits with 2, since `--help` could also be a script's data.
 
+**Cost.** A script that clustered short options, or asked for help beside other arguments, now exits with 2.
+
 **Tests.** `ShellScriptsIT.aWordThatBeginsLikeAnOptionIsStored` and `aCommandThatDidNothingDoesNotSucceed`.
 
 **Case.** `user/dash-argument-skips-call`.

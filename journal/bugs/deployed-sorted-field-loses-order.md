@@ -11,6 +11,8 @@ order, which may be any comparator. A call that would store another comparator f
 
 **What else was considered.** Refusing such classes at `deploy` would miss a `TreeSet` that a method makes, as in `computeIfAbsent`.
 
+**Cost.** A type that stores any other comparator must be changed, as the changelog says.
+
 **Tests.** `TypeKitTest.aSortedFieldKeepsItsOrder` and `anOrderThatCannotBeStoredFailsItsCall`.
 
 **Case.** `doors/deployed-sorted-field-loses-order`.

@@ -13,6 +13,8 @@ last such version that its writer knew, and a field that was added later than th
 **What else was considered.** Rewriting every object at a deploy is unbounded work in one entry. Having each group work out the history
 fails because a group may skip a version. In the jar, it reaches backups and the second JVM with no change of format.
 
+**Cost.** A deployed jar and a stored state are a few bytes longer.
+
 **Tests.** `TypeKitTest.aFieldThatIsDroppedAndAddedAgainStartsAfreshOnce`.
 
 **Case.** `doors/dropped-field-comes-back`.

@@ -18,3 +18,4 @@ shut sound clients out of large clusters, where most nodes never hear each other
 **Cost.** One more small record is written for each run of a partner. Suppose that one node went back unnoticed and harmlessly, and the home missed a restart of another that is now silent. A client that saw both gets no answers from that home until it hears that node.
 
 **Tests.** `DiskSnapshotStoriesTest.soIsOneThatComesBackAfterOneOfTheTwoHasDied`, and `evenIfItsNextHomeHasRestartedSince`.
+`LargeClusterGoneBackTest` shows a home that shares no group with the nodes that went back, and is expected to fail.

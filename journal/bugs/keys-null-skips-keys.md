@@ -6,4 +6,6 @@
 
 **Fix.** Both take `null` for the start. In JSON's quotes it is the key of that name, without which paging past that key began again.
 
+**Cost.** A key named `null` must be given in JSON's quotes.
+
 **Test.** `ValueTextTest.nullBeginsAListOfKeysAndInQuotesIsAKey`.

@@ -10,6 +10,8 @@ again.
 **Fix.** They are not added up if the sum could pass 34 MiB. The senders of a total that is still too large are told to send their parts
 apart.
 
+**Cost.** Those merges are each logged by themselves, which is slower.
+
 **Tests.** `CombinedRunsTest.widelySpreadNumbersAreNotAddedUpToMoreThanCanBeLogged` and
 `theSendersOfATotalThatIsTooLargeAreToldToComeApart`.
 

@@ -8,6 +8,8 @@
 
 **Fix.** For elements that are not doubles, the ranks gather their inputs and call LightGBM's own reducer in the order of ranks.
 
+**Cost.** For those elements every rank receives every rank's input, and not one total.
+
 **Test.** `test_all_ranks_and_a_rerun_get_one_model`.
 
 **Case.** `python/lightgbm-accepted-options-fail`.

@@ -9,6 +9,8 @@
 **Fix.** The check leaves those counts out, and every rank then takes rank 0's, so that the models are the same text. Their sum would be truer, but a
 stage that begins from `init_model` would add it up again, and equal shards would no longer match LightGBM's own sockets.
 
+**Cost.** Those counts in the model's text are rank 0's.
+
 **Test.** `test_all_ranks_and_a_rerun_get_one_model`.
 
 **Case.** `python/lightgbm-uneven-shards-lose-model`.

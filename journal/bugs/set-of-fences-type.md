@@ -10,4 +10,6 @@ enums or of records that hold them is no better.
 **Fix.** A set that does not say that it is ordered is encoded in sorted order. A method whose result depends on looping over such a set is
 still not deterministic, and is still fenced.
 
+**Cost.** Such a set is sorted each time that it is encoded.
+
 **Tests.** `TypeKitTest.aSetWithNoOrderOfItsOwnIsReturnedAndStoredAlikeByEveryJvm`.

@@ -8,4 +8,6 @@
 
 **Fix.** One function reads every number, bare or in JSON, and refuses one out of range, as it did for longs. A word that ends with a comma is text.
 
+**Cost.** Text such as `12e4567` must be given in JSON's quotes.
+
 **Test.** `ValueTextTest.aBrokenFormIsRefusedInsteadOfBeingTakenForText` and `aValueIsPrintedAsItIsTyped`.

@@ -9,6 +9,8 @@
 **Fix.** Values from the file and the environment are stripped, as are zones and machines from flags. A value in the file that begins with a quote or
 holds a comment is refused.
 
+**Cost.** Settings files with quotes or such comments must be changed, as the changelog says.
+
 **Tests.** `NodeSettingsTest.whatNobodyCanSeeInTheFileIsLeftOut` and `quotesAndCommentsAreNotTakenForPartOfAValue`.
 
 **Case.** `user/trailing-space-in-settings`.

@@ -9,6 +9,8 @@
 **Fix.** The command sends the version of the roster that it checked. The directory refuses if that has changed, and the command surveys
 and checks again. Entries of older releases refuse the second argument as they did.
 
+**Cost.** A drain that meets another change of the roster surveys the cluster again.
+
 **Test.** `HousekeeperTest.ofTwoDrainsThatWereCheckedAgainstTheSameMembersOnlyTheFirstBegins`.
 
 **Case.** `operator/two-drains-overfill`.
