@@ -1,4 +1,4 @@
-# A release waited for a silent client until its lease had expired
+# A Python client between two tries held up others' puts and releases
 
 **Found by** the independent test of the clients' fixes.
 
@@ -8,13 +8,25 @@
 **Cause.** A blocking client sends nothing between calls, so its given-up wait is in doubt after three seconds. Since
 known-dead-taker-loses-item, the calls that could serve such a wait are put off until it comes again or lapses.
 
-**Fix.** If a lease of the semaphore could expire meanwhile, the primary lapses the waits of silent clients just ahead of the call.
+**The first fix.** If a lease of the semaphore could expire meanwhile, the primary lapses the waits of silent clients just ahead of the call.
 Waits that are in doubt only because of a failover or a broken link still get until they have missed a renewal.
 
 **Cost.** A waiter that is silent for three seconds loses its place at a semaphore with short leases.
 
 **Tests.** `VanishedTakerStoriesTest.aSilentWaiterHoldsUpNoReleaseUntilItsLeaseHasExpired`.
 
-**What is left.** A `put`, or the `release` of a longer lease, still waits for up to about six seconds, as the manual says. The cluster cannot
-tell such a client from a frozen one. A wait limit leaves no wait behind, so it suits polling better. A lease with only a few seconds left
-can still expire while its `release` waits after a node's failure. `test_given_up_waits.py` has the expected failure for the `put`.
+**The second fix.** That left a `put`, or the `release` of a longer lease, waiting for up to six seconds. The cluster cannot tell such a client
+from a frozen one, so the client must speak. When a blocking client gives up an unnamed `take` or `acquire`, it starts a thread (`StandIn`) that
+takes a turn ten times a second while no caller does. So the client pings, reads replies and changes nodes as a waiting one would. The thread ends
+when no such wait is left, or the client is closed or no longer referred to.
+
+**What else was considered.** Withdrawing the wait at the deadline needs no thread, but the manual says that it still counts. A thread that only
+wrote pings would not follow the wait to another node.
+
+**Its cost.** Such a client has a second thread for that time. Its wait no longer lapses while its program does other things, so it takes its item
+or lease however late that comes, as a Java or asyncio client's does. The next equal call gets that, or `close` gives it back.
+
+**Its tests.** `test_a_taker_between_two_tries_holds_up_no_put`, and `test_a_client_that_is_dropped_does_not_keep_its_given_up_take`.
+
+**What is left.** A program that keeps the interpreter's lock for three seconds, or lets no green thread run, is frozen as far as the cluster can
+tell. A lease with only a few seconds left can still expire while its `release` waits after a node's failure.

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import gc
 import random
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -161,7 +163,6 @@ def test_random_waits_give_ups_and_deletes_lose_no_item_or_permit(run, client, p
     assert client.semaphore("slots").available() == 2
 
 
-@pytest.mark.xfail(strict=True, raises=muster.OutcomeUnknownError, reason="a blocking client is silent between calls")
 def test_a_taker_between_two_tries_holds_up_no_put(run, client):
     with muster.Client(namespace=run) as poller:
         poller.queue("polled").poll()
@@ -170,3 +171,23 @@ def test_a_taker_between_two_tries_holds_up_no_put(run, client):
         time.sleep(5.5)  # The middle of the time for which its wait is in doubt.
         client.with_deadline(1).queue("polled").put("job")
         assert poller.queue("polled").take() == "job"
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning", "ignore::pytest.PytestUnraisableExceptionWarning")
+def test_a_client_that_is_dropped_does_not_keep_its_given_up_take(run, client):
+    def give_up_and_drop():
+        dropped = muster.Client(namespace=run)
+        dropped.queue("left").poll()
+        give_up(dropped.with_deadline(0.5).queue("left").take)
+        return weakref.ref(dropped._session.driver())
+
+    driver = give_up_and_drop()
+
+    def is_collected():
+        gc.collect()
+        return driver() is None
+
+    eventually(is_collected)
+    time.sleep(0.5)  # For its node to see the connection end.
+    client.queue("left").put("job")
+    assert client.queue("left").poll() == "job"

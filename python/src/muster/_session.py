@@ -46,7 +46,12 @@ class Session:
         return self._driver
 
     def run(self, request: Request[Any]) -> Any:
-        return self.driver().run(request)
+        try:
+            return self.driver().run(request)
+        except BaseException:
+            session = ref(self)
+            self.driver().keep_in_touch(lambda: session() is not None)
+            raise
 
     def spare_driver(self) -> AbstractContextManager[Driver]:
         """A blocking driver with a connection of its own, which needs no event loop and outlives the client."""

@@ -142,6 +142,9 @@ class Call:
         """Whether it may be waiting, or come to wait, for something that it would take from other clients."""
         return self.may_have_happened() and (self.is_judged_by_result() or any(map(takes, self._remaining())))
 
+    def lapses_in_silence(self) -> bool:
+        return self.identity == "generated" and self.result is None and takes(self.operation)
+
     def has_taken(self) -> bool:
         if self.progress is not None and any(takes(self.links[place].operation) for place in self.progress.results):
             return True

@@ -93,6 +93,9 @@ class Engine:
     def has_loose_ends(self) -> bool:
         return self.is_closing() or self.left_over is not None or self._may_hold_something()
 
+    def has_given_up_wait_that_lapses(self) -> bool:
+        return self.refusal is None and any(map(Call.lapses_in_silence, self.tracker.ledger.calls()))
+
     def doubt_connection(self) -> None:
         """No new call takes the connection's id until the node has been heard from again."""
         if self.home.current is not None:

@@ -9,10 +9,11 @@ from time import monotonic
 from .._engine.effect import BY_PARTY
 from .._engine.request import Options, Request
 from .._engine.timing import NEVER
-from .._typing import TYPE_CHECKING, Any
+from .._typing import TYPE_CHECKING, Any, Callable
 from .driver import Driver
 from .link import Link
 from .polling import POLLIN, Watched
+from .stand_in import StandIn
 from .turns import REENTERED, Visit, wake
 
 if TYPE_CHECKING:
@@ -57,6 +58,7 @@ class BlockingDriver(Driver):
         self._leader_sleeps_until = -NEVER
         self._leaders_turns = 0
         self._alarm: tuple[socket.socket, socket.socket] | None = None
+        self._stand_in: StandIn | None = None
 
     def run(self, request: Request[Any]) -> Any:
         if self._interrupted_waiter() is not None:
@@ -70,6 +72,10 @@ class BlockingDriver(Driver):
         if self.engine.is_closing():
             self._run(Request("closed", Options()))
         self._raise_left_over()
+
+    def keep_in_touch(self, is_wanted: Callable[[], bool]) -> None:
+        if self._stand_in is None and self.engine.has_given_up_wait_that_lapses():
+            StandIn(self._turn_of_stand_in, is_wanted).start()
 
     def watch(self, link: Link) -> None:
         self._watched = None
@@ -148,6 +154,26 @@ class BlockingDriver(Driver):
         else:
             waiter.sleep = self._followers[waiter.request] = threading.Lock()
             waiter.sleep.acquire()
+
+    def _turn_of_stand_in(self, stand_in: StandIn) -> bool:
+        """Says whether it is to come again."""
+        self._turns.take(self._step_in, stand_in)
+        return self._stand_in is stand_in
+
+    def _step_in(self, stand_in: StandIn) -> None:
+        if self._stand_in not in (None, stand_in):
+            return
+        self._stand_in = None  # So another can start, if an exception ends this one.
+        if not (stand_in.is_wanted() and self.engine.has_given_up_wait_that_lapses()):
+            return
+        watched, stand_in.watched = stand_in.watched, None
+        if self._leader is None or self._leader.is_over():
+            if watched is not None and stand_in.watched_at == self._last_turn_at:
+                self._act(watched.serve, (stand_in.events,))
+            else:
+                self._act(self._catch_up, ())
+            stand_in.watched, stand_in.watched_at = Watched(self._links), self._last_turn_at
+        self._stand_in = stand_in
 
     def _submit(self, waiter: _Waiter) -> None:
         now = monotonic()
