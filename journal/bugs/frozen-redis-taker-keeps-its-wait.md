@@ -28,6 +28,9 @@ A stand-in server then tried each way to make redis-py 7.4 show that it is alive
 | Answers nil, as `BLPOP` does at its timeout | Gets `None` as its item. |
 | Sends blank lines ahead of the reply | Takes the connection for broken, and repeats the call. |
 
+TCP's urgent bytes are the one thing that a client's kernel hides from it. A stand-in sent 200, one at a time, to a process that was waiting in `recv`
+and to one that was stopped. Both acknowledged all of them with a window of 65,536, and both then read a clean reply.
+
 **Why no fix exists.** Take a client that waits for a minute, and one that freezes a second after it has sent its call. The node sees the same
 of both until it has ended the call, and version 2 of the protocol has nothing else that it may send. So it must withdraw both within ten seconds or
 neither, and the first is a program that follows the manual. Once the item is written, the frozen client's death looks like the other's close, so

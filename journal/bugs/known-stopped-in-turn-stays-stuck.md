@@ -15,6 +15,9 @@ Nothing touched the disks or the memory of the original machines after they stop
 do the same in both. Serving is right in the first and hands out numbers twice in the second. The only ways out are to refuse the moves
 of run 2 without an operator, which needs a command just the same and rests on deleting the originals, or to wait. We wait.
 
+Copying can change the originals' access times, which would tell the two case scripts apart. We did not use that: a copy from a snapshot, or from
+a disk that is mounted with `noatime`, leaves no such trace, and run 2 would then hand out numbers twice.
+
 The argument does not cover the two that stopped *last*, had they seen the first one's process end. But a closed connection does not prove
 that, and a cut-off node looks the same, so they wait too.
 
