@@ -277,7 +277,7 @@ public final class Epochs implements Peers.Header {
         if (!refusers.isEmpty()) {
             rejoin.askIfDue(refusers);
         }
-        search.tick(now, map.get(), isRecognised(), refusers.isEmpty() ? Set::of : rejoin::voters);
+        search.tick(now, map.get(), verdicts.isRecognised(), refusers.isEmpty() ? Set::of : rejoin::voters);
         heldTickets.tick(now);
         ownTicket.tick(now, hasHandedOver);
     }

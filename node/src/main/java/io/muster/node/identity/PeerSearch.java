@@ -34,7 +34,11 @@ final class PeerSearch {
         nextAt = now + gapMillis;
     }
 
-    /** @param wanted the nodes that are needed besides the partners */
+    /**
+     * @param recognised whether a peer has accepted this process. One that knows of no peer may be a copy from before its
+     *     cluster grew, so it too asks its seeds.
+     * @param wanted the nodes that are needed besides the partners
+     */
     void tick(long now, ClusterMap map, boolean recognised, Supplier<Set<Integer>> wanted) {
         if (now >= nextProbeAt) {
             nextProbeAt = now + PROBE_EVERY_MILLIS;

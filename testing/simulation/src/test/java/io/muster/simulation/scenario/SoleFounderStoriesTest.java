@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A founds the cluster alone, so an early copy of its folder knows nobody whom it could ask. */
 class SoleFounderStoriesTest extends Story {
@@ -53,9 +52,8 @@ class SoleFounderStoriesTest extends Story {
         assertReturns(read, 3);
     }
 
-    /** Seed 210005159. */
+    /** Seed 210005159. It knows no peer, and no peer knows its address, so the operator gives it {@code --join}. */
     @Test
-    @ExpectedToFail("It knows no peer, and no peer knows its address")
     void anEarlyCopyAtANewAddressIsRefilled() {
         MemoryDisk.Copy early = copyAndGrow();
         a.cutPower();
@@ -64,6 +62,8 @@ class SoleFounderStoriesTest extends Story {
         a.start();
 
         within(20 * SECOND, () -> a.running().node().map().members().size() > 1);
+        untilHealthy();
+        assertReturns(clientOnlyOf(a).call(ADD), 11);
     }
 
     @ParameterizedTest
