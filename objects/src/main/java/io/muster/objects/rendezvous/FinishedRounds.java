@@ -61,6 +61,10 @@ final class FinishedRounds {
         return forgottenBelow;
     }
 
+    long oldestKept() {
+        return rounds.isEmpty() ? forgottenBelow : rounds.firstKey();
+    }
+
     long next() {
         return Math.max(forgottenBelow, rounds.isEmpty() ? 0 : rounds.lastKey() + 1);
     }

@@ -112,9 +112,14 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         return new RoundForecast(open, this::isOver, rules);
     }
 
+    /** It rises whenever a total is let go, even that of a round which ended after later ones had been. */
+    public long forgottenBytes() {
+        return finished.forgottenBytes();
+    }
+
     /** The totals of the rounds below this are not kept. */
-    public long forgottenBelow() {
-        return finished.forgottenBelow();
+    public long oldestKept() {
+        return finished.oldestKept();
     }
 
     private void readAndContribute(Arguments arguments, Invocation call) {

@@ -46,10 +46,10 @@ final class WatchedAllreduces {
             if (call.method().equals("fail")) {
                 noteRefusal(WatchedStates.unread(call.arguments()));
             }
-            long forgottenBelow = real.forgottenBelow();
+            long forgotten = real.forgottenBytes();
             long bytes = real.bytes();
             real.apply(call);
-            noteForgetting(forgottenBelow, bytes, call);
+            noteForgetting(forgotten, bytes, call);
         }
 
         @Override
@@ -60,12 +60,12 @@ final class WatchedAllreduces {
         @Override
         public boolean onRefusal(ByteReader arguments, String cause, Context context) {
             ByteReader unread = WatchedStates.unread(arguments);
-            long forgottenBelow = real.forgottenBelow();
+            long forgotten = real.forgottenBytes();
             long bytes = real.bytes();
             boolean failedRound = real.onRefusal(arguments, cause, context);
             if (failedRound) {
                 noteRefusal(unread);
-                noteForgetting(forgottenBelow, bytes, context);
+                noteForgetting(forgotten, bytes, context);
             }
             return failedRound;
         }
@@ -79,8 +79,8 @@ final class WatchedAllreduces {
 
         /** With room for all that it held before and holds now, it had no reason to forget, and the history must fail. */
         private void noteForgetting(long forgottenBefore, long bytesBefore, Context context) {
-            if (real.forgottenBelow() > forgottenBefore && context.freeBytes() < bytesBefore + real.bytes()) {
-                seen.add(new Shortage.Forgetting(real.forgottenBelow()));
+            if (real.forgottenBytes() > forgottenBefore && context.freeBytes() < bytesBefore + real.bytes()) {
+                seen.add(new Shortage.Forgetting(real.oldestKept()));
             }
         }
 
