@@ -33,29 +33,48 @@ public final class ChainedCalls {
         ByteReader in = new ByteReader(frame);
         in.skip(Integer.BYTES + 1);
         in.varint(); // The request id.
-        List<Object> keys = new ArrayList<>();
+        List<CallView> calls = new ArrayList<>();
         while (in.hasMore()) {
             int length = in.i32() & ~Frames.BESIDE_NEXT;
-            keys.add(keyOf(new CallView().wrap(frame, in.skip(length), length)));
+            calls.add(new CallView().wrap(frame, in.skip(length), length));
         }
-        if (keys.size() == chain.size()) {
-            for (int i = 0; i < keys.size(); i++) {
-                // A broken chain gives positions back, and a rerun that sends it again does not take them anew.
-                identities.merge(
-                        keys.get(i), chain.get(i), BinaryOperator.maxBy(Comparator.comparing(programOrder::get)));
+        if (calls.size() == chain.size()) {
+            for (int i = 0; i < calls.size(); i++) {
+                assign(keyOf(calls.get(i)), chain.get(i));
+                if (calls.get(i).isChange()) {
+                    assign(keyWithoutArguments(calls.get(i)), chain.get(i));
+                }
             }
         }
     }
 
-    /** Null for a call of no chain. */
-    public @Nullable String identityOf(CallView call) {
-        return identities.get(keyOf(call));
+    /**
+     * A broken chain gives positions back, so a later call can equal one that never began. No replica could tell them apart,
+     * and the later one has been sent, so the key stays with that when a rerun sends the broken chain again.
+     */
+    private void assign(Object key, String identity) {
+        identities.merge(key, identity, BinaryOperator.maxBy(Comparator.comparing(programOrder::get)));
     }
 
-    /** A change's operation is left out, since a combined call's members come without theirs. */
+    /** Null for a call of no chain. */
+    public @Nullable String identityOf(CallView call) {
+        String identity = identities.get(keyOf(call));
+        return identity != null ? identity : identities.get(keyWithoutArguments(call));
+    }
+
     private static Object keyOf(CallView call) {
-        int length = call.isChange() ? 0 : call.end() - call.operationOffset();
-        ByteBuffer operation = ByteBuffer.wrap(call.bytes(), call.operationOffset(), length);
-        return List.of(call.namespace(), call.client().toString(), call.name().toString(), call.position(), operation);
+        ByteBuffer operation =
+                ByteBuffer.wrap(call.bytes(), call.operationOffset(), call.end() - call.operationOffset());
+        return List.of(keyWithoutArguments(call), operation);
+    }
+
+    /** A combined call's members come without theirs. */
+    private static Object keyWithoutArguments(CallView call) {
+        return List.of(
+                call.namespace(),
+                call.client().toString(),
+                call.name().toString(),
+                call.position(),
+                call.method().toString());
     }
 }
