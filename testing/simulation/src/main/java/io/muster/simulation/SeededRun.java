@@ -158,17 +158,22 @@ public final class SeededRun {
             await(
                     "a primary for every group that has room",
                     () -> nemesis.areTwoDisksHarmed()
+                            || advice.isToSalvage()
                             || cluster.health().stuckGroups().stream()
                                     .allMatch(stuck -> onlyLacksACopy(stuck.group())));
             mayGiveMoreRoom = true;
         }
-        if (!world.pollUntil(() -> !nemesis.areTwoDisksHarmed(), 100 * MILLISECOND, REFUSAL_WATCHED_FOR)) {
+        if (!world.pollUntil(() -> !nemesis.mayNeedSalvage(), 100 * MILLISECOND, REFUSAL_WATCHED_FOR)) {
             await(
-                    "a recovery from two lost disks, or sound advice to salvage",
-                    () -> !nemesis.areTwoDisksHarmed() || advice.isToSalvage());
+                    "a recovery from lost disks, or sound advice to salvage",
+                    () -> !nemesis.mayNeedSalvage() || advice.isToSalvage());
         }
-        if (nemesis.areTwoDisksHarmed()) {
-            world.count("cluster", "salvaged after two lost disks");
+        if (nemesis.mayNeedSalvage()) {
+            world.count(
+                    "cluster",
+                    nemesis.areTwoDisksHarmed()
+                            ? "salvaged after two lost disks"
+                            : "salvaged after one lost disk of two");
             cluster.history().check();
             cluster.compareReplicas();
             advice.salvage();
@@ -231,9 +236,7 @@ public final class SeededRun {
     }
 
     private long shortages() {
-        return world.tally().of(Cluster.REPLICA_FULL)
-                + world.tally().of("answer FULL")
-                + world.tally().of("answer NO_ROOM (unknown)");
+        return world.tally().of("answer FULL") + world.tally().of("answer NO_ROOM (unknown)");
     }
 
     /** Whether some node holds more than its limit, or would once it had caught up with its groups. */

@@ -12,6 +12,7 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.RunningNode;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Violation;
+import io.muster.state.core.Slots;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +42,12 @@ final class DiskLosses {
 
     private List<Integer> harmed = List.of();
     private boolean isSoleVoterHarmed;
+    private boolean isSmallGroupHarmed;
+
+    /** Unlike one that was only moved, copied or refused. */
+    private boolean hasHarmedDiskLostData;
+
+    private boolean isFounded;
     private boolean keepsRepairable;
     private boolean reserved;
     private boolean watching = true;
@@ -56,8 +63,21 @@ final class DiskLosses {
     }
 
     void backUp(Machine machine) {
-        backups.computeIfAbsent(machine.id(), _ -> new ArrayList<>())
-                .add(machine.drive().disk().copy());
+        if (isFounded()) {
+            backups.computeIfAbsent(machine.id(), _ -> new ArrayList<>())
+                    .add(machine.drive().disk().copy());
+        }
+    }
+
+    /** Until a sole founder has served, a copy of its folder is as good as one that is prepared again, and makes a new cluster. */
+    boolean isFounded() {
+        isFounded = isFounded || !foundedAlone || cluster.health().primaryOf(Slots.DIRECTORY) >= 0;
+        return isFounded;
+    }
+
+    /** The disk that has been claimed is emptied, damaged or rolled back. */
+    void noteLossOfData() {
+        hasHarmedDiskLostData = true;
     }
 
     /** Null if no disk may be lost now. The node that is still recovering can always lose its disk again. */
@@ -72,12 +92,14 @@ final class DiskLosses {
         noticeStartOver();
         boolean granted = harmed.isEmpty()
                 && !reserved
+                && isFounded()
                 && (cluster.haveFoundersMet() || wanted.stream().noneMatch(machine -> machine.id() == 0))
                 && wanted.stream().allMatch(machine -> machine.id() >= 0)
                 && mayHarm(wanted);
         if (granted) {
             isSoleVoterHarmed = isSoleVoter(wanted.getFirst().id());
-            if (!isEverythingReplicated()) {
+            isSmallGroupHarmed = !isEverythingReplicated();
+            if (isSmallGroupHarmed) {
                 cluster.world().count(wanted, "disk harmed while a group may have under three voters");
             }
             harmed = wanted.stream().map(Machine::id).toList();
@@ -149,6 +171,10 @@ final class DiskLosses {
 
     boolean areTwoHarmed() {
         return harmed.size() > 1;
+    }
+
+    boolean mayHaveLostOneOfTwo() {
+        return isSmallGroupHarmed && hasHarmedDiskLostData;
     }
 
     /** The machine must be down. */
@@ -235,7 +261,7 @@ final class DiskLosses {
                 cluster.world()
                         .count(harmed, areTwoHarmed() ? "recovered from two lost disks" : "recovered from a lost disk");
                 harmed = List.of();
-                isSoleVoterHarmed = false;
+                isSoleVoterHarmed = isSmallGroupHarmed = hasHarmedDiskLostData = false;
                 writtenAtRecovery.clear();
                 onceNoneIsHarmed(nextInLine);
             } else {

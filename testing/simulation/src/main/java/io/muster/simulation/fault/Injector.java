@@ -150,6 +150,7 @@ final class Injector {
         Machine machine = diskLosses.claim(wanted);
         if (machine != null) {
             world.count(machine, "disk lost, rolled back or damaged");
+            diskLosses.noteLossOfData();
             takeDown(machine, dice.chance(0.5) ? Machine::crash : Machine::cutPower);
             loss.accept(machine);
         }
@@ -223,13 +224,15 @@ final class Injector {
     private void depose(Machine sleeper) {
         Machine companion = dice.pick(cluster.members());
         MemoryDisk.Copy beforeElection = companion.drive().disk().copy();
+        boolean wasFounded = diskLosses.isFounded();
         SimulatedNetwork.Cut alone = cluster.network().drop(SimulatedNetwork.around(sleeper));
         Runnable resume = sleeper.pause();
         undoAfter(dice.nextLong(500 * MILLISECOND, 1500 * MILLISECOND), () -> {
             alone.heal();
             resume.run();
             cut(SimulatedNetwork.around(sleeper, companion));
-            if (dice.chance(0.5) && companion.equals(diskLosses.claim(companion))) {
+            if (dice.chance(0.5) && wasFounded && companion.equals(diskLosses.claim(companion))) {
+                diskLosses.noteLossOfData();
                 companion.crash();
                 companion.drive().disk().restore(beforeElection);
                 companion.start();

@@ -76,7 +76,12 @@ public final class Nemesis {
         return harmedNodes().size() > 1;
     }
 
-    /** If so, it may as well, and nothing need be left to salvage. */
+    /** One lost disk of two takes a salvage only beside a learner, which {@link StatusAdvice} checks. */
+    public boolean mayNeedSalvage() {
+        return areTwoDisksHarmed() || injector.diskLosses.mayHaveLostOneOfTwo();
+    }
+
+    /** If so, it may refuse calls for good, and nothing need be left to salvage. */
     public boolean isSoleVoterHarmed() {
         return injector.diskLosses.isSoleVoterHarmed();
     }

@@ -3,7 +3,6 @@ package io.muster.simulation.workload;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static java.util.Objects.requireNonNull;
 
-import io.muster.placement.map.GroupPlacement;
 import io.muster.protocol.ByteWriter;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
@@ -19,7 +18,6 @@ import java.util.function.IntFunction;
 /** Restores a backup into a new cluster by the calls that {@code muster restore} makes, and then reads every object. */
 public final class Restoration implements Workload {
     private static final long ATTEMPT = 1;
-    private static final int FEW_PARTS = 4;
 
     private final Cluster cluster;
     private final SimulatedBackup backup;
@@ -31,9 +29,7 @@ public final class Restoration implements Workload {
     private int compared;
 
     /** The slots that one group had at the start. Should it split, each batch goes to every part. */
-    private record Lane(int start, int end, List<List<Piece>> batches) {}
-
-    private record Piece(int start, int end, ByteWriter bytes) {}
+    private record Lane(int start, int end, List<ByteWriter> batches) {}
 
     public Restoration(Cluster cluster, SimulatedBackup backup) {
         this.cluster = cluster;
@@ -53,14 +49,10 @@ public final class Restoration implements Workload {
         backup.unpackTo((start, end, piece) -> {
             for (int slot = start; slot < end; ) {
                 Lane lane = requireNonNull(lanes.floorEntry(slot)).getValue();
-                if (lane.batches.isEmpty()
-                        || lane.batches.getLast().stream()
-                                        .mapToLong(other -> other.bytes.size())
-                                        .sum()
-                                >= batchBytes) {
-                    lane.batches.add(new ArrayList<>());
+                if (lane.batches.isEmpty() || lane.batches.getLast().size() >= batchBytes) {
+                    lane.batches.add(new ByteWriter());
                 }
-                lane.batches.getLast().add(new Piece(start, end, new ByteWriter().raw(piece.toArray())));
+                lane.batches.getLast().raw(piece.toArray());
                 slot = lane.end;
             }
         });
@@ -70,7 +62,7 @@ public final class Restoration implements Workload {
     private void load(Lane lane, int sent) {
         if (sent < lane.batches.size()) {
             IntFunction<List<Object>> arguments =
-                    slot -> List.of(ATTEMPT, sent + 1, bytesFor(slot, lane, lane.batches.get(sent)), true);
+                    _ -> List.of(ATTEMPT, sent + 1, lane.batches.get(sent).toArray(), true);
             cluster.world()
                     .after(
                             dice.nextLong(8 * SECOND / lane.batches.size()),
@@ -87,19 +79,6 @@ public final class Restoration implements Workload {
                 compareIfDue();
             });
         }
-    }
-
-    /** The command sends every part all of it, which for many parts on a tiny queue would take minutes. */
-    private byte[] bytesFor(int slot, Lane lane, List<Piece> batch) {
-        long parts = cluster.newestMap().groups().stream()
-                .filter(part -> lane.start <= part.id() && part.id() < lane.end)
-                .count();
-        GroupPlacement group = cluster.newestMap().groupOwning(slot);
-        ByteWriter out = new ByteWriter();
-        batch.stream()
-                .filter(piece -> parts <= FEW_PARTS || (piece.start < group.end() && piece.end > group.id()))
-                .forEach(piece -> out.raw(piece.bytes.toArray()));
-        return out.toArray();
     }
 
     private void changeAll(String method, List<Object> arguments, Runnable then) {

@@ -17,6 +17,9 @@ import java.util.List;
 
 /** The main job, on a platform that kills its workers, runs them again, runs them twice at once and freezes them. */
 public final class TrainingRun implements Workload {
+    /** Each run may get a twin, so in a stalled cluster they would multiply until the stall could not be reported. */
+    private static final int MOST_RUNS = 1000;
+
     final TrainingPlan plan;
     final int rounds;
     final boolean stepKeys;
@@ -70,7 +73,7 @@ public final class TrainingRun implements Workload {
 
     /** The platform may strike just before the call leaves, while it is under way, or just after its answer. */
     void beforeCall(SimulatedWorker run) {
-        if (!finishing && dice.chance(mishapChance)) {
+        if (!finishing && runs.size() < MOST_RUNS && dice.chance(mishapChance)) {
             run.client().process().after(dice.spread(1, 200 * MILLISECOND), () -> strike(run));
         }
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +30,27 @@ class TwoNodeStoriesTest extends Story {
         b.comeOutOfRetirement();
         a.start();
         assertNoAnswerFor(20 * SECOND, send(GET));
+    }
+
+    /** Seed 114008382. For all that B knows, A has promoted the learner and gone on with that. */
+    @Test
+    void aDiskThatIsLostBesideALearnerTakesASalvageThatLosesNothing() {
+        add(5);
+        Machine newcomer = cluster.operator().join();
+        assertThat(world.runUntil(() -> !replicaOn(b).learners().isEmpty(), MINUTE))
+                .isTrue();
+        wipe(a);
+        a.start();
+        Answer read = send(GET);
+        assertNoAnswerFor(10 * SECOND, read);
+        assertThat(cluster.health().stuckGroups())
+                .anyMatch(stuck -> stuck.advice().contains("muster salvage"));
+
+        cluster.members().forEach(Machine::crash);
+        Salvaged salvaged = new Salvaged(Stream.of(a, b, newcomer)
+                .map(machine -> machine.drive().disk().copy())
+                .toList());
+        assertThat(salvaged.counter(GET.name())).isEqualTo(5);
     }
 
     @ParameterizedTest
