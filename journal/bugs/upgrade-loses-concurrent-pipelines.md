@@ -6,9 +6,6 @@
 
 **Cause.** [The replay](upgrade-loses-pipelined-writes.md) remembered only 256 KiB of refused holds, and forgot some whose `run` was still to come.
 
-**Fix.** Holds of the last two seconds are kept up to 8 MiB. One on an object that no replica could have taken for small is not kept at all.
-A group that held more than that at once can still lose some, which the README's known issue on pipelines covers.
+**Fix.** At first, holds of the last two seconds were kept up to 8 MiB. The replay now [reads ahead](upgrade-reorders-pipelines.md), and keeps none.
 
-**Cost.** Up to 8 MiB of heap for each group that has replayed such holds, which its node's budget does not count.
-
-**Test.** `WaveTest.manyLargeOldHoldsAtOnceAreAllRemembered`.
+**Test.** `OldPipelinesTest.aHoldIsFoundGrantedHoweverLongItLasted`.

@@ -10,17 +10,14 @@ has been merged into since the replica last loaded a snapshot, which nothing sto
 commands never ran. With vectors the error goes the other way: the replay granted a hold that had been refused, nothing in the log ended that
 lock, and every later call to the slot was skipped.
 
-**Fix.** For entries of 0.3.0 the estimate errs on the large side, by taking every array as merged. A hold that is refused for size is
+**First fix.** For entries of 0.3.0 the estimate errs on the large side, by taking every array as merged. A hold that is refused for size is
 remembered. If its node's `run` follows, or a `finish` in which its commands count, it had been granted, and runs then. It also takes the number
 that its lock's timer took, and undoes a lock that the replay granted behind it.
 
 **What else was tried.** The first version kept doubtful holds in an object with a timer. Each timer takes one of the group's numbers, and later
 entries name tickets and waiters by those, so every hold that really had been refused would have shifted them.
 
-**What is left.** The log shows a grant only after the fact. A call that such a hold put off is replayed before it, where it had run after it,
-and what was numbered in those milliseconds is numbered one lower. Reading ahead in the log would mend that, but only on a replica that has the
-whole log, so replicas could differ. Restoring the backup that 0.3.0 took replays nothing, and is exact.
+**What it left.** The log shows a grant only after the fact, so a call that such a hold put off was replayed before it. The replay now
+[reads ahead](upgrade-reorders-pipelines.md), and of this fix only the estimate remains.
 
-**Cost.** [Up to 8 MiB](upgrade-loses-concurrent-pipelines.md) for each group that has replayed such holds, until its next pipeline or start.
-
-**Tests.** Four in `WaveTest` on old holds. `aCallThatAnOldHoldPutOffIsReplayedAfterIt` is expected to fail.
+**Tests.** Those on old holds in `WaveTest`.

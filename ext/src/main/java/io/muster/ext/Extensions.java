@@ -5,7 +5,6 @@ import io.muster.ext.deployed.Program;
 import io.muster.ext.deployed.Programs;
 import io.muster.ext.deployed.UserCalls;
 import io.muster.ext.deployed.UserType;
-import io.muster.ext.redis.DoubtfulHolds;
 import io.muster.ext.redis.RedisCall;
 import io.muster.ext.redis.WaveCall;
 import io.muster.protocol.ByteReader;
@@ -43,8 +42,6 @@ public final class Extensions implements Extension {
     @Override
     public CallHook hookInto(Dispatcher group) {
         return new UserCalls(group, programs) {
-            private final DoubtfulHolds doubts = new DoubtfulHolds();
-
             @Override
             public boolean claims(CallView call) {
                 return RedisCall.handles(call) || (WaveCall.handles(call) && !call.isRead()) || super.claims(call);
@@ -70,7 +67,7 @@ public final class Extensions implements Extension {
                 if (RedisCall.handles(call)) {
                     return new RedisCall(group, space, key, full, replies).apply(call);
                 } else if (WaveCall.handles(call)) {
-                    WaveCall.apply(group, doubts, space, call, key, full, replies);
+                    WaveCall.apply(group, space, call, key, full, replies);
                 } else {
                     return super.apply(space, call, key, full, replies);
                 }

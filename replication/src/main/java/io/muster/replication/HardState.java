@@ -12,6 +12,9 @@ import io.muster.protocol.ByteWriter;
  * @param lost the replica is known to have lost data, and has not been refilled
  */
 public record HardState(long term, int votedFor, long commit, long trustedLineage, long trustedAfter, boolean lost) {
+    /** As a commit index, it says that the log on disk is all that there will be. */
+    public static final long ALL_COMMITTED = Long.MAX_VALUE;
+
     /** A founding replica. It is suspect like any other, since a copy of its folder may come back later. */
     public static final HardState FOUNDED = new HardState(LogPosition.BIRTH.term(), Replica.NOBODY, 0, 0, 0, false);
 

@@ -10,6 +10,7 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.api.GroupState;
 import io.muster.state.apply.Dispatcher;
 import io.muster.state.apply.Purpose;
 import io.muster.state.apply.RoomVerdict;
@@ -38,9 +39,6 @@ public final class WaveCall {
     private static final int MOST_SHOWN_BYTES = 8 << 10;
     private static final int UNDECIDED = -1;
 
-    /** No form of a value takes this many times the heap of another. */
-    private static final int MOST_ERROR_OF_ESTIMATE = 3;
-
     // A wave's intents in one slot.
     private static final String RECORD = "record";
     private static final String LOCK = "lock";
@@ -53,17 +51,8 @@ public final class WaveCall {
     private final Replies replies;
     private final ByteReader in;
     private final Wave wave;
-    private final DoubtfulHolds doubts;
 
-    private WaveCall(
-            Dispatcher group,
-            DoubtfulHolds doubts,
-            NamespaceState space,
-            long key,
-            boolean full,
-            Replies replies,
-            ByteReader in) {
-        this.doubts = doubts;
+    private WaveCall(Dispatcher group, NamespaceState space, long key, boolean full, Replies replies, ByteReader in) {
         this.group = group;
         this.space = space;
         this.full = full;
@@ -79,19 +68,10 @@ public final class WaveCall {
 
     /** Leaves the result in the host. */
     public static void apply(
-            Dispatcher group,
-            DoubtfulHolds doubts,
-            NamespaceState space,
-            CallView call,
-            long key,
-            boolean full,
-            Replies replies) {
-        if (group.host.rules().holdsByDataBytes()) {
-            doubts.clear(); // Snapshots leave them out, so no entry of this release may depend on them.
-        }
+            Dispatcher group, NamespaceState space, CallView call, long key, boolean full, Replies replies) {
         ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
         try {
-            WaveCall step = new WaveCall(group, doubts, space, key, full, replies, in);
+            WaveCall step = new WaveCall(group, space, key, full, replies, in);
             group.host.complete(step.apply(call.method().toString()));
         } catch (MalformedException e) {
             group.host.complete(Status.BAD_ARGUMENT.result("not a step of a wave: " + e.getMessage()));
@@ -103,7 +83,7 @@ public final class WaveCall {
             case "open" -> Values.result(open());
             case "hold" -> Values.result(hold());
             case "decide" -> Values.result(decide(count()));
-            case "run" -> Objects.requireNonNullElseGet(run(count(), true), this::collect);
+            case "run" -> Objects.requireNonNullElseGet(run(count()), this::collect);
             case "finish" -> finish(count());
             case "settle" -> Values.result(settle(in.upTo(Wave.ALL_SLOTS)));
             case "close" -> Values.result(remove(RECORD) != null);
@@ -140,47 +120,20 @@ public final class WaveCall {
         if (group.host.rules().holdsByDataBytes()) {
             return haveShortReplies(steps, object -> object.live.dataBytes()) && reservesRoom(steps) && lock(content);
         }
-        if (!haveShortReplies(steps, WaveCall::oldEstimate)) {
-            if (haveShortReplies(steps, object -> object.bytes() / MOST_ERROR_OF_ESTIMATE)) {
-                doubts.add(place(), wave, content, group.host.now());
-            }
-            return false;
-        }
-        doubts.granted.put(place(), wave);
-        return lock(content);
+        return (group.foreseenGrants.contains(GroupState.holdId(wave.id(), slot))
+                        || haveShortReplies(steps, WaveCall::oldEstimate))
+                && lock(content);
     }
 
     private boolean lock(byte[] content) {
         return add(LOCK, content, PATIENCE_MILLIS, wave.settle(slot));
     }
 
-    /** It errs on the large side. The log corrects a wrong refusal, but nothing in it ends a lock that never was. */
+    /** It errs on the large side, since the log shows a grant, but nothing in it ends a lock that never was. */
     private static long oldEstimate(StoredObject object) {
         return object.bytes() <= MOST_SHOWN_BYTES && object.live instanceof LiveMap map
                 ? object.bytes() + map.bytesMoreIfMerged()
                 : object.bytes();
-    }
-
-    /** The commands of a hold that the replay refused, if this step shows that it was granted. */
-    private byte @Nullable [] grantLate(int count, boolean isFromHolder) {
-        byte[] content = doubts.take(place(), wave);
-        if (content == null
-                || !(isFromHolder
-                        || Arrays.stream(PackedLongs.read(new ByteReader(content)))
-                                .anyMatch(each -> each < count))) {
-            return null;
-        }
-        // A lock's timer takes one of the group's numbers, which later entries name. One behind this hold never was.
-        Wave behind = doubts.granted.remove(place());
-        if (behind == null) {
-            lock(content);
-        }
-        remove(nameOf(LOCK, behind == null ? wave : behind));
-        return content;
-    }
-
-    private DoubtfulHolds.Place place() {
-        return new DoubtfulHolds.Place(space.generation, slot);
     }
 
     /** Held commands must run, so this is their only check. Those that fail it go alone, and can then be put off. */
@@ -243,10 +196,8 @@ public final class WaveCall {
     }
 
     /** Returns null if the slot is not held. */
-    private byte @Nullable [] run(int count, boolean isFromHolder) {
-        byte[] locked = remove(LOCK);
-        doubts.granted.remove(place(), wave);
-        byte[] content = locked == null ? grantLate(count, isFromHolder) : locked;
+    private byte @Nullable [] run(int count) {
+        byte[] content = remove(LOCK);
         if (content == null) {
             return null;
         }
@@ -262,7 +213,7 @@ public final class WaveCall {
     }
 
     private byte[] finish(int count) {
-        byte[] result = run(count, false);
+        byte[] result = run(count);
         if (result != null && count > 0) {
             add(REPLIES, result, REPLIES_KEPT_MILLIS, wave.run(slot, 0));
         }
@@ -280,7 +231,7 @@ public final class WaveCall {
     }
 
     private boolean add(String part, byte[] content, long patienceMillis, ByteWriter reminder) {
-        byte[] name = nameOf(part, wave);
+        byte[] name = nameOf(part);
         if (object(name) != null) {
             return false;
         }
@@ -295,20 +246,16 @@ public final class WaveCall {
     }
 
     private byte @Nullable [] remove(String part) {
-        return remove(nameOf(part, wave));
-    }
-
-    private byte @Nullable [] remove(byte[] name) {
-        StoredObject found = object(name);
-        if (found == null || !(found.live instanceof Intent intent)) {
+        StoredObject found = find(part);
+        if (found == null) {
             return null;
         }
-        group.host.delete(space, keyOf(name), found, replies);
-        return intent.content;
+        group.host.delete(space, keyOf(found.name), found, replies);
+        return ((Intent) found.live).content;
     }
 
     private @Nullable StoredObject find(String part) {
-        StoredObject found = object(nameOf(part, wave));
+        StoredObject found = object(nameOf(part));
         return found != null && found.live instanceof Intent ? found : null;
     }
 
@@ -316,8 +263,8 @@ public final class WaveCall {
         return space.objects.find(keyOf(name), name, 0, name.length);
     }
 
-    private byte[] nameOf(String part, Wave of) {
-        return Slots.nameIn(slot, part + "-" + Long.toHexString(of.id()));
+    private byte[] nameOf(String part) {
+        return Slots.nameIn(slot, part + "-" + Long.toHexString(wave.id()));
     }
 
     private static long keyOf(byte[] name) {

@@ -82,6 +82,11 @@ public final class Commands {
         }
     }
 
+    public static boolean hasCallsUnder(LogRules rules, Entry entry) {
+        return (entry.kind() == CALLS || entry.kind() == LAST_PIECE)
+                && Calls.read(entry).room().rules() == rules;
+    }
+
     public static byte[] split(int slot) {
         return new ByteWriter().u8(SPLIT).varint(slot).u8(MARK).toArray();
     }

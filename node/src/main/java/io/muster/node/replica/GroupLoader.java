@@ -1,5 +1,7 @@
 package io.muster.node.replica;
 
+import io.muster.node.compat.OldHolds;
+import io.muster.node.entry.Pieces;
 import io.muster.node.identity.GroupRecord;
 import io.muster.node.status.Absence;
 import io.muster.replication.Entry;
@@ -50,6 +52,7 @@ final class GroupLoader {
     private final IntSet toErase = new IntOpenHashSet();
 
     private long untrimmedBytes;
+    private @Nullable OldHolds oldHolds;
 
     /** The state that a log starts from. */
     private record Start(
@@ -100,6 +103,18 @@ final class GroupLoader {
             children.merge(id, new Start(birth, state, parent), BinaryOperator.maxBy(BY_POSITION));
         }
         return record.base() != GroupRecord.Base.NONE;
+    }
+
+    /** Of all groups together, since a split can put a hold in one log and its end in another. */
+    OldHolds oldHolds() {
+        if (oldHolds == null) {
+            OldHolds found = new OldHolds();
+            Map<Integer, Pieces> pieces = new HashMap<>();
+            contents.readEntries(entry -> found.read(
+                    new Entry(entry.term(), entry.bytes()), pieces.computeIfAbsent(entry.group(), _ -> new Pieces())));
+            oldHolds = found;
+        }
+        return oldHolds;
     }
 
     private void replay(Store.LoggedEntry entry) {
@@ -166,6 +181,9 @@ final class GroupLoader {
         GroupRecord current = hasSnapshot ? GroupRecord.of(GroupRecord.Base.SNAPSHOT, record.hardState()) : record;
         GroupReplica group = groups.add(id, current, log, start.state(), true);
         group.applier.pieces.restore(start.header().pieces());
+        if (record.hardState().commit() == HardState.ALL_COMMITTED) {
+            group.applier.readAhead.expectNoMore();
+        }
         if (start.parent() != null) {
             start.parent().dependants.add(group);
         }

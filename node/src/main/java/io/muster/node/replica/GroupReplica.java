@@ -290,8 +290,11 @@ public final class GroupReplica {
         return primary != null;
     }
 
+    /** Those that wait for later entries are left out, or they could keep those from being taken. */
     long unappliedBytes() {
-        return replica.log().bytesAfter(applier.index) - replica.log().bytesAfter(replica.commit());
+        return applier.awaitsLaterEntries()
+                ? 0
+                : replica.log().bytesAfter(applier.index) - replica.log().bytesAfter(replica.commit());
     }
 
     void replicate() {

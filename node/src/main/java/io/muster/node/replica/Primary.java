@@ -172,7 +172,9 @@ final class Primary {
             propose();
         }
         long lastIndex = group.replica.log().lastIndex();
-        if (group.appliedIndex() == lastIndex && needsClockEntry(state, now)) {
+        if (group.applier.awaitsLaterEntries()
+                ? group.commitIndex() == lastIndex
+                : group.appliedIndex() == lastIndex && needsClockEntry(state, now)) {
             proposer.proposeGathered();
         } else if (group.audit.isUrgent()
                 ? now >= lastAuditAt + auditMillis() / HASTE_WHILE_DIFFERING

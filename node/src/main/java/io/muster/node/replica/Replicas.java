@@ -1,5 +1,6 @@
 package io.muster.node.replica;
 
+import io.muster.node.compat.OldHolds;
 import io.muster.node.entry.ApplyCost;
 import io.muster.node.entry.CallRuns;
 import io.muster.node.entry.LazyState;
@@ -318,6 +319,11 @@ public final class Replicas {
 
     boolean isLoading() {
         return loader != null;
+    }
+
+    /** Only a start can read the disk. */
+    boolean diskShowsGranted(OldHolds.Hold hold) {
+        return loader != null && loader.oldHolds().showsGranted(hold);
     }
 
     /** Whether the start that is under way will make this child itself. */

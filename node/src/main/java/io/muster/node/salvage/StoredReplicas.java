@@ -72,7 +72,7 @@ public final class StoredReplicas {
         UpgradedFrom.note(UpgradedFrom.formatIn(contents.records()), family);
         records.forEach((id, record) -> {
             if (id == root || (id > root && needsParent(id))) {
-                HardState committed = new HardState(record.hardState().term(), 0, Long.MAX_VALUE, 0, 0, false);
+                HardState committed = new HardState(record.hardState().term(), 0, HardState.ALL_COMMITTED, 0, 0, false);
                 family.put(id, record.with(committed).encode());
             }
         });

@@ -6,6 +6,7 @@ import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
 import io.muster.state.records.Envelope;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,14 @@ public interface GroupState {
     /** Comes before {@link #applyOutcomes} and {@link #splitOff}, whose entries have rules but no room. */
     default void follow(LogRules rules) {
         allow(Room.UNLIMITED.under(rules));
+    }
+
+    /** Comes before an entry of release 0.3.0 that has holds of Redis pipelines, with those that its log shows were granted. */
+    void foreseeGrants(Set<Long> holdIds);
+
+    /** A wave's id is random, so no two holds share this. */
+    static long holdId(long wave, int slot) {
+        return wave ^ ((long) slot << Integer.SIZE);
     }
 
     /**

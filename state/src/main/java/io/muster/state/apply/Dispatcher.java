@@ -19,6 +19,7 @@ import io.muster.state.records.Envelope;
 import io.muster.state.records.ResultPool;
 import io.muster.state.types.StoredType;
 import io.muster.state.types.TypeTable;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ public final class Dispatcher {
     public final ObjectHost host;
     final CallHook hook;
     private final HotSampler sampler;
+
+    /** As last given to {@code GroupState.foreseeGrants}. */
+    public Set<Long> foreseenGrants = Set.of();
 
     Dispatcher(TypeTable types, GroupNamespaces namespaces, ObjectHost host, HotSampler sampler, Extension extension) {
         this.types = types;

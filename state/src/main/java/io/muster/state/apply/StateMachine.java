@@ -23,6 +23,7 @@ import io.muster.state.namespace.OpenSnapshot;
 import io.muster.state.records.Envelope;
 import io.muster.state.types.TypeTable;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each step of a group's log to the part of the state that it is for, unless the group may not serve it. */
@@ -208,6 +209,11 @@ public final class StateMachine implements GroupState {
     public void allow(Room room) {
         LogRules rules = types.follow(room.rules());
         host.account.allow(rules == room.rules() ? room : room.under(rules));
+    }
+
+    @Override
+    public void foreseeGrants(Set<Long> holdIds) {
+        dispatcher.foreseenGrants = holdIds;
     }
 
     @Override

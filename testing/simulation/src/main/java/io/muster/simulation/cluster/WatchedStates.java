@@ -17,6 +17,7 @@ import io.muster.state.records.Envelope;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -328,6 +329,12 @@ final class WatchedStates implements GroupState.Factory {
         @Override
         public void read(Envelope envelope, Replies replies) {
             state.read(envelope, replies);
+        }
+
+        @Override
+        public void foreseeGrants(Set<Long> holdIds) {
+            onTwin(other -> other.foreseeGrants(holdIds));
+            state.foreseeGrants(holdIds);
         }
 
         @Override

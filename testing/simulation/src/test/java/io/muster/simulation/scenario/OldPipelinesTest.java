@@ -1,0 +1,235 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.ext.redis.RedisCommand;
+import io.muster.ext.redis.RedisScript;
+import io.muster.ext.redis.Wave;
+import io.muster.node.entry.Commands;
+import io.muster.node.identity.GroupRecord;
+import io.muster.node.wire.Envelopes;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.Operation;
+import io.muster.protocol.Values;
+import io.muster.replication.HardState;
+import io.muster.replication.LogPosition;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Setup;
+import io.muster.state.core.Room;
+import io.muster.state.core.Slots;
+import io.muster.storage.Store;
+import io.muster.storage.StoreSettings;
+import io.muster.storage.StoreThreads;
+import io.muster.storage.log.LogStore;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The nodes start on entries of 0.3.0, with holds on a hash that a replay finds too large to hold. */
+class OldPipelinesTest extends Story {
+    private static final String HASH = "{b}hash";
+    private static final String COUNTER = "{b}count";
+    private static final int SLOT = Slots.ofName(HASH);
+    private static final Wave WAVE = new Wave(1, SLOT);
+
+    private final List<byte[]> log = new ArrayList<>();
+    private long sequence;
+
+    @Override
+    Setup setup() {
+        return new Setup(3).groups(1, 3);
+    }
+
+    @BeforeEach
+    void fillTheHash() {
+        log(operation("map", HASH, "set", "ballast", "x".repeat(9000)));
+    }
+
+    @Test
+    void aCallThatAHoldPutOffIsReplayedAfterIt() {
+        logHoldThatPutsOffACall();
+        startOn(log, log, log);
+        assertThat(count()).isEqualTo(11);
+    }
+
+    @Test
+    void soItIsOnAReplicaWhoseDiskEndsBeforeTheHoldDoes() {
+        logHoldThatPutsOffACall();
+        startOn(log, log, log.subList(0, 3));
+        cluster.compareReplicas();
+        assertThat(count()).isEqualTo(11);
+    }
+
+    @Test
+    void aHoldIsFoundGrantedHoweverLongItLasted() {
+        log(hold(WAVE));
+        for (int i = 0; i < 200; i++) {
+            log(hold(new Wave(2 + i, SLOT), "SET {b}note " + "x".repeat(45_000)));
+        }
+        log(WAVE.run(SLOT, 2));
+        startOn(log, log, log);
+        assertThat(count()).isEqualTo(10);
+    }
+
+    @Test
+    void aFinishShowsAGrantOnlyIfTheHoldsCommandsCount() {
+        Wave refused = new Wave(2, SLOT);
+        log(hold(WAVE));
+        log(finish(WAVE, 2));
+        log(hold(refused));
+        log(operation("counter", COUNTER, "add", 1));
+        log(finish(refused, 0));
+        startOn(log, log, log);
+        assertThat(count()).isEqualTo(11);
+    }
+
+    @Test
+    void stepsThatWereLoggedInPiecesAreFound() {
+        for (ByteWriter step : List.of(hold(WAVE), WAVE.run(SLOT, 2))) {
+            byte[] run = envelope(step);
+            log.add(Commands.piece(run, 0, 30));
+            log.add(Commands.asLastPiece(entry(Arrays.copyOfRange(run, 30, run.length))));
+        }
+        startOn(log, log, log.subList(0, 4));
+        assertThat(count()).isEqualTo(10);
+    }
+
+    @Test
+    void salvageKeepsTheOrderAndGoesPastAHoldThatNothingFollows() {
+        logHoldThatPutsOffACall();
+        log(hold(new Wave(2, SLOT)));
+        log(operation("counter", COUNTER, "add", 100));
+        stopAndAppend(a, log);
+
+        assertThat(new Salvaged(List.of(a.drive().disk().copy())).counter(COUNTER))
+                .isEqualTo(111);
+    }
+
+    @Test
+    @ExpectedToFail("a finish in which nothing counts is sent whether or not the hold was granted")
+    void aCallIsAlsoReplayedAfterAHoldWhoseNodeDied() {
+        log(hold(WAVE));
+        byte[] putOff = entry(envelope(operation("counter", COUNTER, "set", 1)));
+        log.add(putOff);
+        log(finish(WAVE, 0));
+        log(operation("counter", COUNTER, "set", 2));
+        log.add(putOff);
+        startOn(log, log, log);
+        assertThat(count()).isEqualTo(1);
+    }
+
+    private void logHoldThatPutsOffACall() {
+        log(hold(WAVE));
+        byte[] putOff = entry(envelope(operation("counter", COUNTER, "add", 1)));
+        log.add(putOff);
+        log(WAVE.run(SLOT, 2));
+        log.add(putOff);
+    }
+
+    private long count() {
+        var reader = cluster.connect("reader", null);
+        return resultOf(reader.follow(reader.muster().readAsync("counter", COUNTER, "get")))
+                .number();
+    }
+
+    private void startOn(List<byte[]> onA, List<byte[]> onB, List<byte[]> onC) {
+        stopAndAppend(a, onA);
+        stopAndAppend(b, onB);
+        stopAndAppend(c, onC);
+        cluster.members().forEach(Machine::start);
+        untilHealthy();
+        world.runFor(SECOND);
+    }
+
+    private static void stopAndAppend(Machine machine, List<byte[]> committed) {
+        LogPosition last = machine.running()
+                .node()
+                .replicas()
+                .iterator()
+                .next()
+                .replica
+                .log()
+                .last();
+        machine.crash();
+        Queue<Runnable> tasks = new ArrayDeque<>();
+        StoreThreads threads = new StoreThreads(tasks::add, tasks::add, tasks::add, tasks::add, e -> {
+            throw new UncheckedIOException(e);
+        });
+        Store store = new LogStore(
+                machine.drive().disk(), StoreSettings.defaults(), threads, new SplittableRandom(machine.id()));
+        GroupRecord record = GroupRecord.decode(store.load().records().get(GROUP));
+        long index = last.index();
+        for (byte[] entry : committed) {
+            store.append(GROUP, ++index, last.term(), entry);
+        }
+        HardState was = record.hardState();
+        HardState now =
+                new HardState(was.term(), was.votedFor(), index, was.trustedLineage(), was.trustedAfter(), false);
+        store.saveRecord(GROUP, record.with(now).encode());
+        store.flush();
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
+    }
+
+    private static ByteWriter hold(Wave wave) {
+        return hold(wave, "SET " + COUNTER + " 10");
+    }
+
+    private static ByteWriter hold(Wave wave, String write) {
+        List<RedisScript.Step> steps = Stream.of(write, "HGET " + HASH + " field")
+                .map(line -> line.split(" "))
+                .map(words -> new RedisScript.Step(
+                        RedisCommand.named(words[0]),
+                        Arrays.stream(words).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new)))
+                .toList();
+        return wave.hold(SLOT, new long[] {0, 1}, new RedisScript(2, false, steps));
+    }
+
+    private static ByteWriter finish(Wave wave, int count) {
+        return new ByteWriter()
+                .text(Wave.TYPE)
+                .blob(Slots.nameIn(SLOT, "wave"))
+                .text("finish")
+                .i64(wave.id())
+                .varint(wave.home())
+                .varint(count);
+    }
+
+    private static ByteWriter operation(String type, String name, String method, Object... arguments) {
+        ByteWriter out = new ByteWriter();
+        Operation.begin(out, type, name, method);
+        List.of(arguments).forEach(argument -> Values.write(out, argument));
+        return out;
+    }
+
+    private void log(ByteWriter operation) {
+        log.add(entry(envelope(operation)));
+    }
+
+    private byte[] envelope(ByteWriter operation) {
+        ByteWriter out = new ByteWriter().i32(0).i32(0).i64(0).i64(0);
+        CallHeader.named(
+                out, 0, CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT, "old".getBytes(UTF_8), ++sequence, 0);
+        Envelopes.end(out.raw(operation.toArray()), 0);
+        return out.toArray();
+    }
+
+    private static byte[] entry(byte[] envelopes) {
+        ByteWriter out =
+                new ByteWriter().u8(Commands.CALLS).varint(50).varint(0).u8(3);
+        new Room(16 << 20, 16 << 20, 16 << 20, false).write(out);
+        return out.raw(envelopes).toArray();
+    }
+}
