@@ -10,7 +10,7 @@
 filled it, since calls of that size were never held back. While a disk is low, a call of 1 MiB or more now needs four times its size in the offers.
 Otherwise it is put off for three seconds, and then only its start is logged, to be refused.
 
-The Redis port then called such a command malformed, which the independent test of the nodes' fixes found. It now answers `FULL`, as a refused transaction does, where a shorter command answers `OOM`.
+The Redis port then called such a command malformed, which the independent test of the nodes' fixes found. It now [answers `OOM`](redis-refusal-says-full.md).
 
 **Cost.** On a low disk such a call waits three seconds for its `FULL`, and a checkpoint of over about 4 MiB can get `NO_ROOM`.
 

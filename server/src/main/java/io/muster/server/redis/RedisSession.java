@@ -418,7 +418,8 @@ final class RedisSession {
     }
 
     private void fail(Status status, ByteReader message, Resp reply) {
-        reply.error(AnyCall.failure(status, message));
+        String error = AnyCall.failure(status, message);
+        reply.error(status == Status.FULL ? error.replaceFirst(status.name(), "OOM") : error);
         hasQuit |= mayYetRun(status);
     }
 

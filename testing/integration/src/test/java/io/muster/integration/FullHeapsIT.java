@@ -97,6 +97,22 @@ class FullHeapsIT extends LocalClusterFixture {
         }
     }
 
+    @Test
+    void aRedisTransactionThatIsRefusedWholeGetsTheErrorThatRedisClientsKnow() throws Exception {
+        LocalCluster cluster = start(1, new Shell(scratch).with("MUSTER_JAVA_OPTS", "-Xms64m -Xmx256m"));
+        try (Muster muster = cluster.client().deadline(DEADLINE).connect()) {
+            assertThat(burst(2200, _ -> muster.callAsync("queue", "q", "put", (Object) new byte[50_000])))
+                    .isNotEmpty();
+        }
+        int port = Address.parse(cluster.view().map().member(0).resp()).port();
+        String text = "x".repeat(60_000);
+
+        assertThat(endOfReplies(port, "MULTI\r\nSET k " + text + "\r\nEXEC\r\n"))
+                .contains("-OOM ");
+        assertThat(endOfReplies(port, "MUSTER.CALL value k set " + text + "\r\n"))
+                .contains("-FULL ");
+    }
+
     /** Each call is made or refused for want of room. Returns the numbers of the latter. */
     private static List<Integer> burst(int calls, IntFunction<CompletableFuture<?>> call) {
         List<CompletableFuture<Throwable>> failures = IntStream.range(0, calls)
