@@ -35,6 +35,6 @@ The times are within that machine's noise, but for the last. That run hashed eac
 
 ## What is left
 
-- An unnamed client's `remove` and `take` are never refused. Their results could once take twice what their items did, and are now
+- An unnamed client's `remove` and `take` are never refused, unless the `take` [must wait](bugs/waiting-takes-exhaust-full-node.md). Their results could once take twice what their items did, and are now
   [kept in chunks](bugs/dead-takers-exhaust-full-node.md).
 - A log of version 3 that holds more results, keys or splits than the heap must replay as it did.

@@ -8,6 +8,6 @@
 
 **Fix.** While a disk is low, an unnamed client's call is taken if it adds no data and at most 1 KiB of records.
 
-**Cost.** Those records, which go by themselves, are then not held to the heap's reserve either.
+**Cost.** At first those records were not held to the heap's reserve either, which [could end a node](low-disk-lifts-heap-reserve.md).
 
 **Test.** `SmallDisksStoriesTest.aCounterStillCountsWhileAnotherProgramHasFilledOneDisk`.

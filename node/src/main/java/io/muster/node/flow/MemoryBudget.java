@@ -89,7 +89,8 @@ public final class MemoryBudget {
         long sharedOut = Math.max(0, free) / SHARED_OUT_ONE_IN;
         long grantable = free - sharedOut;
         Room limits = new Room(0, Math.min(forData, grantable), grantable, condition.isDiskLow())
-                .withCapacity(freeBytes() + stateBytes);
+                .withCapacity(freeBytes() + stateBytes)
+                .withExcess(Math.max(0, -freeBytes()));
         long unclaimed = Math.max(0, grantable);
         long unheld = unclaimed;
         for (RoomOffer offer : offers) {

@@ -159,6 +159,11 @@ public enum LogRules {
         return isSince(4);
     }
 
+    /** Before, an unnamed client's {@code take} could begin to wait however full a node was. */
+    public boolean needsRoomToWait() {
+        return isSince(4);
+    }
+
     /** About the most heap that so much data takes. Before, even the largest array was taken to waste its own size. */
     public long footprint(long payloadBytes) {
         return isSince(4) ? Footprint.onAnyHeap(payloadBytes) : Footprint.atMost(payloadBytes);

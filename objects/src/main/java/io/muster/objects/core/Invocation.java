@@ -38,7 +38,10 @@ public interface Invocation extends Context {
     /** Answers with a long, without allocating. */
     void complete(long value);
 
-    /** Leaves the call waiting, and returns the number by which to wake it. Numbers rise in arrival order. */
+    /**
+     * Leaves the call waiting, and returns the number by which to wake it. Numbers rise in arrival order. A method that
+     * frees room may be refused here, so it must have changed nothing yet.
+     */
     long park();
 
     /**

@@ -377,6 +377,7 @@ public final class ObjectHost implements Invocation {
     @Override
     public long park() {
         requireMayChange();
+        account.admitWait();
         parkedAs = clocks.nextNumber;
         clocks.nextNumber += callsInOne;
         return parkedAs;

@@ -30,6 +30,9 @@ final class RoomAccount {
     /** Enough for a new client and a short result. */
     private static final int SLIGHT_RECORD_BYTES = 1 << 10;
 
+    /** Even a refusal takes a record, so an overfull node puts off a call that is so far above its client's floor. */
+    private static final int MOST_REFUSALS_WHEN_OVERFULL = 128;
+
     private static final int RESERVE_SHARES = 8;
 
     /** Larger checkpoints leave some room for those that add no more than this. */
@@ -49,6 +52,8 @@ final class RoomAccount {
     private boolean overQuota;
     private int quotaStep;
     private boolean named;
+    private boolean farAboveFloor;
+    private boolean waiting;
     private long prepaid;
     private long reserved;
     private long data;
@@ -121,6 +126,8 @@ final class RoomAccount {
         checked = false;
         overQuota = inNamespaceOverQuota;
         named = call.kind() != CallHeader.GENERATED;
+        farAboveFloor = !named && call.sequence() - call.floor() >= MOST_REFUSALS_WHEN_OVERFULL;
+        waiting = false;
         prepaid = PREPAID_PER_CALL + PREPAID_PER_BYTE * (long) (call.end() - call.operationOffset());
         data = reserved = expected = freed = refusedBytes = 0;
         records = recordBytes;
@@ -154,6 +161,14 @@ final class RoomAccount {
         check(0, 0);
         if (purpose == Purpose.ORDINARY && reserved == 0) {
             requireChargesWithinCeiling(records);
+        }
+    }
+
+    /** Throws {@link Refusal} if the call has no room to wait. It then frees nothing, and may stay for good. */
+    void admitWait() {
+        if (freeing && !named && rules().needsRoomToWait()) {
+            waiting = true;
+            check(0, 0);
         }
     }
 
@@ -292,7 +307,7 @@ final class RoomAccount {
         long charge = total - prepaid;
         if (!fits(data + moreData, total)) {
             refusedBytes = total;
-            throw shortage();
+            throw farAboveFloor && room.isOverfull() ? putOff(0) : shortage();
         }
         // A node that is past its reserve grants nothing, so calls that free room would wait for ever.
         boolean needsGrant = !checkpoint && (!freeing || data + moreData > 0);
@@ -304,6 +319,7 @@ final class RoomAccount {
     /** An unnamed client's records go by themselves, and one replica's full disk must not stop every counter. */
     private boolean isSlightOnLowDisk(long allData, long total) {
         return room.diskLow()
+                && room.excess() == 0
                 && room.forRecords() != Room.NONE.forRecords()
                 && !named
                 && allData == 0
@@ -352,7 +368,8 @@ final class RoomAccount {
         }
         if (freeing) {
             // An unnamed client's records go by themselves, so its calls can always empty a node.
-            return total <= room.forRecords() + (allData == 0 ? reserve / 2 : 0) || (!named && allData == 0);
+            return total <= room.forRecords() + (allData == 0 ? reserve / 2 : 0)
+                    || (!named && !waiting && allData == 0);
         }
         return total <= room.forRecords() - reserve / RESERVE_SHARES
                 && (allData == 0 || allData <= room.forData())

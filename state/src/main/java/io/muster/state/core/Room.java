@@ -13,9 +13,11 @@ import io.muster.protocol.ByteWriter;
  * @param forData the most that a call may add to objects; at 0 or below, the node is full
  * @param forRecords the same for records and results, which may also use a reserve
  * @param capacity what the smallest replica's node could hold if it were empty; entries before version 4 give none
+ * @param excess by how much a replica's node is past its heap's reserve, whatever its disk holds; or 0
  * @param rules those of the release that wrote the entry
  */
-public record Room(long ceiling, long forData, long forRecords, boolean diskLow, long capacity, LogRules rules) {
+public record Room(
+        long ceiling, long forData, long forRecords, boolean diskLow, long capacity, long excess, LogRules rules) {
     /** About what a number or a name adds to an object, which a full node allows as it does a counter's growth. */
     public static final int SLIGHT_BYTES = 256;
 
@@ -25,20 +27,30 @@ public record Room(long ceiling, long forData, long forRecords, boolean diskLow,
     private static final long NO_LIMIT = 1L << 61;
     private static final int DISK_LOW = 1;
     private static final int HAS_CAPACITY = 2;
+    private static final int HAS_EXCESS = 4;
     public static final Room UNLIMITED = new Room(NO_LIMIT, NO_LIMIT, NO_LIMIT, false);
 
     /** For an entry that holds only the start of a long call, which is then refused as the whole would be. */
     public static final Room NONE = new Room(0, Integer.MIN_VALUE, Integer.MIN_VALUE, true);
 
     /** Such an entry has no figures. */
-    public static final Room OF_VERSION_1 = new Room(0, 0, 0, false, NO_LIMIT, LogRules.VERSION_1);
+    public static final Room OF_VERSION_1 = new Room(0, 0, 0, false, NO_LIMIT, 0, LogRules.VERSION_1);
 
     public Room(long ceiling, long forData, long forRecords, boolean diskLow) {
-        this(ceiling, forData, forRecords, diskLow, NO_LIMIT, LogRules.CURRENT);
+        this(ceiling, forData, forRecords, diskLow, NO_LIMIT, 0, LogRules.CURRENT);
     }
 
     public Room withCapacity(long bytes) {
-        return new Room(ceiling, forData, forRecords, diskLow, bytes, rules);
+        return new Room(ceiling, forData, forRecords, diskLow, bytes, excess, rules);
+    }
+
+    public Room withExcess(long bytes) {
+        return new Room(ceiling, forData, forRecords, diskLow, capacity, bytes, rules);
+    }
+
+    /** Whether a heap is past even the reserves for checkpoints, and near the most that it can bear. */
+    public boolean isOverfull() {
+        return excess > capacity / 4;
     }
 
     /** Whether a call could get so much beside what must stay, were all else deleted. A quarter is never offered to one call. */
@@ -47,7 +59,7 @@ public record Room(long ceiling, long forData, long forRecords, boolean diskLow,
     }
 
     public Room under(LogRules otherRules) {
-        return new Room(ceiling, forData, forRecords, diskLow, capacity, otherRules);
+        return new Room(ceiling, forData, forRecords, diskLow, capacity, excess, otherRules);
     }
 
     public boolean isFull() {
@@ -63,7 +75,7 @@ public record Room(long ceiling, long forData, long forRecords, boolean diskLow,
 
     /** A task's write cannot be refused once it has been staged, so it may also take half of the reserve. */
     public Room forStagedWrites() {
-        return new Room(ceiling, (forData + forRecords) / 2, forRecords, diskLow, capacity, rules);
+        return new Room(ceiling, (forData + forRecords) / 2, forRecords, diskLow, capacity, excess, rules);
     }
 
     public Room least(Room other) {
@@ -72,11 +84,12 @@ public record Room(long ceiling, long forData, long forRecords, boolean diskLow,
                         Math.min(forData, other.forData),
                         Math.min(forRecords, other.forRecords),
                         diskLow || other.diskLow)
-                .withCapacity(Math.min(capacity, other.capacity));
+                .withCapacity(Math.min(capacity, other.capacity))
+                .withExcess(Math.max(excess, other.excess));
     }
 
     public Room withCeiling(long newCeiling) {
-        return new Room(newCeiling, forData, forRecords, diskLow).withCapacity(capacity);
+        return new Room(newCeiling, forData, forRecords, diskLow, capacity, excess, LogRules.CURRENT);
     }
 
     public Room withoutCeiling() {
@@ -85,18 +98,22 @@ public record Room(long ceiling, long forData, long forRecords, boolean diskLow,
 
     public ByteWriter write(ByteWriter out) {
         out.varint(ceiling).signed(forData).signed(forRecords);
-        int flags = diskLow ? DISK_LOW : 0;
-        return capacity == NO_LIMIT
-                ? out.u8(flags)
-                : out.u8(flags | HAS_CAPACITY).varint(capacity);
+        int flags = (diskLow ? DISK_LOW : 0) | (excess > 0 ? HAS_EXCESS : 0);
+        if (capacity == NO_LIMIT) {
+            out.u8(flags);
+        } else {
+            out.u8(flags | HAS_CAPACITY).varint(capacity);
+        }
+        return excess > 0 ? out.varint(excess) : out;
     }
 
     public static Room read(ByteReader in) {
         long ceiling = in.varint();
         long forData = in.signed();
         long forRecords = in.signed();
-        int flags = in.upTo(DISK_LOW | HAS_CAPACITY);
-        Room room = new Room(ceiling, forData, forRecords, (flags & DISK_LOW) != 0);
-        return (flags & HAS_CAPACITY) == 0 ? room : room.withCapacity(in.varint());
+        int flags = in.upTo(DISK_LOW | HAS_CAPACITY | HAS_EXCESS);
+        long capacity = (flags & HAS_CAPACITY) == 0 ? NO_LIMIT : in.varint();
+        long excess = (flags & HAS_EXCESS) == 0 ? 0 : in.varint();
+        return new Room(ceiling, forData, forRecords, (flags & DISK_LOW) != 0, capacity, excess, LogRules.CURRENT);
     }
 }

@@ -7,6 +7,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.objects.compat.LogRules;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
@@ -422,6 +424,50 @@ class RoomTest {
         }
         assertThat(result).isEqualTo(Status.FULL);
         assertThat(sequence).isGreaterThan(2);
+    }
+
+    @Test
+    void aTakeThatMustWaitNeedsRoomExceptInOldEntries() {
+        Room spent = new Room(0, -25 * MIB, -17 * MIB, false);
+        assertThat(group.call(generated(1, 1).call("queue", "q", "put", 7))).isEqualTo(1L);
+        allow(spent);
+        assertThat(group.call(generated(1, 2).call("queue", "q", "take"))).isEqualTo(7L);
+        assertThat(group.call(generated(1, 3).call("queue", "q", "take"))).isEqualTo(Status.FULL);
+
+        allow(FULL);
+        group.send(generated(2, 1).call("queue", "q", "take"));
+        allow(spent.under(LogRules.VERSION_3));
+        group.send(generated(3, 1).call("queue", "q", "take"));
+        assertThat(group.state.view().waiterCount()).isEqualTo(2);
+    }
+
+    @Test
+    void aLowDiskOnOneReplicaExcusesNoCallFromTheHeapOfAnother() {
+        Room lowDisk = new Room(PLENTY, -2 * MIB, -MIB, true);
+        Room spentHeap = new Room(PLENTY, -9 * MIB, -MIB, false).withExcess(MIB);
+        group.send(generated(1, 1).call("value", "v", "await"));
+        allow(lowDisk);
+        group.send(generated(2, 1).call("value", "v", "await"));
+        assertThat(group.state.view().waiterCount()).isEqualTo(2);
+
+        allow(Room.read(new ByteReader(lowDisk.least(spentHeap.withoutCeiling())
+                .write(new ByteWriter())
+                .toArray())));
+        assertThat(group.call(generated(3, 1).call("value", "v", "await"))).isEqualTo(Status.FULL);
+    }
+
+    @Test
+    void anOverfullNodeRecordsOnlyTheOldestRefusalsOfEachClient() {
+        allow(new Room(0, -47 * MIB, -40 * MIB, false).withCapacity(110 * MIB).withExcess(40 * MIB));
+        long before = group.state.view().bytes();
+        List<Object> ends = IntStream.rangeClosed(1, 10_000)
+                .mapToObj(i -> group.call(generated(1, i).floor(1).call("counter", "c", "add", 1)))
+                .toList();
+
+        assertThat(ends).startsWith(Status.FULL).endsWith(Status.LATER);
+        assertThat(group.state.view().bytes()).isLessThan(before + 20_000);
+        assertThat(group.call(generated(1, 10_000).floor(9_999).call("counter", "c", "add", 1)))
+                .isEqualTo(Status.FULL);
     }
 
     private static float[] ones(int length) {
