@@ -11,19 +11,14 @@ The rerun's read saw the present, and both branches counted. 0.3.0 passes both c
 **Cause.** A waiting step that is left without a recorded outcome moves every read until it is repeated or a checkpoint is saved (see
 rerun-reads-from-before-retried-step). Since open-step-moves-all-reads, it was counted where it ended, even past a checkpoint.
 
-**Fix.** In both clients, a step is left open only if no checkpoint has been begun since it was. That fixes case 1.
+**Fix.** In both clients, how a step ends no longer moves any read. [Steps and reads](../steps-and-reads.md) has the rule. An earlier fix had only kept
+a step from being left open past a checkpoint.
 
-**Cost.** A read between the end of such a step and its repeat has no position of its own, as when the step is given up before the checkpoint.
-So a rerun that skips both that read and the repeat can get the read's old result.
-
-**What is left.** Case 2 is open. Simply not moving those reads would bring back
-rerun-reads-from-before-retried-step, since the client cannot tell at the read whether the step will be repeated.
+**Cost.** rerun-reads-from-before-retried-step is open again.
 
 **What was tried.** Closing an open step at the worker's next change made the finder's script pass in both clients. It was dropped after a review: a run that
-reads after that change and then repeats the step would again leave an old result where its rerun reads. Any rule that goes by positions alone seems to
-trade one of these for the other. A group could instead note, in a read's record, which steps were open, and replay it unless the rerun has had one confirmed
-that the earlier run repeated. That has not been tried.
+reads after that change and then repeats the step would again leave an old result where its rerun reads.
 
-**Tests.** Case 1 has the trace "a step that was begun before a checkpoint is not left open after it", which both clients follow, and
-`test_a_rerun_keeps_its_reads_although_a_step_from_before_its_checkpoint_was_given_up`.
-`test_a_rerun_keeps_its_reads_although_a_step_missed_its_deadline_in_the_first_run_only` shows case 2 and is expected to fail.
+**Tests.** `ReadsAroundStepsTest.aStepMayFailInOneRunOnly`, the trace "a step that was begun before a checkpoint moves no read after it",
+`test_a_rerun_keeps_its_reads_although_a_step_from_before_its_checkpoint_was_given_up` and
+`test_a_rerun_keeps_its_reads_although_a_step_missed_its_deadline_in_the_first_run_only`.

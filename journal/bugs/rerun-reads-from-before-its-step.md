@@ -13,7 +13,7 @@ steps.
 
 **Cost.** A client keeps a number for each step since its last positional change.
 
-**Later.** step-thread-unsettles-reads and rerun-reads-from-before-retried-step narrowed this rule.
+**Later.** [Steps and reads](../steps-and-reads.md) narrowed this rule to the steps of the read's own caller.
 
 **Tests.** `RerunsTest` and `NamedClientTest.aReadAfterAStepIsANewOneWhateverTheOrderOfTheSteps`.
 

@@ -7,8 +7,11 @@ at once, and its next read gave that old size.
 
 **Cause.** A step moved later reads when it was begun, so a read that preceded its effect was recorded as following it.
 
-**Fix.** While a step has been left without a recorded outcome (see open-step-moves-all-reads), the reads that it could alter have positions of their own.
+**What was tried.** While a step had no recorded outcome, the reads that it could alter had positions of their own. That fixed this program, but caused
+open-step-moves-all-reads and given-up-step-moves-reads, which 0.3.0 did not have, so it was undone.
 
-**Cost.** Such a read gets its original result only if the step is also without an outcome at that place in the rerun.
+**Why it is open.** The rerun's calls are also those of a program that reads whether or not its step failed, and that one needs the old size. The
+rerun that repeats its reads wins, as in 0.3.0. [Steps and reads](../steps-and-reads.md) has the proof and the numbers. A worker can make the read
+between its tries with `read`, which is not recorded.
 
-**Tests.** The trace "a read of an object whose step has no outcome is not taken for one after that step".
+**Tests.** `ReadsAroundStepsTest.aReadBeforeTheRepeatOfAStepMayBeSkipped` is expected to fail.

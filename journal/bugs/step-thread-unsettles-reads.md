@@ -7,14 +7,14 @@ present, so both branches of an `if` counted. The same happened with one thread 
 
 **Cause.** Since the fix of rerun-reads-from-before-its-step, every step moved every later read, and in 0.3.0 none did.
 
-**Fix.** A step moves only the reads of its own object, unless it waits, since a wait orders its caller behind changes to any object.
+**Fix.** A step moves only its own caller's reads, and only those of its object unless it waits. [Steps and reads](../steps-and-reads.md) has the rule
+and its costs.
 
 **Cost.** If the result of a step that does not wait tells a worker that another object is ready, and its rerun skips an earlier read of
-that object, the rerun gets the earlier result, as in 0.3.0.
+that object, the rerun gets the earlier result, as in 0.3.0. So does a rerun that skips a read before another thread's step.
 
-**Tests.** The trace "a step that does not wait leaves the reads of other objects in their places".
+**Tests.** `ReadsAroundStepsTest.anotherThreadsStepMayComeAnywhere`, `test_a_rerun_keeps_its_reads_wherever_another_job_makes_its_step`, and
+the trace "a step that does not wait leaves the reads of other objects in their places".
 
-**What is left.** Another thread's step still moves a read if it waits, or is on the same object. So does any such step across the upgrade
-from 0.3.0. One run reads and then steps, and the next steps and then reads: that is one read if a thread was early, and two if the rerun
-skipped the first, and the calls are the same. Going by threads would not help, since a thread may have heard from another, and a pool runs
-both on one. `NamedClientTest` has the expected failure.
+**What is left.** Jobs that share a thread, or that all run in Java's pools or callbacks, pass for one caller. One run reads and then steps, and the next steps and
+then reads: that is one read if a job was early, and two if the rerun skipped the first. `ReadsAroundStepsTest.aPoolsStepMayOvertakeAnotherJobsRead` is expected to fail.

@@ -309,7 +309,7 @@ def test_an_arrival_keeps_its_place_whether_or_not_another_call_is_under_way(run
     assert [asyncio.run(work(False)), asyncio.run(work(True))] == [0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read during a step has the place of one after it")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rerun begins like one that repeats both reads")
 def test_a_rerun_that_skips_a_read_during_its_step_reads_from_after_that_step(run, client):
     async def work(looks_meanwhile):
         async with muster.AsyncClient(namespace=run, name="worker") as me:
@@ -324,7 +324,6 @@ def test_a_rerun_that_skips_a_read_during_its_step_reads_from_after_that_step(ru
     assert [asyncio.run(work(True)), asyncio.run(work(False))] == [1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a given-up step that waits moves every later read")
 def test_a_rerun_keeps_its_reads_although_a_step_missed_its_deadline_in_the_first_run_only(run, client):
     def work(deadline):
         with worker(run) as me:
@@ -355,3 +354,43 @@ def test_a_rerun_keeps_its_reads_although_a_step_from_before_its_checkpoint_was_
     asyncio.run(work())
     asyncio.run(work())
     assert [client.counter(name).get() for name in ("built", "refined")] == [1, 0]
+
+
+@pytest.mark.parametrize("early", [(False, True), (True, False)])
+@pytest.mark.parametrize("waits", [False, True])
+def test_a_rerun_keeps_its_reads_wherever_another_job_makes_its_step(run, client, early, waits):
+    def work(is_early):
+        with worker(run) as me, ThreadPoolExecutor(1) as pool:
+            step = me.step("other").value("ready").wait if waits else me.step("other").counter("c").add
+            jobs = [pool.submit(job) for job in [step, me.counter("c").get][:: 1 if is_early else -1]]
+            seen = [job.result() for job in jobs][is_early]
+        client.counter("c").add(10)
+        return seen
+
+    client.value("ready").set(1)
+    assert work(early[0]) == work(early[1])
+
+
+def test_a_rerun_keeps_both_reads_that_another_task_stepped_between(run):
+    async def work(is_early):
+        async def report():
+            await me.step("report").counter("c").add()
+
+        async with muster.AsyncClient(namespace=run, name="worker") as me:
+            seen = [] if is_early else [await me.counter("c").get()]
+            await asyncio.ensure_future(report())
+            while len(seen) < 2:
+                seen.append(await me.counter("c").get())
+            return seen
+
+    assert [asyncio.run(work(False)), asyncio.run(work(True))] == [[0, 1], [0, 1]]
+
+
+def test_a_chain_is_not_answered_from_before_its_callers_step(run):
+    with worker(run) as first:
+        first.counter("c").get()
+    with worker(run) as rerun:
+        rerun.step("add").counter("c").add(5)
+        with rerun.chain() as chain:
+            seen = chain.counter("c").get()
+    assert seen.result() == 5

@@ -60,13 +60,20 @@ def sections(data):
         data = data[end:]
 
 
+def describe_repeat(call):
+    repeat = call.varint()
+    return f" {repeat} {int.from_bytes(call.raw(8)[:2], 'little'):04x}" if repeat else ""
+
+
 def describe(call):
     flags, _namespace, _limit = call.byte(), call.varint(), call.varint()
     identity, stamp = "unrecorded", None
     if flags & frames.POSITIONAL == frames.POSITIONAL:
         name = call.text()
-        sequence, above_floor, count, repeat = (call.varint() for _ in range(4))
-        read = f" {repeat} {int.from_bytes(call.raw(8)[:2], 'little'):04x}" if repeat else ""
+        sequence, above_floor, count = (call.varint() for _ in range(3))
+        read = describe_repeat(call)
+        if flags & frames.AFTER_STEPS == frames.AFTER_STEPS:
+            read += f" after {call.varint()} {call.varint()}{' shared' * call.byte()}{describe_repeat(call)}"
         identity = f"{name}[{sequence - above_floor} {sequence} {count}{read}]"
     elif flags & frames.STEP == frames.STEP:
         identity = f"{call.text()}/{call.text()}"

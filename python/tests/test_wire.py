@@ -74,7 +74,7 @@ def call_frame(case):
         call.id, call.stamp = GeneratedId(bytes.fromhex(case["id"])), case["stamp"]
         call.id.floor, call.nonce = case["floor"], bytes.fromhex(case["nonce"])
     if "position" in case:
-        call.positions = (frames.position(*case["position"]),)
+        call.positions = (frames.position(*case["position"][:5], frames.PriorSteps(*case["position"][5:])),)
     return b"".join(call.frame(case["namespace"], client, 0))
 
 

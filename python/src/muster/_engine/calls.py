@@ -75,7 +75,7 @@ class Call:
     earlier_attempts = 0
     #: In program order, by place in a chain: the calls that were still to be made, and once numbered, where they stand.
     parts: Mapping[int, Part] = {}
-    positions: Mapping[int, bytes] = {}
+    positions: Mapping[int, frames.Position] = {}
     #: Whether a later request than the one that began it has taken it over.
     resumed = False
     restarted = False
@@ -240,7 +240,7 @@ class Call:
         elif self.identity == "none":
             flags, identity = frames.UNRECORDED, b""
         elif self.positions:
-            flags, identity = frames.POSITIONAL, client_name + self.positions[place]
+            flags, identity = self.positions[place].kind, client_name + self.positions[place].encoded
         elif self.step is not None:
             flags, identity = frames.STEP, client_name + self.step
         else:

@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 from .._typing import Callable
+from .._wire.frames import Position
 from .calls import Call
 from .positions import READS, Positions
 from .prerequisites import Prerequisites, link
-from .step_sums import StepSums
 
 
 class Numbering:
@@ -17,8 +17,6 @@ class Numbering:
 
     def __init__(self, floor: int, sequence: int) -> None:
         self.positions = Positions(floor, sequence)
-        #: The steps that ended with no recorded outcome. A read made meanwhile must not pass for one after them.
-        self.open_steps = StepSums()
         self.prerequisites = Prerequisites()
         #: It has been given positions, but has not been counted.
         self.open_chain: Call | None = None
@@ -88,7 +86,7 @@ class Numbering:
         if not call.positions:
             self._place(call, taken)
 
-    def _place(self, call: Call, taken: list[tuple[bytes, int]]) -> None:
+    def _place(self, call: Call, taken: list[tuple[Position, int]]) -> None:
         call.positions = {place: position for place, (position, _) in zip(call.parts, taken)}
         repeats = [(part.object_name, repeat) for part, (_, repeat) in zip(call.parts.values(), taken)]
         self.prerequisites.add(call, repeats)

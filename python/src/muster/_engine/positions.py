@@ -5,13 +5,26 @@ from __future__ import annotations
 from collections.abc import Iterable
 from functools import lru_cache
 
+from .._typing import NamedTuple
 from .._wire import frames
+from .._wire.frames import PriorSteps
 from .request import Part
 from .step_sums import StepSums
 
 READS = ("read", "watch", "renew", "release")
 _FNV_OFFSET, _FNV_PRIME = 0xCBF29CE484222325, 0x100000001B3
 _64_BITS = (1 << 64) - 1
+
+
+class _Read(NamedTuple):
+    """The last of some equal reads, with the number of the latest step that could have altered it."""
+
+    repeat: int = 0
+    steps: PriorSteps = frames.NO_STEPS
+    latest_step: int = 0
+
+
+_NO_READ = _Read()
 
 
 class Positions:
@@ -22,11 +35,13 @@ class Positions:
         #: The number of the next change.
         self.sequence = sequence
         self.changes: dict[str, int] = {}
-        self._reads: dict[tuple[bytes, int], int] = {}
+        self._reads: dict[bytes, _Read] = {}
         self._anchor = 0
         self._branch = 0
         #: Since the last change.
         self._steps: StepSums | None = None
+        #: A step counts only where it is first begun, since one run may have to repeat it and another not.
+        self._hashes_of_steps: set[int] = set()
 
     def copy_for(self, parts: Iterable[Part]) -> Positions:
         """Enough of a copy to give these their positions."""
@@ -35,15 +50,14 @@ class Positions:
         for part in parts:
             copy.changes[part.object_name] = self.changes.get(part.object_name, 0)
             if part.effect in READS:
-                read = part.operation, self._steps_before(part)
-                copy._reads[read] = self._reads.get(read, 0)
+                copy._reads[part.operation] = self._reads.get(part.operation, _NO_READ)
         return copy
 
-    def of_change(self, object_name: str, ahead: int) -> bytes:
+    def of_change(self, object_name: str, ahead: int) -> frames.Position:
         """The position of an object's next change, or of a later one, without counting it."""
         return frames.position(self.floor, self.sequence, self.changes.get(object_name, 0) + ahead, 0, 0)
 
-    def take(self, request: Part) -> tuple[bytes, int]:
+    def take(self, request: Part) -> tuple[frames.Position, int]:
         """The encoded position of the next call, and its repeat."""
         sequence, effect = self.sequence, request.effect
         count = self.changes.get(request.object_name, 0)
@@ -53,29 +67,38 @@ class Positions:
             self._steps = None
             self._anchor_at(hash_of_name(request.object_name) + count + 1 + self._branch)
             return frames.position(self.floor, sequence, count + 1, 0, 0), 0
-        steps = self._steps_before(request)
-        repeat = self._reads[request.operation, steps] = self._reads.get((request.operation, steps), 0) + 1
-        anchor = (self._anchor + steps) & _64_BITS
-        position = frames.position(self.floor, sequence, count, repeat, anchor)
+        read = self._reads[request.operation] = self._next_read(request)
+        position = frames.position(self.floor, sequence, count, read.repeat, self._anchor, read.steps)
         if effect in ("watch", "release"):
             self.waited_for(request.operation)
-        return position, repeat
+        return position, read.repeat
 
     def waited_for(self, operation: bytes) -> None:
         """Later reads are not taken for those before this wait."""
         self._anchor_at(_fnv(self._anchor ^ _FNV_OFFSET, operation))
 
-    def stepped(self, hashed: int, name: str) -> None:
-        """Moves the later reads that it could alter. Others must not move, as it may be another thread's."""
-        self._steps = self._steps or StepSums()
-        self._steps.add(hashed, name)
+    def stepped(self, hashed: int, name: str, caller: object) -> None:
+        """Its caller's later reads are not taken for those before it. Another's may come on either side in a rerun."""
+        if hashed not in self._hashes_of_steps:
+            self._hashes_of_steps.add(hashed)
+            self._steps = self._steps or StepSums()
+            self._steps.add(hashed, name, caller)
 
     def diverged(self, wait: bytes) -> None:
         """Runs that ended this wait in different ways share no later reads, even after equal changes."""
         self._branch = _fnv(self._branch ^ _FNV_OFFSET, wait)
 
-    def _steps_before(self, read: Part) -> int:
-        return (0 if self._steps is None else self._steps.bearing_on(read.object_name)) + read.open_steps * _FNV_PRIME
+    def _next_read(self, read: Part) -> _Read:
+        last = self._reads.get(read.operation, _NO_READ)
+        if self._steps is None:
+            return _Read(last.repeat + 1)
+        begun, own = self._steps.bearing_on(read.object_name, read.caller)
+        # Only the first read after a step starts a count, which then means the same whichever threads make the reads.
+        if own.latest > last.latest_step:
+            hashes, since_step = own.hashes, 1
+        else:
+            hashes, since_step = last.steps.hashes, last.steps.repeat and last.steps.repeat + 1
+        return _Read(last.repeat + 1, PriorSteps(begun.steps, own.steps, hashes, since_step), begun.latest)
 
     def _anchor_at(self, anchor: int) -> None:
         self._anchor = anchor & _64_BITS

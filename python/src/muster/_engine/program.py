@@ -11,7 +11,7 @@ from . import carried
 from .calls import Call
 from .numbering import Numbering
 from .positions import READS, hash_of_name
-from .request import ENTERED_LOOPS, Part, Request
+from .request import ENTERED_LOOPS, Request
 from .step_sums import object_of
 from .survey import Survey
 
@@ -41,7 +41,6 @@ class ProgramOrder:
         #: Calls that ended without a recorded outcome. Only repeating them lets the program go on.
         self._unsettled: dict[int, Call] = {}
         self._numbering = Numbering(1, 1)
-        self._checkpoints_begun = 0
         self._carried: carried.Carried = []
         #: The objects that were changed before the first resume, if that found no checkpoint. None until then.
         self._changed_before_resume: set[str] | None = None
@@ -98,21 +97,10 @@ class ProgramOrder:
         self._numbering.in_turn(lambda positions: positions.diverged(wait))
 
     def stepped(self, request: Request[Any]) -> None:
-        """Takes a request with a step key or a number of its own."""
+        """Takes a request with a step key or a number. How it ends may differ between runs, so that moves nothing."""
         if request.effect not in ("read", "renew") and not self._task_loops & request.loops:
-            hashed, name = _hash_of_step(request), object_of(request)
-            request.checkpoints_before = self._checkpoints_begun
-            self._numbering.in_turn(lambda positions: positions.stepped(hashed, name))
-
-    def step_left_open(self, request: Request[Any]) -> None:
-        """Its caller goes on without a recorded outcome. One that is merely under way may have ended in a rerun."""
-        # A rerun that resumes from a later checkpoint never makes the step.
-        if request.checkpoints_before == self._checkpoints_begun:
-            self._numbering.open_steps.add(_hash_of_step(request), object_of(request))
-
-    def step_settled(self, request: Request[Any]) -> None:
-        """Such a request's outcome has been recorded."""
-        self._numbering.open_steps.remove(_hash_of_step(request))
+            hashed, name, caller = _hash_of_step(request), object_of(request), request.caller
+            self._numbering.in_turn(lambda positions: positions.stepped(hashed, name, caller))
 
     def require_name(self, feature: str) -> None:
         if self.name is None:
@@ -226,7 +214,6 @@ class ProgramOrder:
         self._unsettled[call.sequence] = call
 
     def _follow(self, checkpoint: Call, floor: int) -> None:
-        self._checkpoints_begun += 1
         self._numbering = Numbering(floor, floor)
         self._numbering.prerequisites.add(checkpoint, [])
 
@@ -249,16 +236,16 @@ class ProgramOrder:
         call = Call("program order", request)
         self._calls_made = call.sequence = self._calls_made + 1
         if call.progress is None:
-            call.parts = {0: self._part_of(request)}
+            call.parts = {0: request.as_part()}
         else:
             if self._carried and request.progress is None:
                 carried.take_up(self._carried, call)
-            call.parts = {place: self._part_of(call.links[place]) for place in call.progress.remaining()}
+            call.parts = {
+                place: call.links[place].as_part()._replace(caller=request.caller)
+                for place in call.progress.remaining()
+            }
         self._numbering.add(call)
         return call
-
-    def _part_of(self, request: Request[Any]) -> Part:
-        return request.as_part(self._numbering.open_steps.bearing_on(request.object_name))
 
     def _repeated(self, request: Request[Any]) -> Call:
         numbers = sorted(self._unsettled)

@@ -41,8 +41,7 @@ class Part(NamedTuple):
     object_name: str
     effect: MethodEffect
     operation: bytes
-    #: The sum of the steps that bore on it and had been left open when it was made.
-    open_steps: int
+    caller: object
 
 
 class Request(Generic[T]):
@@ -62,10 +61,8 @@ class Request(Generic[T]):
     progress: ChainProgress | None = None
     #: Set if it does not follow from the client and the options.
     identity: Identity | None = None
-    #: Of an arrival: the thread or task that made it.
+    #: Of an arrival, or a named client's request: the thread or task that made it.
     caller: object = None
-    #: Of a step that later reads are counted from: how many checkpoints had been begun before it.
-    checkpoints_before: int | None = None
     deadline = NEVER
     wait_limit_at = NEVER
     done = False
@@ -91,8 +88,8 @@ class Request(Generic[T]):
             self._at_wait_limit = (result,)
         return self
 
-    def as_part(self, open_steps: int = 0) -> Part:
-        return Part(self.object_name, self.effect, self.operation, open_steps)
+    def as_part(self) -> Part:
+        return Part(self.object_name, self.effect, self.operation, self.caller)
 
     def finish(self, value: Any, error: Exception | None) -> None:
         self.value = value

@@ -102,7 +102,6 @@ class RequestTracker:
         if not isinstance(call, Call):
             return
         self.left_in_doubt |= call.is_named()
-        self.program.step_left_open(request)
         if call.effect == "named arrival" and call.may_have_happened():
             self.ledger.doubt(call)
         call.was_given_up = True
@@ -315,10 +314,6 @@ class RequestTracker:
     def _tell(self, request: Request[Any], call: Call, result: Result) -> None:
         if result.status in _NOT_THE_OBJECTS_ANSWER and self._repeats_arrival(call):
             call.in_doubt = True
-        if call.identity == "explicit" and outcomes.uses_up_position(call, result.status):
-            self.program.step_settled(request)
-        else:
-            self.program.step_left_open(request)
         error = outcomes.failure(call, result) if result.status else None
         is_unknown = isinstance(error, OutcomeUnknownError)
         self.left_in_doubt |= is_unknown and call.is_named()

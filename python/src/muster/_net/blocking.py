@@ -6,7 +6,6 @@ import socket
 import threading  # Its names are looked up late, since eventlet and gevent may replace them after this import.
 from time import monotonic
 
-from .._engine.effect import BY_PARTY
 from .._engine.request import Options, Request
 from .._engine.timing import NEVER
 from .._typing import TYPE_CHECKING, Any, Callable
@@ -63,7 +62,7 @@ class BlockingDriver(Driver):
     def run(self, request: Request[Any]) -> Any:
         if self._interrupted_waiter() is not None:
             raise RuntimeError(REENTERED)
-        if request.effect in BY_PARTY:
+        if self._needs_caller(request):
             request.caller = self._threads.current()
         return self._run(request)
 

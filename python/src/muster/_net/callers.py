@@ -1,4 +1,4 @@
-"""Says who is calling, so that a barrier's anonymous parties can be told apart."""
+"""Says who is calling, so that a barrier's anonymous parties, and a named worker's threads, can be told apart."""
 
 from __future__ import annotations
 

@@ -8,6 +8,7 @@ from abc import ABC, abstractmethod
 from time import monotonic, time
 from weakref import WeakSet
 
+from .._engine.effect import BY_PARTY
 from .._engine.engine import STAMP_LIFE
 from .._errors import MusterError
 from .._typing import TYPE_CHECKING, Any, Callable, Protocol
@@ -110,6 +111,9 @@ class Driver(ABC):
     def for_child(self) -> Driver:
         """Touches no lock, event loop or socket: after a fork, those are the parent's."""
         return type(self)(self.engine.successor(), self.tls)
+
+    def _needs_caller(self, request: Request[Any]) -> bool:
+        return request.effect in BY_PARTY or self.engine.tracker.program.name is not None
 
     def _turn(self, action: Callable[..., None] | None = None, *arguments: object) -> None:
         self._turns.take(self._act, action, arguments)

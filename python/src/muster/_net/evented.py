@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 from time import monotonic
 
-from .._engine.effect import BY_PARTY
 from .._engine.request import Options, Request
 from .._engine.timing import NEVER
 from .._errors import MisuseError
@@ -54,7 +53,7 @@ class AsyncioDriver(Driver):
         self._last_put_off: _Awaiter | None = None
 
     def run(self, request: Request[Any]) -> Coroutine[Any, Any, Any]:
-        if request.effect in BY_PARTY:  # Before `wait_for` can hand the coroutine to a task of its own.
+        if self._needs_caller(request):  # Before `wait_for` can hand the coroutine to a task of its own.
             request.caller = (_running_loop() and asyncio.current_task()) or self._threads.current()
         awaiter = _Awaiter()
         awaiter.coroutine = self._run(request, awaiter)

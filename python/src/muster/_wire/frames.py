@@ -20,7 +20,7 @@ SEEN = 19
 #: A frame of this length or more is sent only when the node has room for it.
 BULK_BYTES = 192 << 10
 #: The kinds of identity, as they stand in the flags.
-UNRECORDED, GENERATED, STEP, POSITIONAL, NAMED = 0, 1, 3, 34, 33
+UNRECORDED, GENERATED, STEP, POSITIONAL, AFTER_STEPS, NAMED = 0, 1, 3, 34, 35, 33
 RETRY, WITHDRAW, NONCE = 4, 16, 64
 
 _STATUSES = {status.value: status for status in Status}
@@ -77,9 +77,33 @@ def numbered(client: bytes, sequence: int, floor: int) -> bytes:
     return client + varint(sequence) + varint(sequence - floor)
 
 
-def position(floor: int, sequence: int, count: int, repeat: int, anchor: int) -> bytes:
-    numbers = b"".join(map(varint, (sequence, sequence - floor, count, repeat)))
-    return numbers + anchor.to_bytes(8, "little") if repeat else numbers
+class PriorSteps(NamedTuple):
+    """The steps that could alter a read: how many were begun, how many by its caller, and its place after those."""
+
+    begun: int = 0
+    own: int = 0
+    hashes: int = 0
+    repeat: int = 0
+
+
+class Position(NamedTuple):
+    kind: int
+    encoded: bytes
+
+
+NO_STEPS = PriorSteps()
+
+
+def position(floor: int, sequence: int, count: int, repeat: int, anchor: int, steps: PriorSteps = NO_STEPS) -> Position:
+    encoded = b"".join(map(varint, (sequence, sequence - floor, count))) + _counted_from(anchor, repeat)
+    if not steps.begun:
+        return Position(POSITIONAL, encoded)
+    counts = varint(steps.begun) + varint(steps.own) + b"\0"  # No caller is shared, as a pool's jobs are told apart.
+    return Position(AFTER_STEPS, encoded + counts + _counted_from(steps.hashes, steps.repeat))
+
+
+def _counted_from(hashed: int, repeat: int) -> bytes:
+    return varint(repeat) + hashed.to_bytes(8, "little") if repeat else b"\0"
 
 
 def target(type_name: str, object_name: str) -> bytes:

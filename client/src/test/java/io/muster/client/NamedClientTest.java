@@ -9,13 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.client.ScriptedCluster.Received;
 import io.muster.protocol.Position;
+import io.muster.protocol.PriorSteps;
 import io.muster.protocol.Status;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamedClientTest {
     private static final byte[] STATE = {20};
@@ -198,12 +198,13 @@ class NamedClientTest {
 
     @Test
     void aReadAfterAStepIsANewOneWhateverTheOrderOfTheSteps() {
-        assertThat(anchorAfter("a", "b")).isEqualTo(anchorAfter("b", "a", "b")).isNotEqualTo(anchorAfter("a"));
-        assertThat(anchorAfter("a")).isNotEqualTo(anchorAfter());
+        assertThat(positionAfter("a", "b"))
+                .isEqualTo(positionAfter("b", "a", "b"))
+                .isNotEqualTo(positionAfter("a"));
+        assertThat(positionAfter("a")).isNotEqualTo(positionAfter());
     }
 
     @Test
-    @ExpectedToFail("the client cannot tell whether the reading thread has heard from the one that waited")
     void aWaitingStepOfAnotherThreadLeavesAReadInItsPlace() {
         try (OwnThread other = new OwnThread()) {
             OwnThread.on(other, ada.step("ready").latch("go")::awaitAsync);
@@ -211,10 +212,11 @@ class NamedClientTest {
         cluster.next().answer(true);
 
         trees.getAsync();
-        assertThat(cluster.next().call().view().position().anchor()).isEqualTo(anchorAfter());
+        assertThat(cluster.next().call().view().position())
+                .isEqualTo(new Position(1, 1, 0, 1, positionAfter().anchor(), new PriorSteps(1, 0, false, 0, 0)));
     }
 
-    private static long anchorAfter(String... steps) {
+    private static Position positionAfter(String... steps) {
         ScriptedCluster nodes = new ScriptedCluster();
         Muster run = threeNodes().clientName("ada").build(nodes);
         for (String step : steps) {
@@ -222,6 +224,6 @@ class NamedClientTest {
             nodes.next().answer(1);
         }
         run.counter("trees").getAsync();
-        return nodes.next().call().view().position().anchor();
+        return nodes.next().call().view().position();
     }
 }

@@ -11,6 +11,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Position;
+import io.muster.protocol.PriorSteps;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.io.IOException;
@@ -165,6 +166,11 @@ class PublishedTracesTest {
 
     private static String describe(Position at) {
         String read = at.isChange() ? "" : " %d %04x".formatted(at.repeat(), at.anchor() & 0xFFFF);
+        PriorSteps steps = at.steps();
+        if (!steps.isEmpty()) {
+            read += " after %d %d%s".formatted(steps.begun(), steps.own(), steps.isCallerShared() ? " shared" : "");
+            read += steps.repeat() == 0 ? "" : " %d %04x".formatted(steps.repeat(), steps.sum() & 0xFFFF);
+        }
         return "[%d %d %d%s]".formatted(at.floor(), at.sequence(), at.count(), read);
     }
 

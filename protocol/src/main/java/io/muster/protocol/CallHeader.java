@@ -25,6 +25,9 @@ public final class CallHeader {
     /** What stands for {@link #POSITIONAL} in the flags. Its own number there marks version 2's, which had one more field. */
     private static final int POSITIONAL_IN_FLAGS = 6;
 
+    /** The same, for a read whose position ends with its {@link PriorSteps}. */
+    private static final int AFTER_STEPS_IN_FLAGS = 7;
+
     /** An earlier copy of this call may have reached its group. */
     public static final int RETRY = 4;
 
@@ -61,7 +64,11 @@ public final class CallHeader {
 
     static int kindIn(int flags) {
         int kind = kindBitsIn(flags);
-        return kind == POSITIONAL_IN_FLAGS ? POSITIONAL : kind;
+        return kind == POSITIONAL_IN_FLAGS || kind == AFTER_STEPS_IN_FLAGS ? POSITIONAL : kind;
+    }
+
+    static boolean hasPriorSteps(int flags) {
+        return kindBitsIn(flags) == AFTER_STEPS_IN_FLAGS;
     }
 
     static boolean isOfEarlierVersion(int flags) {
@@ -100,7 +107,8 @@ public final class CallHeader {
 
     public static void positional(
             ByteWriter out, int flags, long namespace, long waitLimitMillis, byte[] client, Position position) {
-        begin(out, POSITIONAL_IN_FLAGS, flags, namespace, waitLimitMillis);
+        int kind = position.steps().isEmpty() ? POSITIONAL_IN_FLAGS : AFTER_STEPS_IN_FLAGS;
+        begin(out, kind, flags, namespace, waitLimitMillis);
         position.write(out.blob(client));
     }
 

@@ -25,6 +25,7 @@ public final class CallView {
     private long count;
     private long repeat;
     private long anchor;
+    private PriorSteps steps = PriorSteps.NONE;
     private int operationOffset;
 
     /** A stretch of the call's bytes. */
@@ -130,9 +131,6 @@ public final class CallView {
     private void readIdentity() {
         sequence = floor = stamp = 0;
         nonce = 0;
-        if (kind > CallHeader.LAST_KIND) {
-            throw new MalformedException("the call's header is of an unknown kind");
-        }
         if (kind == CallHeader.UNRECORDED) {
             return;
         }
@@ -166,6 +164,9 @@ public final class CallView {
         anchor = repeat == 0 ? 0 : in.i64();
         if (sequence >= Position.LIMIT || ordinal < 0 || count < 0 || repeat < 0) {
             throw new MalformedException("a number in the call's position is out of range");
+        }
+        if (hasPriorSteps()) {
+            steps = PriorSteps.read(in, repeat);
         }
     }
 
@@ -263,7 +264,11 @@ public final class CallView {
 
     /** Only for a call of kind {@link CallHeader#POSITIONAL}. */
     public Position position() {
-        return new Position(floor, sequence, count, repeat, anchor);
+        return new Position(floor, sequence, count, repeat, anchor, hasPriorSteps() ? steps : PriorSteps.NONE);
+    }
+
+    public boolean hasPriorSteps() {
+        return CallHeader.hasPriorSteps(flags);
     }
 
     public Span type() {

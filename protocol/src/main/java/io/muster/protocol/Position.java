@@ -10,10 +10,15 @@ package io.muster.protocol;
  * @param count how many changes the client has made to the object, with this one
  * @param repeat 0 for a change; for a read, how often it has been made since the anchor, with this time
  * @param anchor stands for the last change or wait before a read
+ * @param steps tell a read from the equal ones that a rerun has skipped or added before its step
  */
-public record Position(long floor, long sequence, long count, long repeat, long anchor) {
+public record Position(long floor, long sequence, long count, long repeat, long anchor, PriorSteps steps) {
     /** Sequence numbers stay below this. */
     public static final long LIMIT = 1L << 62;
+
+    public Position(long floor, long sequence, long count, long repeat, long anchor) {
+        this(floor, sequence, count, repeat, anchor, PriorSteps.NONE);
+    }
 
     public boolean isChange() {
         return repeat == 0;
@@ -23,6 +28,9 @@ public record Position(long floor, long sequence, long count, long repeat, long 
         out.varint(sequence).varint(sequence - floor).varint(count).varint(repeat);
         if (!isChange()) {
             out.i64(anchor);
+        }
+        if (!steps.isEmpty()) {
+            steps.write(out);
         }
     }
 }

@@ -154,7 +154,9 @@ class PublishedVectorsTest {
 
     private static Position position(JsonNode fields) {
         long[] at = fields.valueStream().mapToLong(JsonNode::asLong).toArray();
-        return new Position(at[0], at[1], at[2], at[3], at[4]);
+        PriorSteps steps =
+                at.length == 5 ? PriorSteps.NONE : new PriorSteps((int) at[5], (int) at[6], false, at[7], at[8]);
+        return new Position(at[0], at[1], at[2], at[3], at[4], steps);
     }
 
     private static Object build(JsonNode spec) {

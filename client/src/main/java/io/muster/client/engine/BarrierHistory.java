@@ -3,8 +3,6 @@ package io.muster.client.engine;
 import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
-import java.util.concurrent.ForkJoinWorkerThread;
-import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 
 /** Which of a client's threads have been at a barrier, and when one of its parties last passed. Time counts events. */
@@ -32,7 +30,8 @@ final class BarrierHistory {
 
     /** For a request that this thread is making. */
     Arrival.Party partyOf(Request<?> request) {
-        Arrival.Party party = parties.computeIfAbsent(request.thread, key -> new Arrival.Party(isInPool()));
+        Arrival.Party party =
+                parties.computeIfAbsent(request.thread, key -> new Arrival.Party(CallingThread.isInPool()));
         party.isShared |= CallingThread.isInCallback();
         return party;
     }
@@ -70,11 +69,5 @@ final class BarrierHistory {
 
     boolean mayBePassedSince(long since) {
         return passedAt > since || hasOpenArrive();
-    }
-
-    private static boolean isInPool() {
-        String pool = ThreadPoolExecutor.class.getName();
-        return Thread.currentThread() instanceof ForkJoinWorkerThread
-                || StackWalker.getInstance().walk(stack -> stack.anyMatch(frame -> pool.equals(frame.getClassName())));
     }
 }

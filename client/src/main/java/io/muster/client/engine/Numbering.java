@@ -15,10 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Numbering {
     final Positions positions;
-
-    /** The steps that ended with no recorded outcome. A read made meanwhile must not pass for one after them. */
-    final StepSums openSteps = new StepSums();
-
     private final Prerequisites prerequisites = new Prerequisites();
     private final Deque<Runnable> turns = new ArrayDeque<>(0);
 

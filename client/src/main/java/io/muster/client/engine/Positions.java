@@ -1,9 +1,11 @@
 package io.muster.client.engine;
 
 import io.muster.protocol.Position;
+import io.muster.protocol.PriorSteps;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +20,11 @@ final class Positions {
     final long floor;
     private final ChangeNumbers changes = new ChangeNumbers();
 
+    /** A step counts only where it is first begun, since one run may have to repeat it and another not. */
+    private final Set<Long> hashesOfSteps = new HashSet<>(0);
+
     /** Since the anchor. Null if there are none, as a new map is in the cache and a kept one is not. */
-    private @Nullable Map<Read, Long> reads;
+    private @Nullable Map<EncodedOperation, Read> reads;
 
     /** Since the last change. Null if there are none. */
     private @Nullable StepSums steps;
@@ -28,13 +33,17 @@ final class Positions {
     private long anchor;
     private long branch;
 
-    record Read(EncodedOperation operation, long steps) {}
+    /** The last of some equal reads, with the number of the latest step that could have altered it. */
+    record Read(long repeat, PriorSteps steps, int latestStep) {
+        static final Read NONE = new Read(0, PriorSteps.NONE, 0);
+    }
 
     /** How things stood before a call took its position. */
     record Before(
             Request<?> request,
             long anchor,
-            @Nullable Map<Read, Long> reads,
+            @Nullable Map<EncodedOperation, Read> reads,
+            Read lastEqual,
             @Nullable StepSums steps) {}
 
     Positions(long floor) {
@@ -65,9 +74,9 @@ final class Positions {
             return position;
         }
         reads = reads == null ? new HashMap<>(2) : reads;
-        Read read = readOf(request);
-        long repeat = reads.merge(read, 1L, Long::sum);
-        Position position = new Position(floor, sequence, changes.of(object), repeat, anchor + read.steps);
+        Read read = nextRead(request);
+        reads.put(operation, read);
+        Position position = new Position(floor, sequence, changes.of(object), read.repeat, anchor, read.steps);
         if (effect == MethodEffect.WATCH || effect == MethodEffect.RELEASE) {
             waitedFor(operation.bytes());
         }
@@ -86,7 +95,7 @@ final class Positions {
     }
 
     Before before(Request<?> request) {
-        return new Before(request, anchor, reads, steps);
+        return new Before(request, anchor, reads, isChange(request) ? Read.NONE : lastEqual(request), steps);
     }
 
     /** Undoes the latest {@link #take} that has not been undone. */
@@ -99,14 +108,16 @@ final class Positions {
             changes.decrement(operation.object);
             sequence--;
         } else if (reads != null) {
-            reads.merge(readOf(before.request), -1L, Long::sum);
+            reads.put(operation, before.lastEqual);
         }
     }
 
-    /** Later reads that it could alter are not taken for those before it. Others must not move, as it may be another thread's. */
-    void stepped(long hash, String object) {
-        steps = steps == null ? new StepSums() : steps;
-        steps.add(hash, object);
+    /** Its caller's later reads are not taken for those before it. Another's may come on either side of it in a rerun. */
+    void stepped(long hash, String object, Object caller) {
+        if (hashesOfSteps.add(hash)) {
+            steps = steps == null ? new StepSums() : steps;
+            steps.add(hash, object, caller);
+        }
     }
 
     /** Later reads are not taken for those before this wait. */
@@ -135,10 +146,25 @@ final class Positions {
         return request.kind == Request.Kind.READ ? MethodEffect.READ : request.payload.current().effect;
     }
 
-    private Read readOf(Request<?> request) {
-        EncodedOperation operation = request.payload.current();
-        long begun = steps == null ? 0 : steps.bearingOn(operation.object);
-        return new Read(operation, begun + request.openSteps * FNV_PRIME);
+    private Read lastEqual(Request<?> request) {
+        return reads == null ? Read.NONE : reads.getOrDefault(request.payload.current(), Read.NONE);
+    }
+
+    private Read nextRead(Request<?> request) {
+        Read last = lastEqual(request);
+        if (steps == null) {
+            return new Read(last.repeat + 1, PriorSteps.NONE, 0);
+        }
+        String object = request.payload.current().object;
+        StepSums.Sum all = steps.bearingOn(object);
+        StepSums.Sum own = steps.bearingOn(object, request.caller);
+        // Only the first read after a step starts a count, which then means the same whichever threads make the reads.
+        boolean isFirst = own.latest() > last.latestStep;
+        long sum = isFirst ? own.hashes() : last.steps.sum();
+        long sinceStep = isFirst ? 1 : last.steps.repeat() == 0 ? 0 : last.steps.repeat() + 1;
+        boolean isShared = request.caller.equals(CallingThread.SHARED);
+        return new Read(
+                last.repeat + 1, new PriorSteps(all.count(), own.count(), isShared, sum, sinceStep), all.latest());
     }
 
     private void anchorAt(long newAnchor) {

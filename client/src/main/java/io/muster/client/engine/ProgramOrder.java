@@ -29,7 +29,6 @@ final class ProgramOrder {
 
     private CarriedChains carried = new CarriedChains();
     private Numbering numbering = new Numbering(1, 1);
-    private long checkpointsBegun;
 
     /** The objects that were changed before the first resume, if that found no checkpoint. Null until then. */
     private @Nullable Set<String> changedBeforeResume;
@@ -102,27 +101,14 @@ final class ProgramOrder {
         return numbering.goesOnPastLimit(call);
     }
 
-    /** Takes note of a call that has a step key or a number. */
+    /** Takes note of a call that has a step key or a number. How it ends may differ between runs, so that moves nothing. */
     void stepped(Request<?> request) {
         if (Positions.movesAnchor(request) && !isForTask(request)) {
             long hash = hashOfStep(request);
             String object = StepSums.objectOf(request);
-            request.checkpointsBefore = checkpointsBegun;
-            inTurn(positions -> positions.stepped(hash, object));
+            Object caller = request.caller;
+            inTurn(positions -> positions.stepped(hash, object, caller));
         }
-    }
-
-    /** Its caller goes on without a recorded outcome. One that is merely under way may have ended in a rerun. */
-    void stepLeftOpen(Request<?> request) {
-        // A rerun that resumes from a later checkpoint never makes the step.
-        if (request.checkpointsBefore == checkpointsBegun) {
-            numbering.openSteps.add(hashOfStep(request), StepSums.objectOf(request));
-        }
-    }
-
-    /** Such a call's outcome has been recorded. */
-    void stepSettled(Request<?> request) {
-        numbering.openSteps.remove(hashOfStep(request));
     }
 
     private static long hashOfStep(Request<?> request) {
@@ -238,7 +224,6 @@ final class ProgramOrder {
     }
 
     private Call beginFloor(Call save, long floor) {
-        checkpointsBegun++;
         numbering = new Numbering(floor, floor);
         numbering.follow(save);
         return save;
@@ -322,9 +307,6 @@ final class ProgramOrder {
         call.sequence = ++callsMade;
         if (call.payload instanceof Chain chain) {
             carried.resume(chain);
-        }
-        for (Request<?> part : request.parts()) {
-            part.openSteps = numbering.openSteps.bearingOn(part.payload.current().object);
         }
         numbering.add(call, request.parts());
         return call;

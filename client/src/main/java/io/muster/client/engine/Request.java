@@ -59,6 +59,10 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     final Kind kind;
     final @Nullable TaskLoop loop = TaskLoop.current();
     final Thread thread = CallingThread.current();
+
+    /** As {@link CallingThread#caller}. Only a named client tells them apart. */
+    final Object caller;
+
     private final Engine engine;
     private final Function<Object, T> convert;
     private @Nullable Supplier<T> atWaitLimit;
@@ -86,12 +90,6 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     @Nullable
     CompletableFuture<?> room;
 
-    /** In program order: the sum of the steps that bore on it and had been left open when it was made. */
-    long openSteps;
-
-    /** Of a step that later reads are counted from: how many checkpoints had been begun before it. */
-    long checkpointsBefore = -1;
-
     long deadline;
     long waitLimitAt = Time.NEVER;
 
@@ -106,6 +104,7 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
         this.options = options;
         this.kind = kind;
         this.convert = convert;
+        caller = engine.clientNameBytes() > 0 ? CallingThread.caller() : CallingThread.SHARED;
     }
 
     public Request(

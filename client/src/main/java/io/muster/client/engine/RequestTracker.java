@@ -98,7 +98,6 @@ final class RequestTracker {
         if (call == null) {
             return false;
         }
-        program.stepLeftOpen(request);
         request.detachFrom(call);
         call.payload.giveBack();
         boolean resumable = call.identity == Identity.GENERATED && request.isResumable();
@@ -309,11 +308,6 @@ final class RequestTracker {
             abandoned.answered(call, result);
         } else {
             call.inDoubt |= result.precedesObject() && abandoned.repeatsArrival(call);
-            if (call.identity == Identity.EXPLICIT && result.settles(call)) {
-                program.stepSettled(request);
-            } else {
-                program.stepLeftOpen(request);
-            }
             MusterException failure = result.failure(call);
             leftInDoubt |= call.isNamed() && failure instanceof OutcomeUnknownException;
             request.detachFrom(call);

@@ -19,6 +19,7 @@ import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
 import io.muster.state.records.CombinedMembers;
 import io.muster.state.records.Envelope;
+import io.muster.state.records.EqualReads;
 import io.muster.state.records.Refusals;
 import java.util.List;
 import java.util.Objects;
@@ -284,6 +285,9 @@ final class ExactlyOnce {
                 }
             }
             client.addRecord(record);
+            if (call.hasPriorSteps()) {
+                EqualReads.link(client, envelope, record);
+            }
             client.ran(call);
             space.clients.table.reweigh(client.key, client);
         }

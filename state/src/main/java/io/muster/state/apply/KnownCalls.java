@@ -13,6 +13,7 @@ import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
 import io.muster.state.records.Envelope;
+import io.muster.state.records.EqualReads;
 import io.muster.state.records.PositionNumbers;
 import io.muster.state.records.Refusals;
 import io.muster.state.records.SharedNumbers;
@@ -110,7 +111,7 @@ final class KnownCalls {
         if (client != null && client.findRecord(envelope.sequence(), record) && !isVacatedBy(client, envelope)) {
             return client;
         }
-        if (client != null && client.isPositional() && PositionNumbers.findLastEqualRead(client, envelope, record)) {
+        if (client != null && client.isPositional() && EqualReads.find(client, envelope, record)) {
             return client;
         }
         Clients others = clientsOfOtherKinds(envelope.call());

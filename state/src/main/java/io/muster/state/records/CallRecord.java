@@ -32,6 +32,9 @@ public final class CallRecord {
 
     static final int READ = 0x80;
 
+    /** One that had no mark, and that a rerun has shown to be of a read. */
+    static final int OLD_READ = CHANGE | READ;
+
     private static final int MARKS = CHANGE | READ;
     private static final int FINGERPRINT = 1;
     private static final int REST_FORM_AND_SLOT = 2;
@@ -80,6 +83,11 @@ public final class CallRecord {
 
     public void markAs(CallView call, LogRules rules) {
         mark = call.kind() != CallHeader.POSITIONAL || !rules.marksRecords() ? 0 : call.isChange() ? CHANGE : READ;
+    }
+
+    /** Whether it is a positional record of release 0.3.0 or earlier. */
+    boolean isOld() {
+        return mark == 0 || mark == OLD_READ;
     }
 
     /** Takes the mark from a saved byte, and returns the form. */

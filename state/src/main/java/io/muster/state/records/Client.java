@@ -149,7 +149,7 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
 
     /** How many of its records are of changes that were made, or might be. It looks at every record. */
     public long changeCount() {
-        return countRecords(record -> record.mark != CallRecord.READ && !record.isVacated());
+        return countRecords(record -> (record.mark & CallRecord.READ) == 0 && !record.isVacated());
     }
 
     long countRecords(Predicate<CallRecord> wanted) {
@@ -205,7 +205,7 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
 
     /** About what recording the call adds, apart from a long result. */
     public static long bytesOfRecord(CallView call, boolean isFirstOfClient) {
-        return (long) BYTES_PER_RECORD
+        return (call.hasPriorSteps() ? 2L : 1L) * BYTES_PER_RECORD
                 + (isFirstOfClient ? (long) OVERHEAD_BYTES + call.client().length() : 0);
     }
 

@@ -131,7 +131,7 @@ public final class Clients {
     /** So that a fence no longer counts it as a change. */
     public void markAsRead(Client client, CallRecord record) {
         snapshots.beforeChange(namespace, client);
-        record.mark = CallRecord.READ;
+        record.mark = CallRecord.OLD_READ;
         client.replaceRecord(record);
     }
 

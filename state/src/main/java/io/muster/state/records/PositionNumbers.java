@@ -20,37 +20,13 @@ public final class PositionNumbers {
         if (position.isChange()) {
             return numberOfChange(call, position.floor(), position.count());
         }
-        long hash = Hashes.chain(Hashes.chain(fingerprint, position.floor()), position.count());
-        return aboveFloors(Hashes.chain(hash, position.anchor()) + position.repeat());
+        return EqualReads.numberOf(position, fingerprint);
     }
 
     /** For the change with this count to the call's object. */
     static long numberOfChange(CallView call, long floor, long count) {
         long object = Hashes.of(call.bytes(), call.name().offset(), call.name().length());
         return aboveFloors(Hashes.chain(object, floor) + count);
-    }
-
-    /**
-     * Copies out the last equal read at this place, for a rerun that makes more of them than the run that went on to
-     * change the object. The present state would show it that change before it has made it.
-     */
-    public static boolean findLastEqualRead(Client client, Envelope envelope, CallRecord found) {
-        Position position = envelope.call().position();
-        if (position.repeat() < 2
-                || !wasMade(client, numberOfChange(envelope.call(), position.floor(), position.count() + 1), found)) {
-            return false;
-        }
-        long beforeFirst = envelope.sequence() - position.repeat();
-        long made = 0;
-        for (long notMade = position.repeat(); notMade - made > 1; ) {
-            long middle = (made + notMade) >>> 1;
-            if (wasMade(client, aboveFloors(beforeFirst + middle), found)) {
-                made = middle;
-            } else {
-                notMade = middle;
-            }
-        }
-        return made > 0 && client.findRecord(aboveFloors(beforeFirst + made), found);
     }
 
     /**
@@ -72,11 +48,7 @@ public final class PositionNumbers {
                 > 0;
     }
 
-    private static boolean wasMade(Client client, long number, CallRecord found) {
-        return client.findRecord(number, found) && !found.isVacated();
-    }
-
-    private static long aboveFloors(long hash) {
+    static long aboveFloors(long hash) {
         return Position.LIMIT | (hash & (Position.LIMIT - 1));
     }
 }

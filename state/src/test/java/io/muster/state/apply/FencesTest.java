@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.objects.compat.LogRules;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Position;
+import io.muster.protocol.PriorSteps;
 import io.muster.protocol.Status;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
@@ -119,6 +120,14 @@ class FencesTest {
     void aReadFromBeforeAnUpgradeIsNotCountedIfNoRerunRepeatsIt() {
         readBetweenTwoChangesAndUpgrade();
         assertThat(ask()).isEqualTo(changes(2));
+    }
+
+    @Test
+    void aReadAfterAStepIsNotCounted() {
+        group.call(change(1, 1, 1).add("c"));
+        Position afterStep = new Position(1, 2, 1, 1, 7, new PriorSteps(1, 1, false, 99, 1));
+        group.call(Caller.at("ada", afterStep).call("counter", "c", "get"));
+        assertThat(ask()).isEqualTo(changes(1));
     }
 
     private CallView readBetweenTwoChangesAndUpgrade() {

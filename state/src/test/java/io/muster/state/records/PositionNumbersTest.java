@@ -6,6 +6,7 @@ import io.muster.objects.compat.LogRules;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Position;
+import io.muster.protocol.PriorSteps;
 import io.muster.protocol.Status;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
@@ -43,6 +44,33 @@ class PositionNumbersTest {
         assertThat(group.call(change(1, 1).add("c"))).isEqualTo(1L);
         assertThat(group.call(change(1, 1).call("counter", "c", "add", 2))).isEqualTo(Status.CONFLICT);
         assertThat(group.call(change(2, 2).add("c"))).isEqualTo(2L);
+    }
+
+    private static CallView readAfterStep(long repeat, boolean isOwn) {
+        PriorSteps steps = isOwn ? new PriorSteps(1, 1, false, 99, repeat) : new PriorSteps(1, 0, false, 0, 0);
+        return Caller.at("ada", new Position(1, 1, 0, repeat, 7, steps)).call("counter", "c", "get");
+    }
+
+    @Test
+    void aReadAfterAStepKeepsItsResultFromBeforeAnUpgradeInEveryRerun() {
+        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_3));
+        assertThat(group.call(read(0, 1, 7))).isEqualTo(0L);
+        group.call(change(1, 1).add("c"));
+        for (int rerun = 0; rerun < 2; rerun++) {
+            group = group.restored();
+            group.state.allow(Room.UNLIMITED);
+            assertThat(group.call(readAfterStep(1, true))).isEqualTo(0L);
+            assertThat(group.call(readAfterStep(2, true))).isEqualTo(0L);
+        }
+    }
+
+    @Test
+    void aReadIsFoundAfterARestartThoughItsStepIsNowItsOwn() {
+        assertThat(group.call(readAfterStep(1, false))).isEqualTo(0L);
+        group.call(Caller.generated(1, 1).add("c"));
+        group = group.restored();
+        assertThat(group.call(readAfterStep(1, true))).isEqualTo(0L);
+        assertThat(group.call(readAfterStep(2, true))).isEqualTo(1L);
     }
 
     @Test

@@ -1,0 +1,181 @@
+package io.muster.simulation.programs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.client.Muster;
+import io.muster.protocol.CallHeader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A read must get what an earlier run got for it, or else the present value, which is new each time.
+ *
+ * <p>A run is written as its calls. {@code r1} reads the counter, {@code s1} adds to it under that step key, {@code w1} is
+ * a step that waits for another object, and {@code c} and {@code o} change the counter and another object. After a call,
+ * {@code '} puts it on a new thread, {@code ~} puts it on a pool's, and {@code !} has it refused.
+ */
+class ReadsAroundStepsTest {
+    private final DirectCluster cluster = new DirectCluster(1, 1);
+    private final Muster driver = cluster.start(null).muster;
+    private final ExecutorService pool = Executors.newFixedThreadPool(2);
+    private int workers;
+
+    @AfterEach
+    void endPool() {
+        pool.close();
+    }
+
+    @Test
+    void anotherThreadsStepMayComeAnywhere() {
+        for (String step : List.of("s0'", "w0~", "w0'!")) {
+            checkAllPairs(inserted(step, "r1 r2 s1 r3 o r4"));
+        }
+    }
+
+    @Test
+    void aStepMayFailInOneRunOnly() {
+        checkAllPairs(List.of("w1 r1 o r2 c", "w1! r1 o r2 c", "w1! r1 w1 o r2 c", "w1! r1 o w1 r2 c"));
+        checkAllPairs(List.of("s1 r1 s1 r2 c", "s1! r1 s1 r2 c", "s1! r1 s1! r2 c", "s1 r1 r2 c"));
+    }
+
+    @Test
+    void callsInOneOrderMayBeMadeOnAnyThreads() {
+        checkAllPairs(variants("r1 s1|s1' r2|r2' r3|r3~ w1|w1~ r4"));
+    }
+
+    @Test
+    void readsBeforeAnOwnStepMayBeSkipped() {
+        check("r1", "s1 r2 r3", "r1 s1 r2 r3 r4");
+        check("r1", "w1 r2");
+        check("r1 r2 s1 r3 r4", "s1 r3 r4 r5 r6");
+        check("s1 r1 w1 r2 c", "s1 w1 r2 c");
+        check("s1 r1", "s1 s2 r2");
+        check("r1 s1 c", "s1 r2 c");
+        check("r1 s1 w0' r2 c", "w0' s1 r2 c", "s1 r2 w0' c");
+        check("r1 s1 s2 r2", "s2 s1 r2");
+        check("r1~", "s1~ r2~");
+        check("r1~ s1~ r2~ c~", "s1~ r2~ c~");
+    }
+
+    @Test
+    void callersWhoseStepKeysAreAlikeDoNotShareAPlace() {
+        for (int last = 1; last <= 3; last++) {
+            check("s0 s%d r1 s%d~ s%d~ r2~".formatted(last, last % 3 + 1, (last + 1) % 3 + 1));
+        }
+    }
+
+    @Test
+    void aPoolsReadDoesNotSeeItsWorkersLaterChange() {
+        check("r1~ c~ w0~", "w0~ r1~ c~");
+        check("w0~ r1~ c~", "r1~ c~ w0~");
+        check("s1~ r1~ c~", "w0~ s1~ r1~ c~");
+    }
+
+    @Test
+    @ExpectedToFail("nothing tells the jobs of a pool apart")
+    void aPoolsStepMayOvertakeAnotherJobsRead() {
+        check("r1~ o~ w0~", "w0~ r1~ o~");
+    }
+
+    @Test
+    @ExpectedToFail("the rerun begins like one that repeats both reads")
+    void aReadBeforeTheRepeatOfAStepMayBeSkipped() {
+        check("s1! r1 s1 r2", "s1 r2");
+    }
+
+    @Test
+    @ExpectedToFail("the rerun begins like one whose other thread is early")
+    void aReadBeforeAnotherThreadsStepMayBeSkipped() {
+        check("r1 s1' r2", "s1' r2");
+    }
+
+    private static List<String> inserted(String call, String run) {
+        List<String> calls = List.of(run.split(" "));
+        return IntStream.rangeClosed(0, calls.size())
+                .mapToObj(at -> {
+                    List<String> more = new ArrayList<>(calls);
+                    more.add(at, call);
+                    return String.join(" ", more);
+                })
+                .toList();
+    }
+
+    private static List<String> variants(String choices) {
+        List<String> runs = List.of("");
+        for (String choice : List.of(choices.split(" "))) {
+            List<String> calls = List.of(choice.split("\\|"));
+            runs = runs.stream()
+                    .flatMap(run -> calls.stream().map(call -> (run + " " + call).strip()))
+                    .toList();
+        }
+        return runs;
+    }
+
+    /** The first of each pair is killed after each of its calls in turn. */
+    private void checkAllPairs(List<String> runs) {
+        for (String first : runs) {
+            List<String> calls = List.of(first.split(" "));
+            for (int made = 1; made <= calls.size(); made++) {
+                String killed = String.join(" ", calls.subList(0, made));
+                runs.forEach(second -> check(killed, second, first));
+            }
+        }
+    }
+
+    /** The test's own thread is a pool's. */
+    private void check(String... runs) {
+        CompletableFuture.runAsync(() -> play(runs), Thread::startVirtualThread).join();
+    }
+
+    private void play(String... runs) {
+        String name = "worker-" + ++workers;
+        Map<String, Object> told = new HashMap<>();
+        cluster.resultOf(driver.value("ready").setAsync(1));
+        for (String run : runs) {
+            DirectCluster.ClientProcess process = cluster.start(name);
+            for (String call : List.of(run.split(" "))) {
+                String label = call.replaceAll("\\W", "");
+                long present = cluster.resultOf(driver.counter("total").incrementAndGetAsync());
+                process.findsNoRoom = sent -> call.contains("!") && sent.kind() == CallHeader.STEP;
+                CompletableFuture<?> made = CompletableFuture.supplyAsync(
+                                () -> make(process.muster, label), threadOf(call))
+                        .join();
+                cluster.runUntil(made::isDone);
+                assertThat(made.isCompletedExceptionally()).isEqualTo(call.contains("!"));
+                if (label.startsWith("r")) {
+                    assertThat((Object) made.join())
+                            .as("%s in '%s' of %s", call, run, List.of(runs))
+                            .isEqualTo(told.computeIfAbsent(label, _ -> present));
+                }
+            }
+            process.kill();
+        }
+    }
+
+    private Executor threadOf(String call) {
+        if (call.contains("'")) {
+            return Thread::startVirtualThread;
+        }
+        return call.contains("~") ? pool : Runnable::run;
+    }
+
+    private static CompletableFuture<?> make(Muster worker, String label) {
+        return switch (label.charAt(0)) {
+            case 'r' -> worker.counter("total").getAsync();
+            case 's' -> worker.step(label).counter("total").incrementAndGetAsync();
+            case 'w' -> worker.step(label).value("ready").awaitAsync();
+            case 'c' -> worker.counter("total").incrementAndGetAsync();
+            default -> worker.counter("other").incrementAndGetAsync();
+        };
+    }
+}
