@@ -8,6 +8,7 @@ import io.muster.node.identity.KnownPeer.Challenge;
 import io.muster.node.link.Peers;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
+import io.muster.state.core.Slots;
 import io.muster.storage.Store;
 import java.util.List;
 import java.util.function.Supplier;
@@ -153,9 +154,13 @@ final class PeerVerifier {
         }
     }
 
-    /** An empty folder of a node that should hold replicas may be a stray, like any other that has yet to serve. */
+    /**
+     * An empty folder of a node that should hold replicas may be a stray, like any other that has yet to serve. While groups
+     * are short of replicas, every newcomer is about to get some.
+     */
     private boolean hasNothingToServe(KnownPeer peer, Claim claim) {
         return claim.holdsNothing()
+                && map.get().nodesOf(Slots.DIRECTORY).size() >= ClusterMap.REPLICAS
                 && map.get().groups().stream().noneMatch(group -> group.nodes().contains(peer.id));
     }
 
