@@ -310,7 +310,11 @@ public final class SeededRun {
                 giveMoreRoom();
             }
         }
-        if (!world.pollUntil(goal, 100 * MILLISECOND, end - world.now())) {
+        while (!world.pollUntil(goal, 100 * MILLISECOND, end - world.now())) {
+            end = workloads.stream().mapToLong(Workload::advancedAt).max().orElse(0) + MINUTE;
+            if (end > world.now()) {
+                continue;
+            }
             cluster.history().check(); // A wrong answer matters more, and may be the cause.
             for (Machine machine : cluster.members()) {
                 machine.replicas().forEach(replica -> world.note(machine, replica));

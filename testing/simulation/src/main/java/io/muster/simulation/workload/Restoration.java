@@ -10,8 +10,10 @@ import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Violation;
 import io.muster.state.core.Slots;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 
@@ -24,6 +26,7 @@ public final class Restoration implements Workload {
     private final Dice dice;
     private final NavigableMap<Integer, Lane> lanes = new TreeMap<>();
     private int lanesLoaded;
+    private long advancedAt;
     private boolean restored;
     private boolean finishing;
     private int compared;
@@ -61,8 +64,11 @@ public final class Restoration implements Workload {
     /** It dawdles, so that faults and snapshots come between its batches. */
     private void load(Lane lane, int sent) {
         if (sent < lane.batches.size()) {
-            IntFunction<List<Object>> arguments =
-                    _ -> List.of(ATTEMPT, sent + 1, lane.batches.get(sent).toArray(), true);
+            Set<Integer> reached = new HashSet<>();
+            IntFunction<List<Object>> arguments = slot -> {
+                advancedAt = reached.add(slot) ? cluster.world().now() : advancedAt;
+                return List.of(ATTEMPT, sent + 1, lane.batches.get(sent).toArray(), true);
+            };
             cluster.world()
                     .after(
                             dice.nextLong(8 * SECOND / lane.batches.size()),
@@ -83,6 +89,12 @@ public final class Restoration implements Workload {
 
     private void changeAll(String method, List<Object> arguments, Runnable then) {
         cluster.operator().changeGroups(0, Slots.DIRECTORY + 1, method, _ -> arguments, then);
+    }
+
+    /** Many parts on a tiny queue take minutes. A call that is made again is no advance. */
+    @Override
+    public long advancedAt() {
+        return advancedAt;
     }
 
     @Override

@@ -6,4 +6,9 @@ public interface Workload {
     void finish();
 
     boolean isFinished();
+
+    /** For work of a fixed size that can outlast any limit: when it last got further. */
+    default long advancedAt() {
+        return 0;
+    }
 }
