@@ -28,9 +28,9 @@ class LeaseReplayTest {
         group.reload();
         long again = group.retry(Caller.generated(1, calls).call("semaphore", "gpu", "acquire", 1));
 
-        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(1L);
+        assertThat(call("reacquire", "ada", RERUN, 1, 1, 1)).isEqualTo(1L);
         assertThat(call("release", 1, "ada")).isEqualTo(true);
-        assertThat(call("reacquire", "ada", RERUNS_SECOND, 2, 1)).isEqualTo(2L);
+        assertThat(call("reacquire", "ada", RERUNS_SECOND, 1, 2, 1)).isEqualTo(2L);
         assertThat(group.answer(again)).isEqualTo(WAITING);
         call("release", 2, "ada");
         assertThat(group.answer(again)).isEqualTo(3L);
@@ -44,8 +44,8 @@ class LeaseReplayTest {
         call("release", 1, "ada");
         Object others = call("acquire", 1);
 
-        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(1L);
-        long second = group.send(unnamed("reacquire", "ada", RERUNS_SECOND, 2, 1));
+        assertThat(call("reacquire", "ada", RERUN, 1, 1, 1)).isEqualTo(1L);
+        long second = group.send(unnamed("reacquire", "ada", RERUNS_SECOND, 1, 2, 1));
         assertThat(group.answer(second)).isEqualTo(WAITING);
         assertThat(group.restored().digest()).isEqualTo(group.digest());
         call("release", others);
@@ -61,12 +61,12 @@ class LeaseReplayTest {
         acquire("ada", 1, 1);
         acquire("bob", 1, 1);
 
-        long ada = group.send(unnamed("reacquire", "ada", RERUN, 1, 2));
+        long ada = group.send(unnamed("reacquire", "ada", RERUN, 1, 1, 2));
         assertThat(group.answer(ada)).as("Bob may still be reading").isEqualTo(WAITING);
-        assertThat(call("reacquire", "bob", RERUN, 2, 2)).isEqualTo(2L);
+        assertThat(call("reacquire", "bob", RERUN, 1, 2, 2)).isEqualTo(2L);
         assertThat(group.answer(ada)).isEqualTo(WAITING);
         call("release", 2, "bob");
-        assertThat(call("reacquire", "bob", RERUNS_SECOND, 4, 1)).isEqualTo(4L);
+        assertThat(call("reacquire", "bob", RERUNS_SECOND, 1, 4, 1)).isEqualTo(4L);
         assertThat(group.answer(ada)).isEqualTo(WAITING);
         call("release", 4, "bob");
         assertThat(group.answer(ada)).isEqualTo(1L);
@@ -81,8 +81,8 @@ class LeaseReplayTest {
         acquire("bob", 1, 1);
         Object others = call("acquire", 1);
 
-        long ada = group.send(unnamed("reacquire", "ada", RERUN, 1, 2));
-        long bob = group.send(unnamed("reacquire", "bob", RERUN, 2, 3));
+        long ada = group.send(unnamed("reacquire", "ada", RERUN, 1, 1, 2));
+        long bob = group.send(unnamed("reacquire", "bob", RERUN, 1, 2, 3));
         assertThat(group.answer(ada)).isEqualTo(1L);
         call("release", others);
         assertThat(group.answer(bob)).isEqualTo(WAITING);
@@ -94,8 +94,8 @@ class LeaseReplayTest {
         call("release", acquire(1), "ada");
         acquire(1);
 
-        assertThat(call("reacquire", "ada", RERUNS_SECOND, 2, 1)).isEqualTo(2L);
-        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(WAITING);
+        assertThat(call("reacquire", "ada", RERUNS_SECOND, 1, 2, 1)).isEqualTo(2L);
+        assertThat(call("reacquire", "ada", RERUN, 1, 1, 1)).isEqualTo(WAITING);
     }
 
     @Test
@@ -105,7 +105,7 @@ class LeaseReplayTest {
         acquire(1);
 
         long since = 5_000_000;
-        assertThat(call("reacquire", "ada", (since << 32) + FIRST_RUN + since, 1, 1))
+        assertThat(call("reacquire", "ada", (since << 32) + FIRST_RUN + since, 1, 1, 1))
                 .isEqualTo(WAITING);
     }
 
@@ -115,11 +115,11 @@ class LeaseReplayTest {
         call("release", acquire(1));
         group = group.restored();
 
-        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(1L);
+        assertThat(call("reacquire", "ada", RERUN, 1, 1, 1)).isEqualTo(1L);
         assertThat(call("available")).isEqualTo(1L);
 
         call("release", acquire(10), "ada");
-        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(1L);
+        assertThat(call("reacquire", "ada", RERUN, 1, 1, 1)).isEqualTo(1L);
         assertThat(call("available")).isEqualTo(0L);
     }
 
