@@ -130,7 +130,7 @@ These ran beside other work, on each hour's code. Seeds from 70,000,000 favoured
 | 61010710, 7700005 | The simulator's: a founder with no identity ignored its `--join`, which the server does not. |
 | 61058693 | A folder was rolled back, and only a node with no replicas had met its later self. Its partners accepted it, and the refusal came after a reboot, when a second disk was old. The cluster rightly refused calls. The simulator now counts such a folder as harmed until it has started over, unless its node was removed (61213884). |
 | 61312019, 61336502 | The search ran out of room among some 40 refusals by a full allreduce, each of which might have failed its round at any later time. It now first tries each only until its answer. Allowing one unknown call in a row did not help. |
-| 61344103 | **Open.** On 217af1c1, the search is undecided about an allreduce even with that change, after eight minutes. We have not shown that its history is linearizable. The next idea is to record which refusals the primary really applied, so that the search need not guess. |
+| 61344103 | On 217af1c1, the search was undecided about an allreduce even with that change, after eight minutes. It was [decided later](#earlier-seeds-traced). |
 | 70004797 | The simulator's: it judged who held a stuck group by a replica that had missed the group's move. It now asks the map too. |
 | 80020163 | A parked call held under half of a tiny reserve, so its relay was not crowded and left it there, while the next call needed more than the rest. A line for the reserve now counts as crowding. |
 | 80053373 | A wall clock jumped ahead and back round a restart, so the log held a later cluster time than the node, and the group refused every new stamp. A primary now takes up its group's time. |
@@ -179,10 +179,35 @@ semaphores, odd ones only random calls and chains, and twice as many were short 
 | 130002709, and the unfinished 110015968, 110030673 and 130005573 | The search could not decide them, and all pass on 6d980b85, which records what allreduces refused. We saw that it was an allreduce in all but 110030673. |
 | 114003939 | **A permit leaked past a clean `close`.** A rerun's `reacquire` was granted after its caller had given up. Its next one reached its limit, because another worker's rerun had overdrawn the semaphore. The client took that answer to mean that the lease was not held. See bugs/reacquire-limit-hides-held-lease.md. |
 | 113004816 | Two copies of a folder started over at once, and a bystander recorded the one that lost, since it held nothing. It then became a learner beside two voters, and its refusal left only a salvage. Such a process is [no longer recorded](bugs/wrong-folder-condemns-current-one.md). |
-| 114008382, 122001131 | **Open, the simulator's.** One of two voters lost its disk while their group had a learner. That rightly takes a salvage, but the run demands progress. |
-| 112001190, 114005603, 114009958 | **Open, the simulator's.** A sole voter was both rolled back and moved, and its replicas differ from its earlier self's. With no other node, safety is impossible. |
+| 114008382, 122001131 | The simulator's. One of two voters lost its disk while their group had a learner. That [rightly takes a salvage](#small-clusters), but the run demanded progress. |
+| 112001190, 114005603, 114009958 | The simulator's. A sole founder was [rolled back to before its first start](#small-clusters), and made a new cluster. We read the traces of the last two. |
 | 111013599, 111014671 | **Not fully traced.** A replica refused a snapshot for want of heap, again and again, and its group had no primary. That is how [stale pieces](bugs/stale-pieces-keep-snapshot-out.md) showed, but we did not try that fix on these seeds. |
 | 114010228 | Not fully traced, but it passes with [the fix for a late `NO_ROOM`](bugs/named-call-never-hears-no-room.md). Under unequal heaps and a queue of 1,621 bytes, a crowd's large merges were logged for three minutes and never ran. Each node held 53 KB, and the limit was 436 KB or more. |
-| 113004820, unfinished | **Open, and not fully traced.** The work stalled after a disk was harmed in a small group. Meanwhile the platform went on running workers twice, and had started over 10,000, so the run was too slow to reach its limit. |
+| 113004820, unfinished | The work stalled after a disk was harmed in a small group. It was [traced later](#earlier-seeds-traced). |
 
 "A chain went on after it had failed" and the clients' undocumented exceptions, which earlier runs had shown, did not come again.
+
+## Earlier seeds, traced
+
+Each was replayed on its own commit, where it failed again, and then with only the named fix applied there.
+
+| Seeds | Commit | Cause |
+|---|---|---|
+| 220002692 | 444b8ee1 | **A wrong answer**: [an old refusal answered a new wait](bugs/old-refusal-answers-a-new-wait.md). It passes with that fix. |
+| 210003364, 210004968 | 444b8ee1 | A newcomer [recorded a stray that held nothing](bugs/wrong-folder-condemns-current-one.md), and as a learner refused the true folder of one of two voters. Both pass with that rule. |
+| 210006656 | 444b8ee1 | Two groups [stuck in a swap](bugs/move-stuck-in-an-unwanted-swap.md), with none of their four voters in the plan. It passes with that fix. |
+| 210005098 | 444b8ee1 without 5c7e8cf0 and 4c54d83a | [A rare slow sync kept primaries away](bugs/rare-slow-sync-keeps-primaries-away.md). With that fix switched on once a node had run for 60 s, the story was the same for its first 55 s, and passed at 65 s. |
+| 113004820 | b34306d8 | [A second voter lost its disk during its promotion](bugs/lost-second-voter-never-refilled.md). We saw that by ending the workers' mishaps at 30 s, and it passes with that fix. |
+| 61344103 | 217af1c1 | **Linearizable.** We gave that commit [today's record of what allreduces refuse and forget](bugs/loosened-allreduce-model.md), which allows less than the old guesses. The traces agree as far as the undecided run's was written. |
+| 80043665 | a6c3c602 | **Linearizable**, by the same means, once [a gap in that record](bugs/late-round-forgotten-unseen.md) had been closed. |
+
+## Small clusters
+
+The simulator drew three cases that no run could pass. One was [a bug](bugs/lone-founder-ignores-join.md). The other two are outside the promises.
+
+**A sole founder that goes back to before its first start.** We had blamed the move that came with it, wrongly: that only let the audit tell the two lives apart. Such a folder is exactly what
+`init` leaves, so whatever starts on the first day starts on it too. The manual now lists the case, and the simulator copies no sole founder's folder before it has served.
+
+**One of two voters loses its disk beside a learner.** Half is no minority. The lost voter may have promoted the learner and gone on without the survivor, so the survivor's word is not enough.
+We weighed asking the learner too, and did not build it. A learner that is still being filled looks like one that was promoted and then lost its disk, so it could answer only in the moment before its promotion.
+The simulated operator now salvages, as `status` says, and the salvage must give every slot. That holds only if the disk really lost data. A folder that was merely refused must still recover, which is how 301010192 failed.
