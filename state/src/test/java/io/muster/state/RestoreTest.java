@@ -265,6 +265,44 @@ class RestoreTest {
         assertThat(target.state.view().bytes()).as("the old results are freed").isLessThan(100_000);
     }
 
+    @Test
+    void aRunWhoseCheckpointAnotherWentPastIsStillRefusedInAMergedGroup() {
+        Replica upper = new Replica(source.state.splitOff(Slots.COUNT / 2));
+        String counter = Replica.nameIn(false, "n");
+        for (int change = 1; change <= 5; change++) {
+            source.call(
+                    Caller.at("w-true", new Position(1, change, change, 0, 0)).add(counter));
+        }
+        upper.call(addAfterCheckpoint(true));
+        CallView repeat = Caller.at("w-true", new Position(4, 5, 1, 0, 0)).add(counter);
+        assertThat(source.call(repeat)).isEqualTo(Status.EXPIRED);
+        restore(source.state, upper.state);
+
+        assertThat(target.call(repeat)).isEqualTo(Status.SUPERSEDED);
+        assertThat(target.counter(counter)).isEqualTo(5L);
+    }
+
+    @Test
+    void aSecondAttemptLoadsAResultThatTheFirstAttemptsFloorsHadFreed() {
+        Replica upper = new Replica(source.state.splitOff(Slots.COUNT / 2));
+        String counter = Replica.nameIn(true, "n");
+        for (int worker = 0; worker < 8; worker++) { // Hashes decide which of a pair's records comes first.
+            String value = Replica.nameIn(false, "v" + worker + "-");
+            source.call(Caller.generated(1, 1 + worker).call("value", value, "set", value.repeat(200)));
+            source.call(Caller.named("n" + worker, 1).call("value", value, "await"));
+            source.call(Caller.at("p" + worker, new Position(1, 1, 1, 0, 0)).call("value", value, "await"));
+            upper.call(Caller.named("n" + worker, 4).floor(4).add(counter));
+            upper.call(Caller.at("p" + worker, new Position(4, 4, 1, 0, 0)).add(counter));
+        }
+        byte[] pieces = Pieces.inOneBatch(source.state, upper.state);
+        for (int attempt = 1; attempt <= 2; attempt++) {
+            range(target, "restore-begin", attempt, "b");
+            assertThat(range(target, "restore-load", attempt, 1, pieces, true)).isInstanceOf(Map.class);
+        }
+        range(target, "restore-finish", 2);
+        assertThat(target.counter(counter)).isEqualTo(16L);
+    }
+
     private static CallView addAfterCheckpoint(boolean upper) {
         return Caller.at("w-" + upper, new Position(4, 4, 1, 0, 0)).add(Replica.nameIn(upper, "n"));
     }

@@ -173,9 +173,13 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
         if (tag == SnapshotFormat.CLIENT) {
             client.raiseFloor(number);
             if (client.isPositional()) {
-                client.stamp = Math.max(client.stamp, SnapshotFormat.readNumber(in));
+                long stamp = SnapshotFormat.readNumber(in);
+                client.stamp = Math.max(client.stamp, stamp);
                 if (number < client.floor() && host.rules().restoresOnlyRecordsSinceCheckpoints()) {
-                    client.freeRecordsIn(slot, slot + slots); // Their group had not heard of the checkpoint.
+                    // Their group had not heard of the checkpoint. If a run went past it there, calls under its floor
+                    // were refused, and must stay so, or that run's changes would be made again.
+                    client.freeRecordsIn(slot, slot + slots);
+                    client.raiseFloor(stamp + 2);
                 }
             }
         } else if (client.mayHold(number) && !client.findRecord(number, record)) {

@@ -62,7 +62,8 @@ public final class Unpacker {
         byte[] get(long place);
     }
 
-    private record Sent(long position, int slot) {}
+    /** Of the records that a first attempt's floors freed, a second loads only the positional ones again. */
+    private record Sent(long position, int slot, boolean positional) {}
 
     private final Sink sink;
     private final Spill spill;
@@ -118,6 +119,7 @@ public final class Unpacker {
         // The item being read.
         private byte[] identity = {};
         private boolean wanted;
+        private boolean positional;
         private int slot;
         private boolean first;
         private ToLongFunction<ByteReader> weigher = _ -> 0;
@@ -187,9 +189,10 @@ public final class Unpacker {
         public void client(long generation, int kind, byte[] name, SnapshotParser.ClientNumbers numbers) {
             identity = body.varint(generation).u8(kind).blob(name).take();
             wanted = kind != CallHeader.GENERATED;
+            positional = kind == CallHeader.POSITIONAL;
             if (wanted && numbers.floor() > 0) {
                 body.u8(SnapshotFormat.CLIENT).raw(identity).varint(numbers.floor());
-                if (kind == CallHeader.POSITIONAL) {
+                if (positional) {
                     body.varint(numbers.stamp());
                 }
                 floorPlaces.add(spill.put(body.array(), 0, body.size()));
@@ -209,7 +212,7 @@ public final class Unpacker {
             }
             body.u8(SnapshotFormat.RECORD).raw(identity).varint(record.sequence).i64(record.fingerprint);
             if (record.form == CallRecord.SHARED) {
-                writeResult(new Sent(record.value, record.slot), record.mark);
+                writeResult(new Sent(record.value, record.slot, positional), record.mark);
             } else {
                 record.writeValue(body.u8(record.form | record.mark));
             }
