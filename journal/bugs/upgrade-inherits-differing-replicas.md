@@ -30,14 +30,26 @@ skipped stays there, and its timer takes a number when it rings.
 
 **Cost.** Such a cluster logs one more call for each new primary, and its tickets and waiters' numbers take up to eight bytes.
 
-**What is left.** Writes that 0.3.0 confirmed while its replicas differed are on its primary alone, and the audit can outvote that one.
-The replica is kept in an `outvoted-*` file, and `status` says that confirmed calls may be missing. The backup that 0.3.0 took before the
-upgrade restored all 36 counters. Until the audit, a call to an object that differs could also part the numbers for the rest of its
-millisecond. That was not seen.
+**Fix, for the writes that 0.3.0 confirmed.** Those are on its primary alone, but a replica that skipped one shows it: it still has the piece, or
+it replays an `apply-staged` with the wrong ticket. So each replica counts both as it applies the first `align-numbers`, and sends the count
+with its digests until all voters have once agreed. No replica yields to a state with a higher count than some voter's, majority or not. A
+primary in such a state hands over, and the others then yield to the new one in turn. On three real nodes, tasks had added 1,200 to counters
+under 0.3.0. After the audit they summed to 860 without this fix, and to 1,200 with it.
 
-Two remedies were considered and not built. Applying a piece whatever its ticket would make a late copy's writes twice. Letting the
-primary win is right only if it is the one that answered under 0.3.0, which no entry records, and after a change of primary under 0.3.0
-no replica has all the writes.
+**What else was considered.** Making a piece whose ticket is newer than any used would mend the replay itself. But it misses what a snapshot
+covers, and it would bring back writes that 0.3.0's own audit had dropped long before, which their users may have made again.
 
-**Tests.** `StagingTest.alignedReplicasGiveTheSameTicketThoughOneHasALeftoverPieceWhoseTimerRings` and `InheritedDifferenceTest`,
-whose `soDoesOneThatWasMadeBeforeTheNumbersWereAligned` is expected to fail.
+Letting the last primary of 0.3.0 win is not sound. No entry names it. The saved votes usually do, but a node that is stopped hands over
+first, so the last term's primary may never have answered anybody, and only the last vote is kept. Nor is its disk its memory: a restart
+after a restore, or after a pipeline, could change a primary's state and leave its followers' right.
+
+**What is left.** Other differences leave no such trace once snapshots cover them. Take disks on which A has one state and B and C another,
+with B elected last. In one history A answered and handed over as it was stopped. In another B answered throughout, and A went wrong as a
+follower. Reads are not logged, so nothing that is kept tells them apart, and any choice is wrong in one. The majority's stands.
+If two primaries of 0.3.0 each made writes that the other skipped, no replica has them all.
+
+Until the audit, a primary that skipped writes answers without them. The count is not saved, so it is lost if a node takes a snapshot and
+restarts before the audit, and the majority then stands. `salvage` does not use it.
+
+**Tests.** `StagingTest.alignedReplicasGiveTheSameTicketThoughOneHasALeftoverPieceWhoseTimerRings`, `AuditTallyTest` and
+`InheritedDifferenceTest`, whose `soDoesAnyOtherChangeThatOnlyThePrimaryMade` is expected to fail.

@@ -5,6 +5,7 @@ import io.muster.node.env.Lane;
 import io.muster.node.link.Topic;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.Membership;
+import io.muster.state.api.GroupState;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +18,8 @@ final class DigestAudit {
     private static final Logger LOG = LoggerFactory.getLogger(DigestAudit.class);
     private static final long ASK_EVERY_MILLIS = 1000;
 
-    // What a message holds after its group. The first two are followed by an index and a finding.
+    // What a message holds after its group. The first two are followed by an index, a finding and a count of unmade
+    // pieces.
     private static final int DIGEST = 0;
     private static final int FAULTS = 1;
     private static final int REQUEST = 2;
@@ -31,6 +33,8 @@ final class DigestAudit {
 
     private long confirmedFaults;
     private boolean differs;
+    private boolean hasAgreed;
+    private boolean discredited;
     private boolean requested;
     private long nextRequestAt;
 
@@ -53,6 +57,10 @@ final class DigestAudit {
             if (replacement.hasBegun()) {
                 return;
             }
+            // Once all have agreed, the upgrade says nothing about a difference.
+            long unmade = ofFaults || hasAgreed
+                    ? GroupState.NOT_COUNTED
+                    : group.state().unmadePiecesAtUpgrade();
             for (int node : group.replica.log().membership().everyone()) {
                 if (node != services.self()) {
                     services.peers()
@@ -60,17 +68,18 @@ final class DigestAudit {
                             .varint(group.id)
                             .u8(ofFaults ? FAULTS : DIGEST)
                             .varint(index)
-                            .i64(finding);
+                            .i64(finding)
+                            .signed(unmade);
                 }
             }
-            count(services.self(), index, finding);
+            count(services.self(), index, finding, unmade);
         }
 
-        void count(int node, long index, long finding) {
+        void count(int node, long index, long finding, long unmade) {
             if (index > tally.index) {
                 tally = new AuditTally(index);
             }
-            if (index == tally.index && tally.add(node, finding)) {
+            if (index == tally.index && tally.add(node, finding, unmade)) {
                 noteDifference();
                 Long own = tally.findingOf(services.self());
                 if (index == appliedAt && own != null) {
@@ -92,10 +101,14 @@ final class DigestAudit {
             } else if (!ofFaults
                     && tally.hasHeardAll(group.replica.log().membership().voters())) {
                 differs = false;
+                hasAgreed = true;
             }
         }
 
         private void judge(Long own) {
+            if (!ofFaults && tally.hasHeardAll(voters)) {
+                discredited = tally.discredits(own, voters);
+            }
             if (tally.outvotes(services.self(), voters, primary)) {
                 replacement.begin(ofFaults && own > confirmedFaults);
             } else if (ofFaults && own.equals(tally.majority(voters))) {
@@ -115,6 +128,11 @@ final class DigestAudit {
     /** Whether any two replicas have differed since all the voters last agreed. */
     boolean differs() {
         return differs;
+    }
+
+    /** Whether a peer has writes that this replica skipped under an earlier release. That one should lead. */
+    boolean isDiscredited() {
+        return discredited;
     }
 
     /** Whether answers may be given from a state that has had so many exceptions. Others may be this replica's alone. */
@@ -163,10 +181,10 @@ final class DigestAudit {
     }
 
     /** What a peer has found, or its request for an audit. */
-    record Message(int kind, long index, long finding) {
+    record Message(int kind, long index, long finding, long unmade) {
         static Message read(ByteReader in) {
             int kind = in.upTo(REQUEST);
-            return kind == REQUEST ? new Message(kind, 0, 0) : new Message(kind, in.varint(), in.i64());
+            return kind == REQUEST ? new Message(kind, 0, 0, 0) : new Message(kind, in.varint(), in.i64(), in.signed());
         }
     }
 
@@ -174,7 +192,7 @@ final class DigestAudit {
         if (message.kind == REQUEST) {
             requested = true;
         } else {
-            (message.kind == FAULTS ? faults : digests).count(from, message.index, message.finding);
+            (message.kind == FAULTS ? faults : digests).count(from, message.index, message.finding, message.unmade);
         }
     }
 }

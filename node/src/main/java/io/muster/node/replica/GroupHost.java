@@ -189,7 +189,8 @@ final class GroupHost implements ReplicaHost {
 
     @Override
     public boolean isImpaired() {
-        return services.states().codeOutage() != null;
+        GroupReplica group = groups.find(id);
+        return services.states().codeOutage() != null || (group != null && group.audit.isDiscredited());
     }
 
     @Override

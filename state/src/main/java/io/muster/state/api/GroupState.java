@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * state was restored from a snapshot on the way. One thread owns it. No call's bytes can make it throw.
  */
 public interface GroupState {
+    long NOT_COUNTED = -1;
+
     /** The first slot owned, which is the group's id. */
     int start();
 
@@ -38,6 +40,12 @@ public interface GroupState {
     static long holdId(long wave, int slot) {
         return wave ^ ((long) slot << Integer.SIZE);
     }
+
+    /**
+     * How many pieces of tasks' writes were unmade when this copy applied the first entry after an upgrade, or {@link
+     * #NOT_COUNTED} if it did not apply that. It is not replicated: a replica that counts more than its peer has skipped some.
+     */
+    long unmadePiecesAtUpgrade();
 
     /**
      * Begins a log entry: moves the group's clock on, ends waits whose limits have passed and forgets a bounded number

@@ -72,6 +72,9 @@ public final class Staging {
     /** At the last search, which a state that is new to this replica has yet to have. It is not replicated. */
     private boolean foundAbandonedBatches = true;
 
+    /** Since this state was loaded. It is not replicated. */
+    private long wrongTickets;
+
     Staging(TypeTable types, GroupNamespaces namespaces, ObjectHost host, Dispatcher dispatcher) {
         this.types = types;
         this.namespaces = namespaces;
@@ -130,9 +133,11 @@ public final class Staging {
                 return CommonResults.NULL;
             }
             if (call.method().is(APPLY_BYTES)) {
-                return staged.ticket == arguments.integer("TICKET")
-                        ? apply(space, key, found, replies)
-                        : CommonResults.NULL;
+                if (staged.ticket == arguments.integer("TICKET")) {
+                    return apply(space, key, found, replies);
+                }
+                wrongTickets++;
+                return CommonResults.NULL;
             }
             host.delete(space, key, found, replies);
             return CommonResults.NULL;
@@ -294,6 +299,17 @@ public final class Staging {
                 space.objects.reweigh(waits.key, waits.object);
             }
         }
+    }
+
+    /** One that was skipped before the last snapshot is still there, and one that was then discarded had a wrong ticket. */
+    long unmadePieces() {
+        long pieces = wrongTickets;
+        for (NamespaceState space : namespaces.all()) {
+            for (Waits waits : space.room.byObject()) {
+                pieces += waits.object.live instanceof StagedWrites ? 1 : 0;
+            }
+        }
+        return pieces;
     }
 
     /** Both kinds belong to objects that have timers, and arise only when one rings or is restored. */

@@ -51,6 +51,7 @@ public final class StateMachine implements GroupState {
     private final Staging staging;
     private final StateView view;
     private final Prefetcher prefetcher = new Prefetcher();
+    private long unmadePiecesAtUpgrade = NOT_COUNTED;
 
     public StateMachine(
             int start, int end, TypeTable types, GroupNamespaces namespaces, Gate gate, Extension extension) {
@@ -94,7 +95,11 @@ public final class StateMachine implements GroupState {
             envelope.answer(staging.run(envelope, full, replies), replies);
         } else if (RangeMethods.handles(call)) {
             host.letGo();
+            boolean wereAligned = clocks.areNumbersAligned();
             envelope.answer(rangeMethods(envelope).apply(call, host.account.refusesRestore(full), replies), replies);
+            if (!wereAligned && clocks.areNumbersAligned()) {
+                unmadePiecesAtUpgrade = staging.unmadePieces();
+            }
         } else if (call.kind() != CallHeader.UNRECORDED) {
             once.apply(envelope, full, replies);
         } else if (call.isSystem()) {
@@ -214,6 +219,11 @@ public final class StateMachine implements GroupState {
     @Override
     public void foreseeGrants(Set<Long> holdIds) {
         dispatcher.foreseenGrants = holdIds;
+    }
+
+    @Override
+    public long unmadePiecesAtUpgrade() {
+        return unmadePiecesAtUpgrade;
     }
 
     @Override

@@ -97,9 +97,13 @@ public final class GroupClocks {
         nextNumber = Math.max(nextNumber, FIRST_ALIGNED_NUMBER + now * ALIGNED_NUMBERS_PER_MILLI);
     }
 
+    public boolean areNumbersAligned() {
+        return nextNumber >= FIRST_ALIGNED_NUMBER;
+    }
+
     /** Comes after timers have rung, since one that only some replicas have takes a number there. */
     public void keepNumbersAligned() {
-        if (nextNumber >= FIRST_ALIGNED_NUMBER) {
+        if (areNumbersAligned()) {
             alignNumbers();
         }
     }

@@ -9,6 +9,7 @@ import io.muster.protocol.Status;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
 import io.muster.state.api.AbandonedBatch;
+import io.muster.state.api.GroupState;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import java.util.List;
@@ -91,6 +92,18 @@ class StagingTest extends StagingStory {
                 })
                 .toList();
         assertThat(tickets.getFirst()).isInstanceOf(Long.class).isEqualTo(tickets.getLast());
+    }
+
+    @Test
+    void aPieceThatWasSkippedAndThenDiscardedCountsAsUnmadeAtTheUpgrade() {
+        apply((Long) stage(write("counter", "add", 1)) + 1);
+        replica.call(Caller.logged().call("$range", SLOT, Staging.DISCARD, BATCH, 0));
+        assertThat(replica.state.unmadePiecesAtUpgrade()).isEqualTo(GroupState.NOT_COUNTED);
+
+        replica.call(Caller.logged().call("$range", SLOT, OperatorMethods.ALIGN_NUMBERS));
+        stage(write("counter", "add", 2));
+        replica.call(Caller.logged().call("$range", SLOT, OperatorMethods.ALIGN_NUMBERS));
+        assertThat(replica.state.unmadePiecesAtUpgrade()).isEqualTo(1);
     }
 
     @Test

@@ -338,6 +338,11 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
+        public long unmadePiecesAtUpgrade() {
+            return state.unmadePiecesAtUpgrade();
+        }
+
+        @Override
         public void allow(Room room) {
             onTwin(other -> other.allow(room));
             if (room.isFull()) {
