@@ -11,7 +11,8 @@ say whether it is of a read, so it counts as a change.
 
 **Fix.** A restore frees the records that came from a group whose floor is below the worker's highest. It sends the floors twice, so that
 the highest is known in whatever order they come. When a rerun repeats a read that an earlier release recorded, the read goes through the
-log once, and its record is marked.
+log once, and its record is marked. So are those of the equal reads that followed it, which have the next numbers and the same fingerprint,
+since a rerun that polls may do so fewer times.
 
 **Still open.** An old read that the rerun has not repeated still counts, as do the old records that an earlier release's restore kept. The
 checkpoint is then refused until the worker has had room to reach its next usual one.
@@ -19,9 +20,12 @@ checkpoint is then refused until the worker has had room to reach its next usual
 **What else was considered.** Leaving old records out of the count could let a change run twice. A change's number can be traced back to the
 hash of its object's name, and compared with the record's slot, but that takes a change for a read if the name has a `{tag}`. Trying the
 names of the group's objects misses those that were deleted. Comparing the highest numbers misses a rerun that has added a change.
+The highest number of an old change would bound how many there are, but only if a single run made them, and nothing records that. A read's
+number can be checked only with its anchor, which no record keeps. So an old read that no rerun names cannot be told from a change to an
+object that has since been deleted, and a wrong guess would run that change twice.
 
 **Cost.** A restore sends each floor twice, and the first replay of an old read is logged.
 
 **Tests.** `RestoreTest.recordsOfAGroupThatHadNotHeardOfACheckpointAreNotCountedAsLaterChanges` and
-`FencesTest.aReadFromBeforeAnUpgradeIsNotCountedOnceARerunHasRepeatedIt`.
+`FencesTest.aReadFromBeforeAnUpgradeIsNotCountedOnceARerunHasRepeatedIt`, with `norAreTheEqualReadsThatFollowedIt`.
 `FencesTest.aReadFromBeforeAnUpgradeIsNotCountedIfNoRerunRepeatsIt` is expected to fail.

@@ -128,11 +128,16 @@ public final class Clients {
         }
     }
 
-    /** So that a fence no longer counts it as a change. */
+    /** So that a fence no longer counts it as a change, nor the equal reads after it, of which a rerun may make fewer. */
     public void markAsRead(Client client, CallRecord record) {
         snapshots.beforeChange(namespace, client);
-        record.mark = CallRecord.OLD_READ;
-        client.replaceRecord(record);
+        long fingerprint = record.fingerprint;
+        do {
+            record.mark = CallRecord.OLD_READ;
+            client.replaceRecord(record);
+        } while (client.findRecord(PositionNumbers.aboveFloors(record.sequence + 1), record)
+                && record.mark == 0
+                && record.fingerprint == fingerprint);
     }
 
     public long nextReview() {

@@ -116,6 +116,19 @@ class FencesTest {
     }
 
     @Test
+    void norAreTheEqualReadsThatFollowedIt() {
+        CallView read = readBetweenTwoChangesAndUpgrade();
+        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_3));
+        for (int repeat = 2; repeat <= 4; repeat++) {
+            group.call(Caller.at("ada", new Position(1, 2, 1, repeat, 7)).call("counter", "c", "get"));
+        }
+        group.state.allow(Room.UNLIMITED);
+
+        group.call(read);
+        assertThat(ask()).isEqualTo(changes(2));
+    }
+
+    @Test
     @ExpectedToFail("a record of 0.3.0 does not say whether it is of a read")
     void aReadFromBeforeAnUpgradeIsNotCountedIfNoRerunRepeatsIt() {
         readBetweenTwoChangesAndUpgrade();
