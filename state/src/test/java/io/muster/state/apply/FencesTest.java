@@ -12,6 +12,7 @@ import io.muster.state.Replica;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -117,15 +118,18 @@ class FencesTest {
 
     @Test
     void norAreTheEqualReadsThatFollowedIt() {
-        CallView read = readBetweenTwoChangesAndUpgrade();
+        List<CallView> polls = IntStream.rangeClosed(1, 4)
+                .mapToObj(repeat ->
+                        Caller.at("ada", new Position(1, 2, 1, repeat, 7)).call("counter", "c", "get"))
+                .toList();
         group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_3));
-        for (int repeat = 2; repeat <= 4; repeat++) {
-            group.call(Caller.at("ada", new Position(1, 2, 1, repeat, 7)).call("counter", "c", "get"));
-        }
+        group.call(change(1, 1, 1).add("c"));
+        polls.forEach(group::call);
         group.state.allow(Room.UNLIMITED);
+        assertThat(ask()).isEqualTo(changes(5));
 
-        group.call(read);
-        assertThat(ask()).isEqualTo(changes(2));
+        group.call(polls.getFirst());
+        assertThat(ask()).isEqualTo(changes(1));
     }
 
     @Test
