@@ -2,6 +2,7 @@ package io.muster.types;
 
 import io.muster.client.types.Contract;
 import io.muster.client.types.Guard;
+import io.muster.ext.deployed.OutcomeMaker;
 import io.muster.ext.deployed.Program;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
@@ -89,7 +90,13 @@ final class Implementation {
         // Initial values are stored like any others, since a later version may have different ones.
         byte[] after = instance.save();
         requireWithin("the object's fields", after, MAX_STATE_BYTES);
-        return new Outcome(result, Arrays.equals(after, state) ? state : after);
+        if (Arrays.equals(after, state)) {
+            return new Outcome(result, state);
+        }
+        // Storing initial values, or the same ones in this version's form, is no change that the wait made.
+        boolean onlyWatched = signature.blocking()
+                && Arrays.equals(after, fields.restore(construct(), state).save());
+        return new Outcome(onlyWatched ? OutcomeMaker.markedAsWatch(result) : result, after);
     }
 
     private static @Nullable Object[] decode(Contract.Signature signature, ByteReader in) {

@@ -15,6 +15,7 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,12 +32,17 @@ import org.jspecify.annotations.Nullable;
 final class StoredFields {
     private record StoredField(Field field, Conversion conversion) {}
 
+    /** After a field's name, it marks that a method has given the field another order than its initial value has. */
+    private static final String REORDERED = " reordered";
+
     private final Map<String, StoredField> fields = new TreeMap<>();
     private final Map<String, Long> addedIn;
     private final long lastAddedIn;
 
     /** Of the state that is being read. */
     private long knewThrough;
+
+    private @Nullable InitialValues initialValues;
 
     StoredFields(Class<?> type, Map<String, Long> addedIn) {
         this.addedIn = addedIn;
@@ -86,8 +92,11 @@ final class StoredFields {
             values.put(in.text(), Values.read(in));
         }
         knewThrough = in.hasMore() ? in.varint() : 0;
-        values.keySet().removeIf(name -> !fields.containsKey(name) || isForgotten(name));
-        return new Instance(constructed, values);
+        values.keySet().removeIf(this::isForgotten);
+        if (initialValues == null) {
+            initialValues = new InitialValues(constructed);
+        }
+        return new Instance(constructed, initialValues, values);
     }
 
     /** Whether what the state has under this name is of an earlier field, which was dropped. */
@@ -99,24 +108,31 @@ final class StoredFields {
     final class Instance {
         final Object object;
 
-        private final Map<Field, Order> initialOrders = new LinkedHashMap<>();
+        private final Map<Field, Order> initialOrders = new HashMap<>();
         private final Set<Field> tied = new HashSet<>();
 
-        private Instance(Object object, Map<String, @Nullable Object> values) throws IllegalAccessException {
+        private Instance(Object object, InitialValues initial, Map<String, @Nullable Object> values)
+                throws IllegalAccessException {
             this.object = object;
+            Map<Field, @Nullable Object> constructed = new HashMap<>();
             for (StoredField stored : fields.values()) {
-                Order order = Order.of(stored.field.get(object));
-                if (order != null) {
-                    initialOrders.put(stored.field, order);
-                }
+                constructed.put(stored.field, stored.field.get(object));
                 if (values.containsKey(stored.field.getName())) {
                     set(stored, values.get(stored.field.getName()));
                 }
             }
-            // Last, since a comparator may read other fields.
-            for (Map.Entry<Field, Order> initial : initialOrders.entrySet()) {
-                if (values.containsKey(initial.getKey().getName())) {
-                    sort(initial.getKey(), initial.getValue());
+            for (Field field : initial.inOrderOfNeed()) {
+                Order order = Order.of(constructed.get(field));
+                if (order != null) {
+                    initialOrders.put(field, order);
+                }
+                if (values.containsKey(field.getName()) && !values.containsKey(field.getName() + REORDERED)) {
+                    if (order != null) {
+                        sort(field, order);
+                    }
+                    if (initial.isReferredTo(field) && !tied.contains(field)) {
+                        field.set(object, InitialValues.refill(constructed.get(field), field.get(object)));
+                    }
                 }
             }
         }
@@ -165,6 +181,9 @@ final class StoredFields {
                 } catch (IllegalArgumentException e) {
                     throw blame(stored.field, e);
                 }
+                if (isReordered(stored.field)) {
+                    Values.write(out.bool(true).text(stored.field.getName() + REORDERED), true);
+                }
             }
             out.bool(false);
             return (lastAddedIn == 0 ? out : out.varint(lastAddedIn)).toArray();
@@ -173,21 +192,17 @@ final class StoredFields {
         /** The initial order is left out, as the constructor gives it again. */
         private @Nullable Object toStore(Field field) throws IllegalAccessException {
             Object value = field.get(object);
-            Order order = Order.of(value);
             Order initial = initialOrders.get(field);
-            if (value == null || initial == null) {
+            if (value == null || initial == null || !initial.equals(Order.of(value))) {
                 return value;
-            } else if (initial.equals(order)) {
-                return value instanceof Map<?, ?> map
-                        ? new LinkedHashMap<>(map)
-                        : new ArrayList<>((Collection<?>) value);
             }
-            boolean unsortedOfItsKind =
-                    value instanceof Map || (value instanceof Set && initial.kind() == Order.Kind.SET);
-            if (!tied.contains(field) && (order == null ? !unsortedOfItsKind : initial.comparator() != null)) {
-                throw new IllegalArgumentException("it must keep the order of its initial value");
-            }
-            return value;
+            return value instanceof Map<?, ?> map ? new LinkedHashMap<>(map) : new ArrayList<>((Collection<?>) value);
+        }
+
+        private boolean isReordered(Field field) throws IllegalAccessException {
+            Object value = field.get(object);
+            Order initial = initialOrders.get(field);
+            return value != null && initial != null && !tied.contains(field) && !initial.equals(Order.of(value));
         }
     }
 

@@ -17,9 +17,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -49,6 +51,7 @@ public final class Conversion {
     // The kinds of stored collection that have no Order.
     private static final String DISTINCT = "DISTINCT";
     private static final String LISTED = "LISTED";
+    private static final String STACKED = "STACKED";
 
     private final Class<?> declared;
     private final Function<Object, Object> encode;
@@ -115,6 +118,9 @@ public final class Conversion {
                 return place.isStored() ? map.keepingOrder() : map;
             }
         } else if (type instanceof Class<?> plain) {
+            if (plain == Object.class && place.isStored()) {
+                return new Conversion(plain, Conversion::requireNaturalOrders, Function.identity());
+            }
             return plain.isRecord() ? ofRecord(plain, place) : ofSimple(plain);
         }
         throw unsupported(type);
@@ -168,6 +174,9 @@ public final class Conversion {
     /** A collection whose declared type does not tell its kind is stored in a map, under that kind's name. */
     private Conversion keepingKind() {
         Function<Object, Object> marking = items -> {
+            if (Order.LIFO_QUEUE.isInstance(items)) {
+                return Map.of(STACKED, encode.apply(items));
+            }
             Order order = Order.of(requireStandard(items));
             if (order == null
                     && !(declared.isAssignableFrom(ArrayList.class)
@@ -183,11 +192,12 @@ public final class Conversion {
             String kind = (String) marked.keySet().iterator().next();
             Collection<?> plain =
                     (Collection<?>) decode.apply(marked.values().iterator().next());
-            Object items = kind.equals(LISTED)
-                    ? plain
-                    : kind.equals(DISTINCT)
-                            ? new LinkedHashSet<>(plain)
-                            : Order.named(kind).fill(plain);
+            Object items = switch (kind) {
+                case LISTED -> plain;
+                case DISTINCT -> new LinkedHashSet<>(plain);
+                case STACKED -> Collections.asLifoQueue(new ArrayDeque<>(plain));
+                default -> Order.named(kind).fill(plain);
+            };
             return declared.isInstance(items) ? items : plain; // A later version may declare another kind.
         });
     }
@@ -206,6 +216,18 @@ public final class Conversion {
                 value -> value instanceof List<?> pair && pair.size() == 2 && pair.get(0) instanceof String name
                         ? Order.named(name).fill(decode.apply(pair.get(1)))
                         : decode.apply(value));
+    }
+
+    /** What is declared as an Object is stored as a plain value, which has no place for an order. */
+    private static Object requireNaturalOrders(Object value) {
+        Order order = Order.of(value);
+        if (order != null && order.comparator() != null) {
+            throw new IllegalArgumentException("an order cannot be stored in an Object: declare the map's own type");
+        }
+        if ((value instanceof Map<?, ?> map ? map.values() : value) instanceof Collection<?> items) {
+            items.stream().filter(Objects::nonNull).forEach(Conversion::requireNaturalOrders);
+        }
+        return value;
     }
 
     /** A container comes back as one of the JDK's, without whatever its own class added. */

@@ -1,6 +1,7 @@
 package io.muster.client.types;
 
 import io.muster.protocol.Values;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -8,6 +9,7 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
@@ -31,6 +33,9 @@ public record Order(Kind kind, @Nullable Comparator<Object> comparator) {
         MAP
     }
 
+    static final Class<?> LIFO_QUEUE =
+            Collections.asLifoQueue(new ArrayDeque<>()).getClass();
+
     private static final String REVERSED = "-reversed";
 
     /** Null unless it sorts itself. */
@@ -43,11 +48,25 @@ public record Order(Kind kind, @Nullable Comparator<Object> comparator) {
         } else if (container instanceof SortedMap<?, ?> map) {
             return of(Kind.MAP, (Comparator<Object>) map.comparator());
         }
+        // A wrapper, as from Collections.synchronizedSet, shows its order only here.
+        if ((container instanceof Map<?, ?> map ? map.keySet() : container) instanceof Set<?> keys
+                && keys.spliterator().hasCharacteristics(Spliterator.SORTED)) {
+            return of(container instanceof Map ? Kind.MAP : Kind.SET, (Comparator<Object>)
+                    keys.spliterator().getComparator());
+        }
         return container instanceof EnumSet ? of(Kind.SET, null) : null;
     }
 
     private static Order of(Kind kind, @Nullable Comparator<Object> comparator) {
         return new Order(kind, Comparator.naturalOrder().equals(comparator) ? null : comparator);
+    }
+
+    /** Whether copying a stored container's contents into another keeps their order. Any map is stored in natural order. */
+    public static boolean areAlike(@Nullable Object container, @Nullable Object stored) {
+        Order order = of(container);
+        return !LIFO_QUEUE.isInstance(stored)
+                && (Objects.equals(order, of(stored))
+                        || (order == null && new Order(Kind.MAP, null).equals(of(stored))));
     }
 
     /** A new container in this order, with the contents of a collection or a map. */

@@ -180,7 +180,7 @@ public final class OutcomeMaker {
     }
 
     /** A second value tells the client that a wait changed nothing, so that it never hands the result to a later one. */
-    static byte[] markedAsWatch(byte[] result) {
+    public static byte[] markedAsWatch(byte[] result) {
         byte[] marked = Arrays.copyOf(result, result.length + 1);
         marked[result.length] = Values.TRUE;
         return marked;

@@ -1,0 +1,92 @@
+package io.muster.types;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.ext.deployed.OutcomeMaker;
+import io.muster.ext.deployed.Program;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Values;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An object that is stored between calls answers as one instance of its class would. */
+class InitialValuesTest {
+    @TempDir
+    Path scratch;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    List<Long> came = new ArrayList<>(); Set<Long> f = new TreeSet<>(Comparator.comparing(came::indexOf)); | came.add(n); f.add(n); | 5132
+    Map<Long, Long> cost = new HashMap<>(); Set<Long> f = new TreeSet<>(Comparator.<Long, Long>comparing(cost::get).reversed()); | cost.put(n, n); f.add(n); | 5321
+    Set<Long> late = new HashSet<>(); Set<Long> f = new TreeSet<>(Comparator.<Long, Boolean>comparing(late::contains).thenComparing(x -> x)); | if (n < 3) late.add(n); f.add(n); | 3512
+    record By(long[] all) implements Comparator<Long> { public int compare(Long a, Long b) { return Long.compare(all[a.intValue()], all[b.intValue()]); } } long[] w = new long[9]; Set<Long> f = new TreeSet<>(new By(w)); | w[(int) n] = -n; f.add(n); | 5321
+    Set<Long> f = new TreeSet<>(Comparator.comparing(x -> this.votes.get("k" + x))); Map<String, Long> votes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER); | votes.put("K" + n, -n); f.add(n); | 5321
+    Map<Long, Long> m = new TreeMap<>(); transient Set<Long> f = m.keySet(); | m.put(n, n); | 1235
+    List<Long> f = List.of(); transient java.util.function.IntSupplier size = f::size; | f = new ArrayList<>(f); f.add(n); | 5132
+    Set<Long> f = Collections.synchronizedSet(new TreeSet<>()); | f.add(n); | 1235
+    Map<Long, Long> m = Collections.synchronizedMap(new TreeMap<Long, Long>(Comparator.reverseOrder())); List<Long> f; | m.put(n, n); f = List.copyOf(m.keySet()); | 5321
+    Queue<Long> f = Collections.asLifoQueue(new ArrayDeque<>()); | f.add(n); | 2315
+    Queue<Long> f = Collections.asLifoQueue(new ArrayDeque<>()); transient java.util.function.IntSupplier size = f::size; | f.add(n); | 2315
+    Set<Long> f = new HashSet<>(); transient java.util.function.IntSupplier size = f::size; | f = n == 5 ? new TreeSet<>(Comparator.reverseOrder()) : f; f.add(n); | 5321
+    Set<Long> f = new TreeSet<>(); | f = new LinkedHashSet<>(f); f.add(n); | 5132
+    Set<Long> f = new TreeSet<>(Comparator.reverseOrder()); | f = n == 1 ? new TreeSet<>(List.copyOf(f)) : f; f.add(n); | 1235
+    """)
+    void fieldsKeepWhatTiesAndOrdersThem(String fields, String change, long digits) throws IOException {
+        assertThat(afterFourCalls(fields, change)).isEqualTo(Values.result(digits));
+    }
+
+    @Test
+    void aMapThatNothingRefersToStillComesBackSorted() throws IOException {
+        String fields =
+                "Map<Long, Long> m = new HashMap<>(); Set<Long> f = new TreeSet<>(Comparator.comparing(x -> -x));";
+
+        assertThat(afterFourCalls(fields, "if (m instanceof TreeMap) f.add(n);"))
+                .isEqualTo(Values.result(321));
+    }
+
+    @Test
+    void anOrderInsideAnObjectFailsItsCall() throws IOException {
+        byte[] result = afterFourCalls(
+                "Map<String, Object> m = new HashMap<>(); List<Long> f = List.of();",
+                "m.put(\"a\", List.of(new TreeMap<>(Collections.reverseOrder())));");
+
+        assertThat(new String(result, StandardCharsets.UTF_8)).contains("an order cannot be stored in an Object");
+    }
+
+    @Test
+    void aWaitThatChangesNothingSaysSoAlthoughItIsTheFirstToStoreItsObject() throws IOException {
+        TypeJar jar = new TypeJar(Jars.of(scratch, """
+            @SharedType("probe") interface Face { @Blocking long poke(long n); }
+            class Code implements Face { long count; public long poke(long n) { count += n; return 0; } }
+            """));
+        Program.Run first = poke(jar, Program.BLANK, 0);
+
+        assertThat(first.result()).isEqualTo(OutcomeMaker.markedAsWatch(Values.result(0)));
+        assertThat(first.state()).isNotEmpty();
+        assertThat(poke(jar, Program.BLANK, 1).result()).isEqualTo(Values.result(0));
+    }
+
+    private byte[] afterFourCalls(String fields, String change) throws IOException {
+        TypeJar jar = new TypeJar(Jars.probe(
+                scratch,
+                fields + "public long poke(long n) {" + change
+                        + "return f.stream().reduce(0L, (a, b) -> 10 * a + b); }"));
+        byte[] state = Program.BLANK;
+        for (long n : new long[] {5, 1, 3}) {
+            state = poke(jar, state, n).state();
+        }
+        return poke(jar, state, 2).result();
+    }
+
+    private static Program.Run poke(TypeJar jar, byte[] state, long n) {
+        ByteWriter arguments = new ByteWriter();
+        Values.write(arguments, n);
+        return jar.run("probe", state, "poke", new ByteReader(arguments.toArray()));
+    }
+}
