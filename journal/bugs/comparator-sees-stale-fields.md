@@ -14,7 +14,7 @@ fields whose comparators read others are sorted last.
 Filling every initial container in place would have been simpler. But a `HashMap` would then no longer come back sorted, as the manual says that it does, and a
 `HashSet` of enums would iterate differently on each replica.
 
-The same test compared 27 types with plain Java, which led to four smaller fixes. A wrapper such as `synchronizedSet` keeps its order, and `asLifoQueue` stays last in, first out.
+The same test compared 27 types with plain Java, which led to five smaller fixes. A `Deque` that holds a null can be loaded again. A wrapper such as `synchronizedSet` keeps its order, and `asLifoQueue` stays last in, first out.
 A field that a method gives another order keeps that one. A reversed map inside an `Object` fails its call.
 
 **What is left.** A second instance of a lambda comparator cannot be told from another comparator, so assigning one fails its call with a clear message.

@@ -85,7 +85,8 @@ final class InitialValues {
                     && initial instanceof Set == stored instanceof Set) {
                 items.clear();
                 ((Collection<@Nullable Object>) items).addAll(contents);
-            } else if (isArray(initial)
+            } else if (initial != null
+                    && isArray(initial)
                     && initial.getClass().isInstance(stored)
                     && Array.getLength(initial) == Array.getLength(stored)) {
                 System.arraycopy(stored, 0, initial, 0, Array.getLength(stored));

@@ -34,6 +34,7 @@ class InitialValuesTest {
     Queue<Long> f = Collections.asLifoQueue(new ArrayDeque<>()); | f.add(n); | 2315
     Queue<Long> f = Collections.asLifoQueue(new ArrayDeque<>()); transient java.util.function.IntSupplier size = f::size; | f.add(n); | 2315
     Set<Long> f = new HashSet<>(); transient java.util.function.IntSupplier size = f::size; | f = n == 5 ? new TreeSet<>(Comparator.reverseOrder()) : f; f.add(n); | 5321
+    Deque<Long> gaps = new LinkedList<>(); List<Long> f = new ArrayList<>(); | gaps.add(null); f.add((long) gaps.size()); | 1234
     Set<Long> f = new TreeSet<>(); | f = new LinkedHashSet<>(f); f.add(n); | 5132
     Set<Long> f = new TreeSet<>(Comparator.reverseOrder()); | f = n == 1 ? new TreeSet<>(List.copyOf(f)) : f; f.add(n); | 1235
     """)

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -161,7 +162,7 @@ public final class Conversion {
 
     private static Conversion ofCollection(Class<?> type, Conversion element) {
         Supplier<Collection<@Nullable Object>> empty = Stream.<Supplier<Collection<@Nullable Object>>>of(
-                        ArrayList::new, LinkedHashSet::new, ArrayDeque::new)
+                        ArrayList::new, LinkedHashSet::new, Conversion::deque, ArrayDeque::new)
                 .filter(maker -> Collection.class.isAssignableFrom(type) && type.isInstance(maker.get()))
                 .findFirst()
                 .orElseThrow(() -> unsupported(type));
@@ -169,6 +170,11 @@ public final class Conversion {
                 type,
                 items -> Order.valuesOf((Collection<?>) items, element::toValue),
                 value -> elements(value).map(element::fromValue).collect(Collectors.toCollection(empty)));
+    }
+
+    @SuppressWarnings("JdkObsolete") // An ArrayDeque could not take back a null that has been stored.
+    private static Collection<@Nullable Object> deque() {
+        return new LinkedList<>();
     }
 
     /** A collection whose declared type does not tell its kind is stored in a map, under that kind's name. */
