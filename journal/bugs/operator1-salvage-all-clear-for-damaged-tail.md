@@ -10,8 +10,7 @@ acknowledged at 207 was restored at 189, and `salvage` said that no acknowledged
 **Fix.** It reads the mark if the machine has it. A log that ends short of the mark, or in a broken frame that no mark clears, is
 named as damaged and is no witness. A frame counts as begun even if its header was cut at the end of a sector.
 
-**What is left.** Without a mark, a log that lost its end exactly between two frames looks whole. So does one whose broken frame
-a node dropped at a start after a reboot. Nothing in the folder tells those from a crash.
+**What is left.** Without a mark, a log that lost its end exactly between two frames looks whole. Nothing in the folder tells that from a crash.
 
 **Cost.** After a power cut, a write that really was torn makes the verdict "may be missing".
 

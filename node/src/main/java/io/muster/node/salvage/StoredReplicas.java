@@ -66,6 +66,11 @@ public final class StoredReplicas {
                 && record.hardState().trustedLineage() != 0;
     }
 
+    long trustedLineageOf(int id) {
+        GroupRecord record = records.get(id);
+        return record == null ? 0 : record.hardState().trustedLineage();
+    }
+
     /** The root and the groups that its log splits off, less any whose data is damaged. */
     public List<Loaded> load(int root) {
         NavigableMap<Integer, byte[]> family = new TreeMap<>();

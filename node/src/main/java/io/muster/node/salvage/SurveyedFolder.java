@@ -69,6 +69,9 @@ final class SurveyedFolder {
             damage.add(logDamage);
         } else {
             copies.stream().map(Copy::group).filter(latest::wasSound).forEach(soundGroups::add);
+            if (soundGroups.removeIf(group -> remains.mayHaveLostTheEndOf(latest.trustedLineageOf(group)))) {
+                damage.add("its node dropped a broken last write, which may have been acknowledged");
+            }
             damage.addAll(failures);
         }
         if (!damage.isEmpty() || remains.hasFilesSetAside()) {

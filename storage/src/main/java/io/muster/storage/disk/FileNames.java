@@ -38,6 +38,11 @@ public final class FileNames {
         return NEWEST.matcher(name).matches();
     }
 
+    /** An empty file which says that this lineage's last write was broken, and may have been acknowledged. */
+    public static String torn(long lineage) {
+        return String.format(Locale.ROOT, "torn-%016x", lineage);
+    }
+
     public static String spare(long number) {
         return "spare-" + number;
     }

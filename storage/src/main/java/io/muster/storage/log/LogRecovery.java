@@ -80,6 +80,10 @@ final class LogRecovery {
     }
 
     private void resumeWhole(Segments segments) throws IOException {
+        if (scan.mayHaveLostItsEnd()) {
+            disk.open(FileNames.torn(state.lineage())).close(); // For salvage, since the seal will hide it.
+            disk.syncDirectory();
+        }
         if (scan.newestSegment() > 0) {
             var newest = disk.open(FileNames.segment(scan.newestSegment()));
             persistLastFrame(newest);

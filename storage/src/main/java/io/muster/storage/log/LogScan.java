@@ -157,9 +157,9 @@ final class LogScan {
                 && (mark == null || !mark.synced().equals(frames.end()));
     }
 
-    /** Whether the log's last frame is not whole. Only a mark can tell if a crash tore it or it has rotted since. */
-    boolean endsInBrokenFrame() {
-        return endsInBrokenFrame;
+    /** Only a mark can tell a last frame that a crash tore from one that was acknowledged and has rotted since. */
+    boolean mayHaveLostItsEnd() {
+        return endsInBrokenFrame && (mark == null || !latestWholeState().covers(mark));
     }
 
     /** Every unbroken stretch of the log, whole or not. */

@@ -63,6 +63,10 @@ final class Replay {
                         || earlierEnds.stream().anyMatch(earlier -> earlier.reaches(mark.synced())));
     }
 
+    long lineage() {
+        return lineage;
+    }
+
     /** Whether the mark's history went on past this point. A folder of another lineage may have run elsewhere since. */
     boolean isBehind(Mark mark) {
         return lineage == mark.lineage() && !covers(mark);

@@ -53,9 +53,12 @@ public final class SalvageReader {
         } else if (mark != null && state.isBehind(mark)) {
             return "its log ends short of what this machine has synced to it, or to a copy of it";
         }
-        return scan.endsInBrokenFrame() && (mark == null || !state.covers(mark))
-                ? "the last write in its log is broken, and may have been acknowledged"
-                : null;
+        return scan.mayHaveLostItsEnd() ? "the last write in its log is broken, and may have been acknowledged" : null;
+    }
+
+    /** Whether an earlier start dropped such a last write of that lineage. */
+    public boolean mayHaveLostTheEndOf(long lineage) {
+        return files.contains(FileNames.torn(lineage));
     }
 
     /** The latest readable record of each negative key. */

@@ -92,6 +92,29 @@ class SalvageStoriesTest extends Story {
     }
 
     @Test
+    void norIsOneThatDroppedABrokenLastWriteAfterARebootUntilItHasCaughtUp() {
+        c.crash();
+        add(5);
+        Stream.of(a, b).forEach(Machine::cutPower);
+        Map.Entry<String, byte[]> log = folderOf(b).files().entrySet().stream()
+                .filter(file -> file.getKey().startsWith("log-"))
+                .max(Map.Entry.comparingByKey())
+                .orElseThrow();
+        int last = log.getValue().length - 1;
+        while (log.getValue()[last] == 0) {
+            last--;
+        }
+        b.drive().disk().flipBit(log.getKey(), 8L * last);
+        Stream.of(b, c).forEach(Machine::start);
+        world.runFor(3 * SECOND);
+        assertThat(salvage(folderOf(b), folderOf(c)).verdictOn(ADD.name())).isEqualTo(Verdict.PERHAPS_OLD);
+
+        a.start();
+        untilHealthy();
+        assertThat(salvage(folderOf(b), folderOf(c)).verdictOn(ADD.name())).isEqualTo(Verdict.WHOLE);
+    }
+
+    @Test
     void aCopyFromBeforeASplitFillsOnlyWhatHasNoLaterCopy() {
         call(ModelRequest.of("counter", LOW, "add", 1));
         add(1);
