@@ -8,6 +8,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
+import io.muster.state.apply.Staging;
 import io.muster.state.core.Room;
 import io.muster.state.records.Envelope;
 
@@ -18,6 +19,8 @@ import io.muster.state.records.Envelope;
  */
 final class LongCalls {
     private static final byte[] PUT_OFF = Status.LATER.result("a replica is short of room for so long a call");
+    private static final byte[] NO_ROOM_TO_STAGE =
+            Status.FULL.result("a node is short of memory or disk for such large writes");
     private static final long PATIENCE_MILLIS = 3000;
 
     /** So that a method which needs no room finds more arguments than it takes. */
@@ -62,6 +65,10 @@ final class LongCalls {
                     run.start() == calls.offset() && call.argumentsLength() > KEPT_ARGUMENT_BYTES && !call.isSystem();
             if (mayRefuse && now - shortSince >= PATIENCE_MILLIS && primary.leader.acceptsProposals()) {
                 primary.leader.propose(refusalOf(run, call, primary.room()));
+            } else if (Staging.stages(call)
+                    && call.argumentsLength() >= LARGE_FOR_A_LOW_DISK / 2
+                    && now - shortSince >= PATIENCE_MILLIS) {
+                services.replies().send(run.origin(), run.tag(), NO_ROOM_TO_STAGE); // It has no record to keep.
             } else {
                 services.replies().send(run.origin(), run.tag(), PUT_OFF);
             }

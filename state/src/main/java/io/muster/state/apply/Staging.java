@@ -92,6 +92,11 @@ public final class Staging {
         return out.bool(total).bool(leads).beginSection();
     }
 
+    public static boolean stages(CallView call) {
+        return RangeMethods.handles(call)
+                && (call.method().is(STAGE_BYTES) || call.method().is(SHARE_BYTES));
+    }
+
     static boolean handles(CallView call) {
         return RangeMethods.handles(call)
                 && (call.method().is(STAGE_BYTES)
@@ -117,7 +122,7 @@ public final class Staging {
             long key = Slots.keyOfName(name, 0, name.length);
             StoredObject found = space.objects.find(key, name, 0, name.length);
             StagedWrites staged = found != null && found.live instanceof StagedWrites writes ? writes : null;
-            if (call.method().is(STAGE_BYTES) || call.method().is(SHARE_BYTES)) {
+            if (stages(call)) {
                 long[] others = {};
                 if (found == null) {
                     staged = new StagedWrites();

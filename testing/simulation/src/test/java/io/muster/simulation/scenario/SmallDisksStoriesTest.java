@@ -11,6 +11,7 @@ import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelRequest;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +96,23 @@ class SmallDisksStoriesTest extends Story {
 
         assertThat(resultOf(large).status()).isEqualTo(Status.FULL);
         assertThat(a.running().store().logBytes()).isLessThan(logBefore + MIB);
+    }
+
+    @Test
+    void aTaskHearsThatItsLargeWriteIsRefused() {
+        SimulatedClient worker = clientOnlyOf(a);
+        assertReturns(worker.call(ModelRequest.of("value", "small", "set", new byte[MIB / 4])), null);
+        CompletableFuture<Object> computed = new CompletableFuture<>();
+        Answer run = worker.follow(worker.muster().tasks("set", 1).runAsync(task -> {
+            task.value("large").set(new byte[3 * MIB]);
+            return computed;
+        }));
+        world.runFor(SECOND);
+        List.of(a, b, c).forEach(machine -> machine.drive().disk().setCapacity(4 * MIB));
+        world.runFor(SECOND);
+        worker.process().after(0, () -> computed.complete(true));
+
+        assertThat(resultOf(run).status()).isEqualTo(Status.FULL);
     }
 
     @Test
