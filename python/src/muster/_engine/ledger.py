@@ -7,6 +7,17 @@ from collections.abc import Iterator
 from .._errors import Status
 from .calls import Call
 
+#: Another try may fare otherwise, so these must not answer it.
+_CAME_TO_NOTHING = (
+    Status.WAIT_LIMIT,
+    Status.DELETED,
+    Status.WITHDRAWN,
+    Status.FAILED,
+    Status.FULL,
+    Status.WRONG_TYPE,
+    Status.TOO_LARGE,
+)
+
 
 class Ledger:
     """A call leaves when a request takes it over, its group says that it came to nothing, or it has been given back.
@@ -91,5 +102,4 @@ def _needs_owner(call: Call) -> bool:
         return False
     if call.result is None:
         return call.may_have_happened()
-    came_to_nothing = (Status.WAIT_LIMIT, Status.DELETED, Status.WITHDRAWN, Status.FAILED, Status.FULL)
-    return not call.is_repeatable() and call.result.status not in came_to_nothing
+    return not call.is_repeatable() and call.result.status not in _CAME_TO_NOTHING

@@ -139,6 +139,8 @@ final class AbandonedWaits {
                         || call.tookNothing(result)
                         || result.status() == Status.FAILED
                         || result.status() == Status.FULL
+                        || result.status() == Status.WRONG_TYPE
+                        || result.status() == Status.TOO_LARGE
                         || result.status() == Status.WAIT_LIMIT
                         || result.status() == Status.DELETED);
     }
