@@ -1,6 +1,7 @@
 """Addresses that lead elsewhere than they seem to: to two clusters, through a load balancer, or to an earlier time."""
 
 import contextlib
+import pickle
 import shutil
 import signal
 import socket
@@ -96,6 +97,8 @@ def test_a_client_that_has_seen_later_disks_is_refused(doomed_cluster, tmp_path)
             Path(f"/dev/shm/muster-{name.read_text().strip()}").unlink(missing_ok=True)
         doomed_cluster.start()
 
+        with pickle.loads(pickle.dumps(witness)) as copy, pytest.raises(muster.MusterError, match="gone back in time"):
+            copy.counter("trees").get()
         with pytest.raises(muster.MusterError, match="gone back in time"):
             witness.counter("trees").get()
         with fails_with(muster.DidNotHappenError, Status.NO_NAMESPACE):

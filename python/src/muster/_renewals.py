@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import os
 import threading
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
@@ -42,7 +41,6 @@ class Renewals:
     def __init__(
         self, own: Callable[[], Driver], spare: Callable[[], AbstractContextManager[Driver]], blocking: bool
     ) -> None:
-        self.pid = os.getpid()
         self._own = own
         self._spare = spare
         self._blocking = blocking

@@ -34,7 +34,7 @@ class Session:
     def __init__(self, driver: Driver, origin: bytes | None = None) -> None:
         self._driver = driver
         self._origin = origin or os.urandom(16)
-        self._renewals: Renewals | None = None
+        self._renewals_by_process: dict[int, Renewals] = {}
         self.task_history: dict[int, list[Trail]] = {}
 
     def __reduce__(self) -> tuple[object, ...]:
@@ -63,11 +63,11 @@ class Session:
         return closing(BlockingDriver(engine, driver.tls))
 
     def renewals(self, blocking: bool) -> Renewals:
-        if self._renewals is None or self._renewals.pid != os.getpid():
+        if os.getpid() not in self._renewals_by_process:
             from ._renewals import Renewals
 
-            self._renewals = Renewals(self.driver, self.spare_driver, blocking)
-        return self._renewals
+            self._renewals_by_process.setdefault(os.getpid(), Renewals(self.driver, self.spare_driver, blocking))
+        return self._renewals_by_process[os.getpid()]
 
 
 class Blueprint(NamedTuple):

@@ -60,7 +60,10 @@ class Engine:
 
     def successor(self) -> Engine:
         """An engine for the same cluster and namespace that shares no connection, id or call with this one."""
-        engine = Engine(self.settings._replace(cluster_id=self.home.cluster_id, namespace=self._namespace))
+        settings = self.settings._replace(
+            cluster_id=self.home.cluster_id, namespace=self._namespace, progress_seen=self.home.progress_seen()
+        )
+        engine = Engine(settings)
         engine.refusal = _CLOSED if self.is_closing() else self.refusal
         engine.first_attempt, engine.attempts = self.first_attempt, self.attempts
         engine.tracker.program.inherited = True

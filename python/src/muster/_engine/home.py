@@ -47,6 +47,7 @@ class Home:
         self._foreign_welcome = ""
         #: The latest channel to have carried calls, which knows how far the nodes' disks had got.
         self._last_home: Channel | None = None
+        self._progress_inherited = sender.settings.progress_seen
         #: The first node to refuse the client's credentials since it was last welcomed, and when.
         self._denied: tuple[str, float] | None = None
         self._ever_welcomed = False
@@ -149,6 +150,9 @@ class Home:
             self._sender.fail_all(why)
             self._sender.refuse_all(Status.NO_NAMESPACE, why)
 
+    def progress_seen(self) -> bytes:
+        return self._last_home.progress_seen if self._last_home else self._progress_inherited
+
     def start_over(self) -> None:
         """Forgets its channels, whose sockets the driver has closed, and keeps what it knows of the cluster."""
         self.check.start_over()
@@ -199,7 +203,7 @@ class Home:
         self._failback.moved(channel.address, self._needs_node(), self.silence.alarmed, now)
         self._attempts.remove(channel)
         self._leave()
-        channel.progress_seen = self._last_home.progress_seen if self._last_home else b""
+        channel.progress_seen = self.progress_seen()
         if channel.takes_progress:
             # The node refuses to answer from disks that are older than the client has seen.
             channel.send(frames.frame(frames.SEEN, channel.progress_seen))

@@ -22,6 +22,8 @@ class Settings(NamedTuple):
     namespace_name: str | None
     #: None until `namespace_name` has been looked up.
     namespace: int | None
+    #: How far the nodes' disks had got, as the client that this one is a copy of last heard.
+    progress_seen: bytes = b""
 
     def __repr__(self) -> str:
         """Leaves the token out, since error reporters print the variables of a traceback."""

@@ -46,6 +46,8 @@ class Driver(ABC):
         self.engine = engine
         self.tls = tls
         self.pid = os.getpid()
+        #: By process, so that all of a forked child's threads get the same one.
+        self._successors: dict[int, Driver] = {}
         self._turns = Turns(self._start_over)
         #: Each request, until it has been given up or its caller has taken the outcome. Only the latter needs no turn.
         self._callers: dict[Request[Any], Caller] = {}
@@ -110,7 +112,7 @@ class Driver(ABC):
 
     def for_child(self) -> Driver:
         """Touches no lock, event loop or socket: after a fork, those are the parent's."""
-        return type(self)(self.engine.successor(), self.tls)
+        return self._successors.setdefault(os.getpid(), type(self)(self.engine.successor(), self.tls))
 
     def _needs_caller(self, request: Request[Any]) -> bool:
         return request.effect in BY_PARTY or self.engine.tracker.program.name is not None

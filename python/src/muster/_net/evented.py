@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 from time import monotonic
 
-from .._engine.request import Options, Request
+from .._engine.request import WAITS, Options, Request
 from .._engine.timing import NEVER
 from .._errors import MisuseError
 from .._typing import TYPE_CHECKING, Any, Callable, cast
@@ -23,8 +23,8 @@ if TYPE_CHECKING:
 #: An exception can swallow any one callback. So while there is work, two spare turns are booked this often.
 _SPARE_TURN_EVERY = 1.0
 _TURN_AFTER_EXCEPTION = 0.01
-#: A wait that has been cancelled must get to give up before it is repeated, or its party would arrive twice. That takes
-#: a step of the loop, and before Python 3.12 another for a `wait_for`.
+#: A call that has been cancelled must get to give up before it is repeated, or it would count twice. That takes a step
+#: of the loop, and before Python 3.12 another for a `wait_for`.
 _STEPS_OF_CANCELLATION = 2
 
 
@@ -94,7 +94,7 @@ class AsyncioDriver(Driver):
         loop = asyncio.get_running_loop()
         if self._loop is not None and self._loop is not loop and self._loop.is_running():
             raise RuntimeError("an AsyncClient serves one event loop at a time")
-        if self._last_put_off is not None or (request.effect == "arrival" and self._callers):
+        if self._last_put_off is not None or (self._callers and self._may_be_repeat(request)):
             self._last_put_off = awaiter
             for _ in range(_STEPS_OF_CANCELLATION):
                 await asyncio.sleep(0)
@@ -111,6 +111,9 @@ class AsyncioDriver(Driver):
                 with contextlib.suppress(MisuseError):  # The collector can get here in another turn.
                     self._turns.take(self._leave, request)
             raise
+
+    def _may_be_repeat(self, request: Request[Any]) -> bool:
+        return request.kind in WAITS or request.effect == "poll" or self.engine.tracker.program.name is not None
 
     def _submit(self, request: Request[Any], awaiter: _Awaiter, loop: asyncio.AbstractEventLoop) -> None:
         if loop is not self._loop:
