@@ -29,7 +29,7 @@ final class InitialValues {
             fields.addAll(0, Arrays.asList(level.getDeclaredFields()));
         }
         fields.removeIf(field -> Modifier.isStatic(field.getModifiers()));
-        Map<Object, Field> containers = new IdentityHashMap<>();
+        IdentityHashMap<Object, Field> containers = new IdentityHashMap<>();
         for (Field field : fields) {
             field.setAccessible(true);
             if (!Modifier.isTransient(field.getModifiers())) {
