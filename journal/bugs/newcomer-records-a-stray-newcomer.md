@@ -7,6 +7,9 @@ The other newcomer became a learner and refused that copy. Two voters beside a l
 
 **Cause.** The other newcomer had met the original, and had recorded it, because [a node that the map gives no replica](wrong-folder-condemns-current-one.md) is recorded without having served.
 
-**Fix.** That rule applies only once the directory has three nodes. Until then every newcomer is about to get replicas, and is recorded when it does. It costs nothing that we know of.
+**Fix.** Until the directory has three nodes, only those nodes follow that rule. A newcomer learns their watermarks with its first replica. It costs nothing that we know of.
 
-**Test.** `LostSecondVoterTest.oneIsNotRefusedForTheSakeOfAStrayThatOnlyAnotherNewcomerMet`. We did not show it on real processes.
+**A first fix was wrong.** In 92a3c213 no node followed the rule until then. Seeds 303003688 and 303004646 showed the result: two newcomers lost their disks unnoticed, and never started over, so a client that had
+met them took the cluster to have gone back in time.
+
+**Tests.** `LostSecondVoterTest` has a story for each mistake. We did not show either on real processes.

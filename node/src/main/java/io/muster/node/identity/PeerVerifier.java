@@ -156,11 +156,12 @@ final class PeerVerifier {
 
     /**
      * An empty folder of a node that should hold replicas may be a stray, like any other that has yet to serve. While groups
-     * are short of replicas, every newcomer is about to get some.
+     * are short of replicas, every newcomer is about to get some, and newcomers leave each other to the directory's nodes.
      */
     private boolean hasNothingToServe(KnownPeer peer, Claim claim) {
+        List<Integer> directory = map.get().nodesOf(Slots.DIRECTORY);
         return claim.holdsNothing()
-                && map.get().nodesOf(Slots.DIRECTORY).size() >= ClusterMap.REPLICAS
+                && (directory.size() >= ClusterMap.REPLICAS || directory.contains(self))
                 && map.get().groups().stream().noneMatch(group -> group.nodes().contains(peer.id));
     }
 

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A cluster grows from one node. */
@@ -40,6 +43,26 @@ class LostSecondVoterTest extends Story {
         untilHealthy();
         assertThat(cluster.newestMap().member(second.id()).firstEpoch()).isZero();
         assertReturns(send(GET), 3);
+    }
+
+    /** Seed 303003688. Unless they start over, they look like two disks that went back in time. */
+    @Test
+    void newcomersThatAreEmptiedBeforeTheyHoldAnythingDoNotAlarmAClient() {
+        List<Machine> newcomers =
+                Stream.generate(cluster.operator()::join).limit(2).toList();
+        world.runFor(2 * SECOND);
+        SimulatedClient client = clientOnlyOf(newcomers.getFirst());
+        assertReturns(client.call(ADD), 1);
+        assertThat(newcomers).allMatch(newcomer -> newcomer.replicas().isEmpty());
+
+        newcomers.forEach(this::wipe);
+        client.process().pause();
+        newcomers.forEach(Machine::start);
+        within(MINUTE, () -> replicaOn(a).voters().size() == 3);
+        untilHealthy();
+
+        client.process().resume();
+        assertReturns(client.call(ADD), 2);
     }
 
     /** Seed 172000695. */
