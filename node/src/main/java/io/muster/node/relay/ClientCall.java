@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of a session, by itself or as a part of a {@link ClientChain}. Instances are reused, to make no garbage. */
 sealed class ClientCall extends PendingCall permits ClientChain {
-    private static final int REUSED_BYTES = 256;
+    /** An array of up to this length is written over by a later call. */
+    static final int REUSED_BYTES = 256;
 
     private @Nullable Session session;
     long requestId;

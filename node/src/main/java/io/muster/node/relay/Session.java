@@ -82,6 +82,11 @@ public final class Session {
         receive(frame, 0, frame.length, true);
     }
 
+    /** Like {@link #receive}, for an array that the caller goes on reading, on this thread, and never changes. */
+    public void share(byte[] frame, int length) {
+        receive(frame, 0, length, frame.length > ClientCall.REUSED_BYTES);
+    }
+
     /** Answers a call that is too large for this node's heap, of which only the start has been kept. */
     public void refuseForSize(byte[] start, int length) {
         try {

@@ -93,7 +93,8 @@ public final class ReplyBatcher implements Replies {
             batchFor(origin).add(tag, result);
         } else {
             flushIfManyGathered();
-            sharedResults.reply(shared == null ? sharedResults.remember(result) : shared, origin, tag);
+            sharedResults.reply(
+                    shared == null ? sharedResults.remember(result, 2 * maxBytesUnderWay) : shared, origin, tag);
         }
     }
 

@@ -72,7 +72,15 @@ public final class SharedResults {
         return null;
     }
 
-    Shared remember(byte[] result) {
+    /** Forgets the earlier results that do not fit in so many bytes beside this one. */
+    Shared remember(byte[] result, long maxBytes) {
+        long bytes = result.length;
+        for (int age = 1; age < REMEMBERED; age++) {
+            int place = Math.floorMod(oldest - age, REMEMBERED);
+            Shared earlier = recent[place];
+            bytes += earlier == null ? 0 : earlier.result.length;
+            recent[place] = bytes > maxBytes ? null : earlier;
+        }
         Shared shared = new Shared(result, ++lastId, clock.now());
         recent[oldest] = shared;
         oldest = (oldest + 1) % REMEMBERED;

@@ -8,6 +8,7 @@ import io.muster.ext.redis.Resp;
 import io.muster.ext.redis.Scalars;
 import io.muster.objects.BuiltInTypes;
 import io.muster.objects.core.ObjectType.Effect;
+import io.muster.objects.values.Footprint;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class AnyCall {
     static final String KEYWORD = "muster.call";
 
-    private final ByteWriter operation = new ByteWriter();
     private final String clusterId;
     private final RedisCaller caller;
     private final Resp reply;
@@ -36,6 +36,7 @@ final class AnyCall {
     private final boolean outlivesWaitLimit;
     private final String type;
     private final byte[] name;
+    private ByteReader operation;
     private @Nullable String namespace;
     private long generation;
     private byte @Nullable [] client;
@@ -88,19 +89,21 @@ final class AnyCall {
                 || type.startsWith("$");
         outlivesWaitLimit = (type.equals("barrier") && method.equals("await") && words.length > at + 4)
                 || (type.equals("allreduce") && method.matches("reduce|allgather|broadcast"));
-        operation.blob(words[at]).blob(words[at + 1]).blob(words[at + 2]);
+        ByteWriter encoded =
+                new ByteWriter().blob(words[at]).blob(words[at + 1]).blob(words[at + 2]);
         try {
             for (int i = at + 3; i < words.length; i++) {
                 String text = Scalars.text(words[i]);
                 if (text == null) {
-                    Values.write(operation, words[i]);
+                    Values.write(encoded, words[i]);
                 } else {
-                    ArgumentText.write(operation, type, method, i - at - 3, text);
+                    ArgumentText.write(encoded, type, method, i - at - 3, text);
                 }
             }
         } catch (IllegalArgumentException e) {
             throw new RedisError("ERR " + e.getMessage());
         }
+        operation = new ByteReader(encoded.array(), 0, encoded.size());
     }
 
     /** The error reply for a call that did not succeed. Its code is the status. */
@@ -122,6 +125,10 @@ final class AnyCall {
     /** Whether it must not wait once its client has gone. A deployed type's method may take something too. */
     private boolean needsItsClient() {
         return takes || (isDeployed && client == null);
+    }
+
+    long heapBytes() {
+        return Footprint.ofArray(operation.array().length);
     }
 
     boolean isUnderWay() {
@@ -272,7 +279,10 @@ final class AnyCall {
                 out.i32(attempt);
             }
         }
-        out.raw(operation.array(), 0, operation.size());
+        int start = out.size();
+        out.raw(operation.array(), operation.position(), operation.remaining());
+        // So that a call which waits is held only once.
+        operation = new ByteReader(out.array(), start, out.size() - start);
     }
 
     private void onAnswer(Status status, ByteReader result) {

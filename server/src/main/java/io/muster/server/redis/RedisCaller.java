@@ -272,7 +272,7 @@ final class RedisCaller implements Connection {
             underWay.content.accept(frame);
             sent = frame;
             turnedBack = false;
-            Objects.requireNonNull(session).receive(frame.array(), 0, frame.size());
+            Objects.requireNonNull(session).share(frame.array(), frame.size());
         }
     }
 

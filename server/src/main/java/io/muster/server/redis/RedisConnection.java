@@ -62,6 +62,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
     private final StallDetector slowInput = new StallDetector(READ_BYTES, PATIENCE_CHECKS_WHILE_OTHERS_WAIT);
     private final StallDetector slowOutput = new StallDetector(1, PATIENCE_CHECKS_WITH_READER);
     private final WaitWatch waitWatch;
+    private final InputCredit input;
     private long repliesPutOffBefore;
     private int unwrittenTakes;
     private boolean waitCheckDue;
@@ -81,6 +82,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         this.channel = channel;
         this.decoder = decoder;
         thread = relay.thread();
+        input = new InputCredit(port.input(), thread, this::advance);
         channel.config().setRecvByteBufAllocator(reads.maxMessagesPerRead(1));
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, SendBuffer.UNSENT_IN_KERNEL_BYTES);
         conversation =
@@ -187,6 +189,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         port.departure().remove(this);
         port.memory().giveBack(reservedBytes + reservedReplyBytes);
         port.commands().giveBack(reservedBytes);
+        input.hold(0, 0);
         reservedBytes = reservedReplyBytes = 0;
         if (nextCheck != null) {
             nextCheck.cancel(false);
@@ -226,7 +229,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
             end();
         } else {
             flushSoon();
-            channel.config().setAutoRead(!ending && wantsInput() && reserveAwaitedWord());
+            channel.config().setAutoRead(!ending && wantsInput() && hasHeapToReadOn() && reserveAwaitedWord());
         }
         watch();
         watchWait();
@@ -252,6 +255,16 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
                 || (wait != null
                         && wait.takes()
                         && port.commands().hasRoomFor(countedBytes(decoder.awaitedBytes()) - reservedBytes, Fill.HALF));
+    }
+
+    /** A connection with commands under way looks again as they are answered. Those behind a wait have their own bound. */
+    private boolean hasHeapToReadOn() {
+        boolean room = conversation.mayBeWaiting() || input.tryGrowTo(countedBytes(decoder.awaitedBytes()));
+        if (!room && conversation.isIdle()) {
+            input.askForTurn();
+            awaitMemory();
+        }
+        return room;
     }
 
     /**
@@ -386,6 +399,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
 
     /** Covers what is held now, and keeps what has been reserved for the rest of a word. */
     private boolean reserve() {
+        input.hold(countedBytes(0), countedBytes(decoder.awaitedBytes()));
         long wanted = Math.clamp(reservedBytes, countedBytes(0), countedBytes(decoder.awaitedBytes()));
         long unsent = unsentBytes();
         long more = wanted - reservedBytes + unsent - reservedReplyBytes;

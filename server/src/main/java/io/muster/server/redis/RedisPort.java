@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param memory bounds their commands and unsent replies together. One that finds no room is closed.
  * @param commands counts their commands alone, so that a slow reader holds up no sender. Without room, one waits in its socket.
+ * @param input keeps those commands within a small heap too
  * @param parked counts long calls that wait for other clients, in place of {@code commands}, so that those can get in
  * @param waiting how many connections have a long command that waits so
  * @param repliesPutOff how often a long reply has been left in its group for lack of memory
@@ -25,6 +26,7 @@ public record RedisPort(
         Function<String, @Nullable Role> authenticate,
         Credits memory,
         Credits commands,
+        InputCredit.Shared input,
         Credits parked,
         AtomicInteger waiting,
         AtomicLong repliesPutOff,
@@ -39,6 +41,7 @@ public record RedisPort(
                 authenticate,
                 new Credits(Math.max(LEAST_BYTES, memoryBytes / 8)),
                 new Credits(Math.max(LEAST_BYTES, memoryBytes / 8) / 2),
+                InputCredit.Shared.forHeap(memoryBytes),
                 new Credits(Math.max(LEAST_BYTES, memoryBytes / 8) / 2),
                 new AtomicInteger(),
                 new AtomicLong(),

@@ -154,10 +154,11 @@ final class RedisSession {
         if (!mayBeWaiting() || callBytes < RedisConnection.UNCOUNTED_BYTES) {
             return true;
         }
-        boolean room = parked.tryTake(callBytes, Fill.ALL);
+        long bytes = Objects.requireNonNull(lastCall).heapBytes();
+        boolean room = parked.tryTake(bytes, Fill.ALL);
         if (room) {
-            memory.take(callBytes);
-            parkedBytes = callBytes;
+            memory.take(bytes);
+            parkedBytes = bytes;
             callBytes = 0;
         }
         return room;

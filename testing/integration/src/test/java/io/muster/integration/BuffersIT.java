@@ -26,11 +26,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replies that together are far more than a small node could hold. */
@@ -106,20 +108,44 @@ class BuffersIT {
                 .containsOnly(inTransaction ? "+OK\r\n+QUEUED\r\n*1\r\n+OK\r\n+OK\r\n" : "$-1\r\n+OK\r\n");
     }
 
+    /** A value of just over half a region takes a whole one, in each of its copies. Short fields hide a command's length. */
+    @ParameterizedTest
+    @CsvSource({"1, 530000", "2000, 500"})
+    void manyRedisWritersFitBesideTheDataOfANearlyFullNode(int fields, int bytes) throws Exception {
+        start("");
+        fill(90);
+        List<String> words = new ArrayList<>(List.of("HSET", "model"));
+        IntStream.range(0, fields).forEach(field -> words.addAll(List.of("f" + field, "x".repeat(bytes))));
+        byte[] command = commandThenQuit(words);
+
+        assertThat(sendAtOnce(200, _ -> command)).containsOnly(":" + fields + "\r\n+OK\r\n", ":0\r\n+OK\r\n");
+    }
+
+    @Test
+    void soDoRedisContributionsThatWait() throws Exception {
+        start("");
+        fill(98);
+        int parties = 46;
+        String vector = "1000000000000000000,".repeat(66_000) + "1";
+        List<String> replies = sendAtOnce(
+                parties,
+                party -> commandThenQuit(List.of(
+                        "MUSTER.CALL", "allreduce", "wide", "reduce", "" + parties, "" + party, "0", "max", vector)));
+
+        assertThat(replies.stream().map(reply -> reply.lines().findFirst().orElse("")))
+                .containsOnly("*66001");
+    }
+
     /** Together they are more than commands may hold, so those that wait must let the others in. */
     @Test
     void longRedisContributionsThatWaitLeaveRoomForTheOtherParties() throws Exception {
         start("");
         int parties = 44;
         String vector = "1000000000000000000,".repeat(50_000) + "1";
-        List<String> replies = sendAtOnce(parties, party -> {
-            List<String> words =
-                    List.of("MUSTER.CALL", "allreduce", "wide", "reduce", "" + parties, "" + party, "0", "max", vector);
-            return words.stream()
-                    .map(word -> "$" + word.length() + "\r\n" + word + "\r\n")
-                    .collect(Collectors.joining("", "*" + words.size() + "\r\n", "QUIT\r\n"))
-                    .getBytes(UTF_8);
-        });
+        List<String> replies = sendAtOnce(
+                parties,
+                party -> commandThenQuit(List.of(
+                        "MUSTER.CALL", "allreduce", "wide", "reduce", "" + parties, "" + party, "0", "max", vector)));
         assertThat(replies.stream().map(reply -> reply.lines().findFirst().orElse("")))
                 .containsOnly("*50001");
     }
@@ -185,6 +211,17 @@ class BuffersIT {
         cluster = LocalCluster.open(folder);
         muster = cluster.client().connect();
         redis = cluster.view().map().member(0).resp();
+    }
+
+    private void fill(int mebibytes) {
+        IntStream.range(0, mebibytes).forEach(i -> muster.call("queue", "data" + i, "put", (Object) bytesOf(1 << 20)));
+    }
+
+    private static byte[] commandThenQuit(List<String> words) {
+        return words.stream()
+                .map(word -> "$" + word.length() + "\r\n" + word + "\r\n")
+                .collect(Collectors.joining("", "*" + words.size() + "\r\n", "QUIT\r\n"))
+                .getBytes(UTF_8);
     }
 
     private List<String> sendAtOnce(int clients, IntFunction<byte[]> commands) throws Exception {

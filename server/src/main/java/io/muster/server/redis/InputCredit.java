@@ -1,0 +1,79 @@
+package io.muster.server.redis;
+
+import io.muster.node.flow.Credits;
+import io.muster.node.flow.Credits.Fill;
+import java.util.concurrent.Executor;
+
+/**
+ * Keeps the commands of all connections to what the heap can spare. A command's length is known only at its end, so half-read
+ * ones could fill any total and wait for each other. One connection at a time may therefore go past it. Owned by the
+ * connection's thread.
+ */
+final class InputCredit {
+    /** More than one read can bring of the commands behind the one that has ended. */
+    private static final int MOST_BYTES_AFTER_TURN = 1 << 20;
+
+    private final Shared shared;
+    private final Executor thread;
+    private final Runnable onTurn;
+    private long takenBytes;
+    private long lastHeldBytes;
+    private boolean wantsTurn;
+    private boolean inLine;
+    private boolean hasTurn;
+
+    record Shared(Credits bytes, Credits turn) {
+        /** A command takes up to four times its length, and the copies of one long call need most of a small heap's rest. */
+        static Shared forHeap(long heapBytes) {
+            return new Shared(new Credits(Math.max(4 << 20, heapBytes / 16 - (12 << 20))), new Credits(1));
+        }
+    }
+
+    InputCredit(Shared shared, Executor thread, Runnable onTurn) {
+        this.shared = shared;
+        this.thread = thread;
+        this.onTurn = onTurn;
+    }
+
+    /** Counts what the connection holds, and keeps what has been granted for the word that would bring it to the second figure. */
+    void hold(long heldBytes, long withWordBytes) {
+        wantsTurn = false;
+        if (hasTurn && (withWordBytes == 0 || heldBytes < Math.min(lastHeldBytes, MOST_BYTES_AFTER_TURN))) {
+            hasTurn = false;
+            shared.turn.giveBack(1);
+        }
+        lastHeldBytes = heldBytes;
+        long bytes = hasTurn ? 0 : Math.clamp(takenBytes, heldBytes, withWordBytes);
+        shared.bytes.take(bytes - takenBytes);
+        takenBytes = bytes;
+    }
+
+    /** Returns whether the connection may read on. */
+    boolean tryGrowTo(long withWordBytes) {
+        if (hasTurn || withWordBytes == 0 || (takenBytes == withWordBytes && takenBytes > lastHeldBytes)) {
+            return true;
+        }
+        boolean room = shared.bytes.tryTake(withWordBytes - takenBytes, Fill.ALL);
+        takenBytes = room ? withWordBytes : takenBytes;
+        return room;
+    }
+
+    /** The wish lasts until the next {@link #hold}, and the place in line until the turn has come. */
+    void askForTurn() {
+        wantsTurn = true;
+        if (!inLine) {
+            inLine = true;
+            shared.turn.request(1, Fill.ALL, () -> thread.execute(this::beginTurn));
+        }
+    }
+
+    private void beginTurn() {
+        inLine = false;
+        hasTurn = wantsTurn;
+        if (hasTurn) {
+            onTurn.run();
+        } else {
+            shared.turn.giveBack(1);
+        }
+    }
+}
