@@ -60,5 +60,5 @@ the timeout on a tenth of a core, as can [touching new memory](large-calls.md#a-
 ## Left undone
 
 A group's own small calls wait while its slow entry runs, which is about a second for a few million new keys. One read of 16 MiB of small entries
-still runs on the node thread. A relay reads its sockets in turn, so a burst of 6,000 calls of 2,000 keys delays its small calls by a few
+ran on the node thread [until later](bugs/whole-read-causes-elections.md). A relay reads its sockets in turn, so a burst of 6,000 calls of 2,000 keys delays its small calls by a few
 tenths of a second.

@@ -19,7 +19,7 @@ The clients shared one process, so their calls were more spread out than in the 
 
 Three reads of a whole map of a million keys caused 22 elections. All three were answered, and small calls beside them waited 677 ms at most.
 A node that was refilled with a group of 160 MB, which its heap of 512 MiB could not hold twice, kept its client waiting 1.7 s at most.
-Both cost what a pause of the node costs. Moving large reads off the node thread would spare those elections, and has not been tried.
+Both cost what a pause of the node costs. Large reads have [since been moved](bugs/whole-read-causes-elections.md) off the node thread.
 
 ## Replicas without room
 

@@ -6,6 +6,7 @@ import io.muster.ext.deployed.Programs;
 import io.muster.ext.deployed.UserCalls;
 import io.muster.ext.deployed.UserType;
 import io.muster.ext.redis.RedisCall;
+import io.muster.ext.redis.RedisScript;
 import io.muster.ext.redis.WaveCall;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
@@ -74,6 +75,13 @@ public final class Extensions implements Extension {
                 return true;
             }
         };
+    }
+
+    @Override
+    public List<byte[]> mapsReadWhole(CallView call) {
+        return RedisCall.handles(call)
+                ? RedisScript.listedKeys(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()))
+                : List.of();
     }
 
     @Override

@@ -96,6 +96,10 @@ public enum RedisCommand {
         return effect == READS;
     }
 
+    boolean listsHash() {
+        return this == HGETALL || this == HKEYS || this == HVALS;
+    }
+
     boolean mayShowValues(byte[][] words) {
         return onlyReads() || this == GETSET || this == GETDEL || (this == SET && words.length > 3);
     }

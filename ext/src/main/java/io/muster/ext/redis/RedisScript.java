@@ -81,6 +81,28 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
         return new RedisScript(version, whole, steps);
     }
 
+    /** The keys of the hashes that an encoded script lists, found without copying its values. */
+    public static List<byte[]> listedKeys(ByteReader in) {
+        List<byte[]> keys = new ArrayList<>(0);
+        try {
+            in.skip(2); // The version, and whether it is whole.
+            for (int left = in.upTo(MAX_STEPS); left > 0; left--) {
+                int words = in.count() - 1;
+                RedisCommand command = RedisCommand.named(Scalars.keyword(in.blob()));
+                for (; words > 0; words--) {
+                    if (command != null && command.listsHash()) {
+                        keys.add(in.blob());
+                    } else {
+                        in.skip(in.count());
+                    }
+                }
+            }
+            return keys;
+        } catch (MalformedException _) {
+            return List.of(); // It will be refused at once.
+        }
+    }
+
     /** Returns the call's result. */
     public byte[] run(Keyspace space) {
         if (!whole) {

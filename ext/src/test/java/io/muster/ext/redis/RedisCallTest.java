@@ -48,6 +48,21 @@ class RedisCallTest {
     }
 
     @Test
+    void theWorkOfAScriptIsForeseenFromEachHashThatItLists() {
+        run("HSET {k}h a 1 b 2");
+        long once = workOf("HGETALL {k}h");
+
+        assertThat(once).isPositive();
+        assertThat(workOf("SET k HVALS", "hkeys {k}h", "HVALS {k}absent", "HVALS {k}h"))
+                .isEqualTo(2 * once);
+        assertThat(workOf("HGET {k}h a", "HLEN {k}h")).isZero();
+    }
+
+    private long workOf(String... commands) {
+        return group.state.view().workOfWholeReads(script(generated(1, 1), true, commands));
+    }
+
+    @Test
     void aPeekShowsEveryChangeThoughTheValueIsTheSameAgain() {
         Object absent = versionOfK(group);
         run("SET k 5", "DEL k");

@@ -20,7 +20,7 @@ public final class ApplyCost {
     /** So many bytes can hold tens of thousands of keys, which take a cold node a large part of its election timeout. */
     private static final int LARGE_BYTES = 128 << 10;
 
-    private final LongSupplier nanoClock;
+    final LongSupplier nanoClock;
     private final long slowBytes;
     private volatile double nanosPerByte;
 

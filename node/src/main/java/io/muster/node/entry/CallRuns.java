@@ -3,6 +3,7 @@ package io.muster.node.entry;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.replication.Entry;
 import io.muster.state.api.GroupState;
@@ -10,6 +11,7 @@ import io.muster.state.core.Replies;
 import io.muster.state.records.Envelope;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +62,25 @@ public final class CallRuns {
         parse(state, bytes, offset, length, replies);
         runParsed(state, replies);
         return total;
+    }
+
+    /** Adds up a figure over the calls that may read whole maps. */
+    long sumOverWholeReads(ByteReader run, ToLongFunction<CallView> figure) {
+        long sum = 0;
+        try {
+            for (envelopes.wrap(run); envelopes.next(); ) {
+                if ((envelopes.tag() & Envelopes.MAY_READ_WHOLE) != 0
+                        && !envelopes.isCombined()
+                        && !envelopes.isFold()) {
+                    sum += figure.applyAsLong(envelopes.parseInto(calls[0]).call());
+                    calls[0].call().release();
+                }
+            }
+        } catch (MalformedException _) {
+            // It is reported when the run gets there.
+        }
+        envelopes.release();
+        return sum;
     }
 
     private void parse(GroupState state, byte[] bytes, int offset, int length, Replies replies) {

@@ -4,18 +4,25 @@ import io.muster.protocol.Status;
 import io.muster.state.core.Replies;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Holds the answers of calls that another thread applies, until the node thread sends them on. */
 final class LateReplies implements Replies {
     private static final long MOST_READ_BYTES = 8 << 20;
+    private static final long MOST_READING_NANOS = 50_000_000;
     private static final byte[] CONGESTED = Status.LATER.result("too many results are on their way");
 
     private final Replies outlet;
     private final List<Runnable> held = new ArrayList<>();
+    private final LongSupplier nanoClock;
+    private byte[] lastResult = CONGESTED;
     private long heldBytes;
+    private boolean hasRead;
+    private long firstReadAt;
     private boolean released;
 
-    LateReplies(Replies outlet) {
+    LateReplies(Replies outlet, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.outlet = outlet;
     }
 
@@ -28,7 +35,8 @@ final class LateReplies implements Replies {
 
     @Override
     public synchronized void send(int origin, long tag, byte[] result) {
-        heldBytes += result.length;
+        heldBytes += result == lastResult ? 0 : result.length;
+        lastResult = result;
         hold(() -> outlet.send(origin, tag, result));
     }
 
@@ -49,7 +57,10 @@ final class LateReplies implements Replies {
 
     @Override
     public synchronized boolean putsOffRead(int origin, long tag) {
-        boolean swamped = heldBytes > MOST_READ_BYTES;
+        long now = nanoClock.getAsLong();
+        firstReadAt = hasRead ? firstReadAt : now;
+        hasRead = true;
+        boolean swamped = heldBytes > MOST_READ_BYTES || now - firstReadAt > MOST_READING_NANOS;
         if (swamped) {
             send(origin, tag, CONGESTED);
         }

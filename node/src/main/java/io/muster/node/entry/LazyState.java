@@ -1,5 +1,6 @@
 package io.muster.node.entry;
 
+import io.muster.protocol.ByteReader;
 import io.muster.replication.Entry;
 import io.muster.state.api.GroupState;
 import io.muster.state.api.StateView;
@@ -14,13 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's state, and the committed calls that it still owes. Nobody waits for a follower's results, so the node thread
- * leaves them to another thread, and keeps its time for primaries. A primary does the same with an entry that will be
+ * leaves them to another thread, and keeps its time for primaries. A primary does the same with an entry or a read that will be
  * slow, so that heartbeats and other groups' calls go on meanwhile. Whoever needs the state first applies what is owed,
  * so the delay cannot be seen.
  */
 public final class LazyState {
     /** Bounds the node thread's wait when it needs the state, as a new primary does. */
     private static final long MAX_OWED_BYTES = 512 << 10;
+
+    /** About 30,000 keys, which take from 5 to 30 ms to list. */
+    private static final long LONG_READ_WORK = 8 << 20;
 
     public final ApplyCost cost;
 
@@ -45,9 +49,15 @@ public final class LazyState {
     /** The other thread, which a node's groups share, and the way back from it. */
     public record Worker(Executor thread, CallRuns runs, long worthWakingBytes, Executor nodeThread) {}
 
-    private record Owed(List<Entry> entries, long bytes, Replies replies, boolean isSlow, Executor around) {
+    private record Owed(
+            List<Entry> entries,
+            @Nullable ByteReader reads,
+            long bytes,
+            Replies replies,
+            boolean isSlow,
+            Executor around) {
         Owed(List<Entry> entries, long bytes, Replies replies) {
-            this(entries, bytes, replies, false, Runnable::run);
+            this(entries, null, bytes, replies, false, Runnable::run);
         }
     }
 
@@ -103,6 +113,23 @@ public final class LazyState {
         return callsServed.get() == 0 ? 0 : callsServed.getAndSet(0);
     }
 
+    /** Whether these calls read whole maps for too long for the node thread. It never waits for the state. */
+    public boolean readsLong(ByteReader run) {
+        StateView view = state.view();
+        long work = owesCalls()
+                ? nodeRuns.sumOverWholeReads(run, call -> view.mostWorkOfWholeReads(call, lastSize.bytes()))
+                : nodeRuns.sumOverWholeReads(run, view::workOfWholeReads);
+        return work >= LONG_READ_WORK;
+    }
+
+    /** Has the other thread run reads, as {@link #applyAside} has it apply an entry. Their bytes must not change. */
+    public void readAside(ByteReader run, Replies replies) {
+        get();
+        aside = new Owed(
+                List.of(), run, run.remaining(), new LateReplies(replies, cost.nanoClock), true, Runnable::run);
+        owe(aside);
+    }
+
     /** Applies an entry on this thread. */
     public void applyNow(Entry calls, Replies replies) {
         get();
@@ -122,8 +149,9 @@ public final class LazyState {
         long bytes = entries.stream().mapToLong(entry -> entry.bytes().length).sum();
         aside = new Owed(
                 new ArrayList<>(entries),
+                null,
                 bytes,
-                replies == Replies.NONE ? replies : new LateReplies(replies),
+                replies == Replies.NONE ? replies : new LateReplies(replies, cost.nanoClock),
                 true,
                 around);
         owe(aside);
@@ -208,6 +236,11 @@ public final class LazyState {
     }
 
     private void apply(CallRuns runs, Owed next) {
+        ByteReader reads = next.reads;
+        if (reads != null) {
+            callsServed.addAndGet(runs.run(state, reads.array(), reads.position(), reads.remaining(), next.replies));
+            return;
+        }
         List<Entry> entries = next.entries;
         if (entries.getLast().kind() == Commands.LAST_PIECE) {
             entries = List.of(Pieces.join(entries));

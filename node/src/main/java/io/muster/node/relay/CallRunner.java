@@ -3,12 +3,14 @@ package io.muster.node.relay;
 import io.muster.node.combine.ArrivalCalls;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.status.PathEvent;
+import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.state.apply.WaitLeases;
+import io.muster.state.apply.WholeReads;
 import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;
 import java.nio.charset.StandardCharsets;
@@ -315,6 +317,7 @@ final class CallRunner {
         call.meterNote = meter.began(view);
         // Being told costs a reply, which is not worth it while the call is in nobody's way.
         pending.tag(call, relay.shares.isCrowded() || call.holdsUpMuch());
+        call.tag |= WholeReads.mayInclude(view) ? Envelopes.MAY_READ_WHOLE : 0;
         if (relay.tasks.takes(call, view)) {
             return;
         }

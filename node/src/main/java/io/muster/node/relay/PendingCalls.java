@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A relay's unanswered calls, and the share that each is charged to. A call is found by its tag: a place in
- * this table, a bit that asks to be told if it parks, and a serial number that no earlier run used.
+ * this table, two bits that {@link Envelopes} defines, and a serial number that no earlier run used.
  */
 final class PendingCalls {
     private static final int PLACE_BITS = Long.numberOfTrailingZeros(Envelopes.ASKS_IF_PARKED);
@@ -116,7 +116,7 @@ final class PendingCalls {
 
     /** Each call of a chain has its own tag, so that a second answer to one is not taken for the next one's. */
     void tag(PendingCall call, boolean asksIfParked) {
-        call.tag = ++serial << (PLACE_BITS + 1) | (asksIfParked ? Envelopes.ASKS_IF_PARKED : 0) | placeOf(call.tag);
+        call.tag = ++serial << (PLACE_BITS + 2) | (asksIfParked ? Envelopes.ASKS_IF_PARKED : 0) | placeOf(call.tag);
     }
 
     @Nullable

@@ -85,6 +85,12 @@ final class EntryApplier {
         return true;
     }
 
+    /** No entry is applied until they have ended. */
+    void readAside(ByteReader reads) {
+        group.lazyState().readAside(reads, services.replies());
+        wentAside = true;
+    }
+
     /** Returns whether it is time to save and announce the commit. */
     boolean takeCommitNotice() {
         boolean due = unnoticedBytes >= COMMIT_NOTICE_BYTES;
@@ -156,7 +162,8 @@ final class EntryApplier {
                 LoneCaller.originOf(envelopes), services.clock().now());
         LazyState lazy = group.lazyState();
         boolean isSlow = lazy.cost.isSlow(entry.bytes().length)
-                || group.offer.wantedBytes(services.clock().now()) >= SLOW_GROWTH_BYTES;
+                || group.offer.wantedBytes(services.clock().now()) >= SLOW_GROWTH_BYTES
+                || lazy.readsLong(Commands.Calls.read(entry).envelopes());
         if (isSlow && !groups.isLoading()) {
             applyAside(List.of(entry));
         } else if (!group.isPrimary() && !groups.isLoading() && lazy.hasRoom()) {

@@ -9,6 +9,7 @@ import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.SystemCall;
 import io.muster.objects.compat.LogRules;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.replication.Leader;
@@ -68,6 +69,9 @@ final class Primary {
 
     /** Of both. */
     private long readBytes;
+
+    /** Whether the other thread was given reads the last time that any could be served. */
+    private boolean readAside;
 
     private long keptRoomBytes;
     private long keptRoomTicket;
@@ -151,14 +155,28 @@ final class Primary {
             sift(mayLookUp(), false, run.bytes(), run.offset(), run.length());
         }
         int served = 0;
+        boolean justBack = readAside;
+        readAside = false;
         long confirmed = reads.isEmpty() ? 0 : leader.confirmedRound();
         while (!reads.isEmpty()
+                && !readAside
                 && group.isVouchedFor()
                 && reads.getFirst().round() <= confirmed
                 && reads.getFirst().index() <= group.appliedIndex()) {
-            Reads run = reads.removeFirst();
-            readBytes -= run.length();
-            served += runs.run(state, run.bytes(), run.offset(), run.length(), services.replies());
+            Reads run = reads.getFirst();
+            ByteReader calls = new ByteReader(run.bytes(), run.offset(), run.length());
+            boolean isLong = group.lazyState().readsLong(calls);
+            if (isLong && justBack) {
+                services.nodeThread().execute(() -> {}); // Entries and snapshots get a turn between long reads.
+                break;
+            }
+            readBytes -= reads.removeFirst().length();
+            readAside = isLong;
+            if (isLong) {
+                group.applier.readAside(calls);
+            } else {
+                served += runs.run(state, run.bytes(), run.offset(), run.length(), services.replies());
+            }
         }
         return served;
     }

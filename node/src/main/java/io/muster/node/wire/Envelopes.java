@@ -19,6 +19,9 @@ public final class Envelopes {
     /** The bit of a tag by which a relay asks to be told if its call parks. */
     public static final long ASKS_IF_PARKED = 1L << 22;
 
+    /** The bit by which it says that the call may read a whole map, so that node threads need not parse the others to know. */
+    public static final long MAY_READ_WHOLE = ASKS_IF_PARKED << 1;
+
     private static final int RELAY_BITS = 8;
     public static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
     private static final int FOLD = -1;

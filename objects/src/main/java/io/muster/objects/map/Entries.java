@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A map's contents. Every change passes through here, which keeps its sizes, shared results and open snapshot right. */
 abstract class Entries implements LiveObject {
+    /** An exact sum that takes so much heap can take 50 ms to round. */
+    public static final int WIDE_SUM_BYTES = 16 << 20;
+
     static final int MAX_KEYS = 20_000_000;
     static final long MAX_WEIGHT = 2L << 30;
 
@@ -36,13 +39,19 @@ abstract class Entries implements LiveObject {
     private long weight;
     private long leastEncodedBytes;
     private long heapBytes;
+    private boolean hasHeldWideSum;
 
     private @Nullable SharedReads sharedReads;
 
     private @Nullable MapSnapshot snapshot;
 
-    final int size() {
+    public final int size() {
         return size;
+    }
+
+    /** It differs between replicas, so no call's outcome may go by it. */
+    public final boolean hasHeldWideSum() {
+        return hasHeldWideSum;
     }
 
     final @Nullable Object get(Key key) {
@@ -156,6 +165,7 @@ abstract class Entries implements LiveObject {
         heapBytes -= accumulator.bytes();
         change.run();
         heapBytes += accumulator.bytes();
+        noteWidth(accumulator);
     }
 
     private void beforeChange(Key key, @Nullable Object old) {
@@ -252,7 +262,12 @@ abstract class Entries implements LiveObject {
         return Math.max(StoredValues.heapBytes(value), StoredValues.weight(value));
     }
 
+    private void noteWidth(Object value) {
+        hasHeldWideSum |= value instanceof Accumulator sum && sum.bytes() >= WIDE_SUM_BYTES;
+    }
+
     private void count(Key key, Object value, int sign) {
+        noteWidth(value);
         size += sign;
         heapBytes += sign * (HEAP_BYTES_PER_ENTRY + key.length() + heapBytesOf(value));
         weight += sign * (key.length() + StoredValues.weight(value));

@@ -1,5 +1,6 @@
 package io.muster.state.api;
 
+import io.muster.protocol.CallView;
 import io.muster.state.core.Room;
 import io.muster.state.records.Envelope;
 import java.util.List;
@@ -56,11 +57,17 @@ public interface StateView {
     /** Whether a restore has begun and not finished, so that the group takes no calls. */
     boolean isRestoring();
 
-    /** How often objects' code has thrown while the log was applied. Unlike the rest, it may be asked of a busy state. */
+    /** How often objects' code has thrown while the log was applied. It may be asked of a busy state. */
     long faults();
 
     /** An estimate of the heap held, in constant time. */
     long bytes();
+
+    /** About how much work a call's reads of whole maps would be, counted in bytes of copying. */
+    long workOfWholeReads(CallView call);
+
+    /** The most that this could be in a state of so many bytes. It may be asked of a busy state. */
+    long mostWorkOfWholeReads(CallView call, long stateBytes);
 
     Charges charges();
 

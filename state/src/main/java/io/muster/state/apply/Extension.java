@@ -1,6 +1,7 @@
 package io.muster.state.apply;
 
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.state.api.Divergence;
 import io.muster.state.types.StoredType;
@@ -13,6 +14,11 @@ public interface Extension {
 
     /** Called once for each group's state. */
     CallHook hookInto(Dispatcher group);
+
+    /** The names of the maps that one of its calls goes through, once for each time. Any thread may ask. */
+    default List<byte[]> mapsReadWhole(CallView call) {
+        return List.of();
+    }
 
     default StoredType readType(ByteReader in) {
         throw new MalformedException("the snapshot holds a deployed type, which this program cannot read");

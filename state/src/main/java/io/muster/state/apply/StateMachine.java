@@ -71,7 +71,8 @@ public final class StateMachine implements GroupState {
         dispatcher = new Dispatcher(types, namespaces, host, sampler, extension);
         staging = new Staging(types, namespaces, host, dispatcher);
         once = new ExactlyOnce(dispatcher, withdrawals, sampler);
-        view = new StateReport(namespaces, gate, host.account, floors, staging, sampler);
+        view = new StateReport(
+                namespaces, gate, host.account, floors, staging, sampler, new WholeReads(namespaces, extension));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.muster.state.apply;
 
+import io.muster.protocol.CallView;
 import io.muster.state.api.AbandonedBatch;
 import io.muster.state.api.HotObject;
 import io.muster.state.api.Reminder;
@@ -20,7 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers a node's questions from the parts of a {@link StateMachine}. */
 record StateReport(
-        GroupNamespaces namespaces, Gate gate, RoomAccount account, Floors floors, Staging staging, HotSampler sampler)
+        GroupNamespaces namespaces,
+        Gate gate,
+        RoomAccount account,
+        Floors floors,
+        Staging staging,
+        HotSampler sampler,
+        WholeReads wholeReads)
         implements StateView {
     @Override
     public long millisUntilDue() {
@@ -114,6 +121,16 @@ record StateReport(
     @Override
     public long bytes() {
         return namespaces.bytes() + gate.fragmentBytes();
+    }
+
+    @Override
+    public long workOfWholeReads(CallView call) {
+        return wholeReads.workOf(call);
+    }
+
+    @Override
+    public long mostWorkOfWholeReads(CallView call, long stateBytes) {
+        return wholeReads.mostWorkOf(call, stateBytes);
     }
 
     @Override
