@@ -10,7 +10,10 @@
 | `all` of a million sums | 4 | 0 | 373 | 22 |
 | `HGETALL` of those | 12 | 0 | 1,121 | 46 |
 
-`get` of an exact sum of 8 million doubles, with the merges that made it, cost 16 elections. A named `all` and a transaction with `HVALS` cost none, but the first
+`get` of an exact sum of 8 million doubles, with the merges that made it, cost 16 elections. The `get` now costs none. The merges of 64 MB
+cost 4 and 0 in two runs, and in the second the collector paused nodes for up to 430 ms.
+
+A named `all` and a transaction with `HVALS` cost none, but the first
 held up every counter. A backup of both maps and the deletion of one cost none either. Audits and saves, like backups, go a chunk at a time.
 
 **Cause.** Only entries left the node thread, and only if their length or their group's last entries said that they would be slow. These calls are a few bytes long.
