@@ -34,6 +34,9 @@ public final class CallHeader {
     /** An unrecorded call that goes through the log all the same. Only for idempotent methods of system types. */
     public static final int LOGGED = 8;
 
+    /** For a recorded call: if it is waiting under a shorter limit than this copy's, it gets this one. */
+    public static final int EXTEND = LOGGED;
+
     /** This copy takes the call back, unless it has ended: it never runs, and a parked one stops waiting. */
     public static final int WITHDRAW = 16;
 

@@ -197,6 +197,10 @@ public final class CallView {
         return (flags & CallHeader.WITHDRAW) != 0;
     }
 
+    public boolean extendsLimit() {
+        return kind != CallHeader.UNRECORDED && (flags & CallHeader.LAPSE) == CallHeader.EXTEND;
+    }
+
     public boolean asksToLapse() {
         return kind == CallHeader.GENERATED && (flags & CallHeader.LAPSE) == CallHeader.LAPSE;
     }

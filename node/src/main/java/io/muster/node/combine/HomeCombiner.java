@@ -43,7 +43,7 @@ public final class HomeCombiner {
 
     /** The call as a partial result, or null if it must travel alone. */
     public static @Nullable Partial partialOf(CallView call) {
-        if (call.argumentsLength() < LEAST_ARGUMENT_BYTES || !CombinedMembers.mayInclude(call)) {
+        if (call.argumentsLength() < LEAST_ARGUMENT_BYTES || call.extendsLimit() || !CombinedMembers.mayInclude(call)) {
             return null;
         }
         Combiner combiner = Combiners.of(call);

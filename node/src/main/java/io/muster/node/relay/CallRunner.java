@@ -110,6 +110,7 @@ final class CallRunner {
 
     private void begin(ClientCall call, boolean isClaimed) {
         Session session = call.session();
+        call.resumes = false;
         byte[] refusal;
         try {
             view.wrap(call.bytes, call.offset, call.length);
@@ -166,8 +167,11 @@ final class CallRunner {
         }
         Status status = Status.of(bytes[offset]);
         budget.count(status);
+        byte[] instead = found.resumes ? ResumedCopies.onReply(found, status) : null;
         if (!(found instanceof ClientCall call)) {
             combiner.onReply((PendingTotal) found, status);
+        } else if (instead != null) {
+            end(call, instead, 0, instead.length);
         } else if (status == Status.WITHDRAWN && call.refusal != null) {
             onResult(call, Status.NO_ROOM, call.refusal, 0, call.refusal.length);
         } else if (status == Status.FENCED) {
@@ -316,11 +320,12 @@ final class CallRunner {
         call.leaseHolder = WaitLeases.holderOf(view);
         call.meterNote = meter.began(view);
         // Being told costs a reply, which is not worth it while the call is in nobody's way.
-        pending.tag(call, relay.shares.isCrowded() || call.holdsUpMuch());
+        pending.tag(call, relay.shares.isCrowded() || call.holdsUpMuch() || view.extendsLimit());
         call.tag |= WholeReads.mayInclude(view) ? Envelopes.MAY_READ_WHOLE : 0;
         if (relay.tasks.takes(call, view)) {
             return;
         }
+        call.resumes = view.extendsLimit();
         call.fingerprint = call.isRead ? 0 : Envelope.fingerprintOf(view);
         boolean arrives = !call.isPart() && ArrivalCalls.isArrival(view);
         if (arrives) {

@@ -31,6 +31,9 @@ abstract sealed class PendingCall permits ClientCall, PendingTotal {
     /** Whether {@link #resendAt} is a short pause that the group asked for, rather than the guard against loss. */
     boolean deferred;
 
+    /** Whether it is one of the {@link ResumedCopies}. */
+    boolean resumes;
+
     static int weightOf(int arrayBytes) {
         return BOOKKEEPING_BYTES + (int) Footprint.ofArray(arrayBytes);
     }

@@ -69,6 +69,10 @@ final class ExactlyOnce {
         if (unwanted != null) {
             withdrawals.withdraw(space, unwanted, call, replies);
         }
+        Waiter resumed = host.rules().heedsLimitsOfCopies() ? resumedWaiter(client, envelope) : null;
+        if (resumed != null) {
+            host.extendLimit(space, resumed, call);
+        }
         Waiter overdue = host.rules().heedsLimitsOfCopies() ? overdueWaiter(client, envelope) : null;
         if (known.answerLogged(client, envelope, replies)) {
             CallRecord oldRead =
@@ -139,6 +143,7 @@ final class ExactlyOnce {
             return hasMoved;
         }
         return overdueWaiter(client, envelope) == null
+                && resumedWaiter(client, envelope) == null
                 && !joinsWaitForLease(client, envelope)
                 && known.answerIfSure(client, envelope, replies);
     }
@@ -152,6 +157,10 @@ final class ExactlyOnce {
     /** A copy that has no time left ends its wait, whatever limit the first copy had. */
     private @Nullable Waiter overdueWaiter(@Nullable Client client, Envelope envelope) {
         return envelope.call().waitLimitMillis() == 0 ? known.waiterOf(client, envelope) : null;
+    }
+
+    private @Nullable Waiter resumedWaiter(@Nullable Client client, Envelope envelope) {
+        return envelope.call().extendsLimit() ? known.waiterOf(client, envelope) : null;
     }
 
     Combined applyCombined(List<Envelope> members, ByteReader total, boolean full, Replies replies) {

@@ -194,18 +194,25 @@ public final class ObjectHost implements Invocation {
 
     /** Makes a waiter of the call that the last method parked. */
     Waiter addWaiter(@Nullable Client client, Envelope call) {
-        long limit = call.call().waitLimitMillis();
         Waits waits = space().room.open(key, object());
         if (waits.waiterCount() == 0) {
             waits.since = clocks.steadyTime();
         }
-        Waiter waiter = new Waiter(
-                waits, parkedAs, limit < 0 ? GroupClocks.NEVER : clocks.now + limit, client, call.sequence());
+        Waiter waiter = new Waiter(waits, parkedAs, endOfLimit(call.call()), client, call.sequence());
         space().room.add(waiter);
         if (client != null) {
             client.waits++;
         }
         return waiter;
+    }
+
+    void extendLimit(NamespaceState in, Waiter waiter, CallView copy) {
+        snapshots.beforeChange(in.generation, waiter.waits.object);
+        in.room.extendLimit(waiter, endOfLimit(copy));
+    }
+
+    private long endOfLimit(CallView call) {
+        return call.waitLimitMillis() < 0 ? GroupClocks.NEVER : clocks.now + call.waitLimitMillis();
     }
 
     /** Ends a wait whose limit has passed, if the object agrees, or runs the object's timer. */

@@ -66,6 +66,10 @@ public final class WaitingRoom {
         } else {
             alarm.waits.timer = alarm;
         }
+        schedule(alarm);
+    }
+
+    private void schedule(Alarm alarm) {
         if (alarm.time != GroupClocks.NEVER) {
             alarms.add(alarm);
         }
@@ -96,6 +100,15 @@ public final class WaitingRoom {
         if (alarm.time != GroupClocks.NEVER) {
             alarms.remove(alarm);
             alarm.time = GroupClocks.NEVER;
+        }
+    }
+
+    /** Never sets it back, since the copy that asks may be a late one. */
+    public void extendLimit(Waiter waiter, long time) {
+        if (time > waiter.time) {
+            silence(waiter);
+            waiter.time = time;
+            schedule(waiter);
         }
     }
 

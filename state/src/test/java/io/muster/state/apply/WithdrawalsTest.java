@@ -203,6 +203,27 @@ class WithdrawalsTest {
     }
 
     @Test
+    void aCopyExtendsALimitOnlyIfItAsksToAndNeverShortensIt() {
+        group.send(generated(1, 1).limit(100).await("step", 2));
+        assertThat(group.retry(extending(500))).as("it must be logged").isZero();
+        group.send(extending(500));
+        group.send(extending(200));
+        group.reload();
+        long arrival = group.send(generated(1, 1).limit(900).await("step", 2));
+
+        group.pass(499);
+        assertThat(group.answer(arrival)).isEqualTo(WAITING);
+        group.pass(1);
+        assertThat(group.answer(arrival)).isEqualTo(Status.WAIT_LIMIT);
+    }
+
+    private static CallView extending(long limit) {
+        CallView copy = generated(1, 1).limit(limit).await("step", 2);
+        copy.bytes()[0] |= CallHeader.EXTEND;
+        return new CallView().wrap(copy.bytes(), 0, copy.end());
+    }
+
+    @Test
     void permitsDoNotPassFromOneLapsedAcquireToTheNext() {
         group.call(named("holder", 1).call("semaphore", "slots", "init", 2));
         group.call(named("holder", 2).call("semaphore", "slots", "acquire", 1));
