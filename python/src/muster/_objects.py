@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 
+from ._engine.effect import is_deployed_type, is_wait
 from ._engine.request import Kind, Request
 from ._errors import DidNotHappenError
 from ._handle import Form, Handle, Target, checked_deadline, given, millis, remote
@@ -32,8 +33,13 @@ class Object(SharedObject[Form]):
     @remote
     def call(self, method: str, *arguments: object) -> Request[Any]:
         """Calls any method, exactly once and within the client's deadline."""
-        kind: Kind = "bounded wait" if method in ("await", "take", "acquire") else "change"
-        return self._request("unrecorded" if self.type == "$node" else kind, method, *arguments)
+        is_guess = is_deployed_type(self.type) and method != "delete"
+        waits = method in ("await", "take", "acquire") if is_guess else is_wait(self.type, method)
+        kind: Kind = "bounded wait" if waits else "change"
+        request = self._request("unrecorded" if self.type == "$node" else kind, method, *arguments)
+        if is_guess:
+            request.guessed_for = self.type, method
+        return request
 
     @remote
     def read(self, method: str, *arguments: object) -> Request[Any]:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 from collections.abc import Generator, Mapping
 
+from ._engine.effect import may_wait
 from ._engine.request import Request
 from ._errors import DidNotHappenError, Status
 from ._handle import given
@@ -22,16 +23,6 @@ FORM = """Write `client.tasks(...).run(body)`, or:
             ...
 
 With an AsyncClient, write `await`, or `async for` and `async with`."""
-#: The cluster itself refuses a wait in a deployed type.
-_WAITS = {
-    "value": ("await",),
-    "latch": ("await",),
-    "barrier": ("await", "await-round"),
-    "queue": ("take",),
-    "semaphore": ("acquire", "reacquire"),
-    "allreduce": ("reduce", "total", "allgather", "broadcast"),
-    "tasks": ("await", "claim", "finish"),
-}
 
 
 class Owner(Protocol):
@@ -109,7 +100,7 @@ class Task:
         """Adds a call of any method that does not wait, such as one of your own type's."""
         if type.startswith("$"):
             raise ValueError(f"a task cannot call the system's type {type}")
-        if method in _WAITS.get(type, ()):
+        if may_wait(type, method):  # The cluster itself refuses a wait in a deployed type.
             raise ValueError(f"a task's writes cannot wait, as {method} may: call it through the client")
         if len(self._writes) >= MAX_WRITES:
             raise DidNotHappenError(Status.TOO_LARGE, f"a task makes {MAX_WRITES} writes at most: use merge_all")

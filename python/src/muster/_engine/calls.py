@@ -103,6 +103,8 @@ class Call:
     held_until = NEVER
     #: The `Survey` for which it asks one group.
     survey: Any = None
+    #: Whether it only asks if its request's method waits, before that is sent.
+    asks_kind = False
     #: The call that gives back what it took.
     undo: Call | None = None
     #: Whether its copies now take it back.
@@ -143,7 +145,12 @@ class Call:
         return self.may_have_happened() and (self.is_judged_by_result() or any(map(takes, self._remaining())))
 
     def lapses_in_silence(self) -> bool:
-        return self.identity == "generated" and self.result is None and takes(self.operation)
+        is_leased = takes(self.operation) or self.is_deployed_wait()
+        return self.identity == "generated" and self.result is None and is_leased
+
+    def is_deployed_wait(self) -> bool:
+        """Whether it is an unnamed one."""
+        return self.is_judged_by_result() and self.effect != "poll"
 
     def has_taken(self) -> bool:
         if self.progress is not None and any(takes(self.links[place].operation) for place in self.progress.results):

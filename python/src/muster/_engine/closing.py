@@ -45,7 +45,7 @@ class Closing:
                 self._calls.add(call)
             if call.result is None and call.may_take():
                 self._may_lose_something |= not call.is_named()
-                call.is_ending |= _is_deployed_wait(call)  # A withdrawal would only join it.
+                call.is_ending |= call.is_deployed_wait()  # A withdrawal would only join it.
                 self._calls.withdraw(call)
             else:
                 self._calls.remove(call)
@@ -56,7 +56,7 @@ class Closing:
         What a named call took is in its record, where another run may have found it already.
         """
         for call in self._ledger.calls():
-            if call.may_hold() and call.has_taken() and call.place() is None and not _is_deployed_wait(call):
+            if call.may_hold() and call.has_taken() and call.place() is None and not call.is_deployed_wait():
                 self._may_lose_something = True
                 undo = call.undo = call.undo or _undoing(call)
                 if undo.result is None and undo.stage == "over":
@@ -76,7 +76,7 @@ class Closing:
                     f"{call.describe()} was served after its caller gave up, and only a rerun under this name gets "
                     "what it took"
                 )
-            elif _is_deployed_wait(call):
+            elif call.is_deployed_wait():
                 leftovers.append(f"{call.describe()} was served after its caller gave up, and cannot be undone")
                 items += [] if call.result is None or call.result.value is None else [call.result.value]
             elif (undo := call.undo or _undoing(call)).result is None or _is_refused(undo.result.status):
@@ -91,10 +91,6 @@ class Closing:
         error = OutcomeUnknownError(Status.NO_ANSWER, "the client is closed, but " + "; ".join(leftovers))
         error.items = tuple(items)
         return error
-
-
-def _is_deployed_wait(call: Call) -> bool:
-    return call.is_judged_by_result() and call.effect != "poll"
 
 
 def _is_refused(status: Status) -> bool:

@@ -27,6 +27,16 @@ _READS = {
     "semaphore": ["available"],
     "checkpoint": ["get"],
 }
+_WAITS = {
+    "value": ("await",),
+    "latch": ("await",),
+    "barrier": ("await", "await-round"),
+    "queue": ("take",),
+    "semaphore": ("acquire",),
+    "allreduce": ("reduce", "total", "allgather", "broadcast"),
+    "tasks": ("await",),
+}
+_CLIENTS_OWN_WAITS = {"semaphore": ("reacquire",), "tasks": ("claim", "finish")}
 _EFFECTS: dict[tuple[str, str], MethodEffect] = {
     ("value", "await"): "watch",
     ("latch", "await"): "watch",
@@ -57,10 +67,23 @@ def effect_of(type_name: str, method: str, arguments: tuple[object, ...], reads:
     return "named arrival" if effect == "arrival" and len(arguments) > 1 and arguments[1] is not None else effect
 
 
+def is_wait(type_name: str, method: str) -> bool:
+    """Whether it is one of the built-in waits that programs make."""
+    return method in _WAITS.get(type_name, ())
+
+
+def may_wait(type_name: str, method: str) -> bool:
+    """The same, or one that a client makes for itself."""
+    return is_wait(type_name, method) or method in _CLIENTS_OWN_WAITS.get(type_name, ())
+
+
+def is_deployed_type(type_name: str) -> bool:
+    return type_name not in _READS and not type_name.startswith("$")
+
+
 def is_deployed(operation: bytes) -> bool:
     """Whether it calls a type whose methods the client does not know."""
-    type_name = Reader(operation).text()
-    return type_name not in _READS and not type_name.startswith("$")
+    return is_deployed_type(Reader(operation).text())
 
 
 def takes(operation: bytes) -> bool:

@@ -53,6 +53,8 @@ class Request(Generic[T]):
     cluster_id: str | None = None
     object_name = ""
     effect: MethodEffect = "change"
+    #: Set if its kind is a guess: the deployed type and the method.
+    guessed_for: tuple[str, str] | None = None
     #: A chain's calls, in place of the one operation.
     links: tuple[Request[Any], ...] = ()
     #: In a chain: whether it runs side by side with the next.

@@ -4,11 +4,13 @@ from __future__ import annotations
 
 from .._errors import FIRST_UNKNOWN, DidNotHappenError, MisuseError, MusterError, OutcomeUnknownError, Status
 from .._typing import Any
+from .._wire import frames
 from .._wire.frames import Result
 from . import confirmation, outcomes
 from .arrivals import Arrivals, refusal_of
 from .calls import Call, Calls
 from .closing import Closing
+from .deployed_kinds import DeployedKinds, question_about
 from .effect import BY_PARTY, ON_LEASE
 from .ledger import Ledger
 from .program import ProgramOrder
@@ -34,6 +36,7 @@ class RequestTracker:
         self.is_dropped = False
         self._default_deadline = USUAL_DEADLINE if settings.deadline is None else settings.deadline
         self._calls = calls
+        self._kinds = DeployedKinds()
         self.arrivals = Arrivals(calls, self.ledger)
         self.closing = Closing(calls, self.ledger, self._default_deadline)
 
@@ -42,17 +45,26 @@ class RequestTracker:
             request.wait_limit_at = now + request.options.wait_limit
         try:
             identity = self._identity_of(request)
-            resumable = identity == "generated" and (request.kind in WAITS or request.effect == "poll")
-            call = self._resume(request) if resumable and self.ledger else None
-            if call is None:
-                call = self._start(request, identity)
-                if identity == "generated" and request.effect in BY_PARTY:
+            if identity == "generated" and not self._kinds.correct(request):
+                call = question_about(request)
+                self.send(call)
+            else:
+                call = self._make_or_resume(request, identity)
+                if identity == "generated" and request.effect in BY_PARTY and not call.resumed:
                     self.arrivals.begun(call, request, now)
         except (MusterError, MisuseError) as error:
             self.finish(request, None, error)
             return
         request.deadline = self._deadline_of(request, now)
         self._calls.due_by(request.deadline)
+        self._hand_over(request, call)
+
+    def _make_or_resume(self, request: Request[Any], identity: Identity) -> Call:
+        resumable = identity == "generated" and (request.kind in WAITS or request.effect == "poll")
+        call = self._resume(request) if resumable and self.ledger else None
+        return self._start(request, identity) if call is None else call
+
+    def _hand_over(self, request: Request[Any], call: Call) -> None:
         self._tie(request, call)
         if call.result is not None:
             self._calls.add(call)
@@ -65,6 +77,7 @@ class RequestTracker:
 
     def refuse(self, request: Request[Any], status: Status, message: str) -> None:
         """Answers a request to a client that has ended. It may be the repeat of a call that did happen."""
+        self._kinds.correct(request)
         repeats_wait = request.kind in WAITS and self.ledger.is_in_doubt(request.operation)
         if repeats_wait or (self.left_in_doubt and request.kind != "ready"):
             message += ", and an earlier copy of this call may have got through"
@@ -87,6 +100,8 @@ class RequestTracker:
             call.restarted = True
         elif call.request is None:
             self._settle(call, result)
+        elif call.asks_kind and result.status is not Status.NO_SUCH_METHOD:
+            self._kind_answered(call, call.request, result)
         elif call.survey is not None and not result.status:
             self._surveyed(call, call.request, result)
         elif _came_to_nothing_for_another(call, call.request, result):
@@ -105,6 +120,7 @@ class RequestTracker:
         if call.effect == "named arrival" and call.may_have_happened():
             self.ledger.doubt(call)
         call.was_given_up = True
+        self._kinds.gave_up(call)
         self.drop_question(call)
         if call.arrival is not None:
             self.arrivals.gave_up(call, call.arrival)
@@ -140,7 +156,9 @@ class RequestTracker:
             return
         what = "connecting" if call.kind == "ready" else call.describe()
         error: MusterError
-        if call.is_named() or call.may_have_happened() or self._repeats_arrival(call):
+        if call.asks_kind:
+            error = DidNotHappenError(Status.NOT_SENT, f"{frames.describe(request.operation)} did not happen: {why}")
+        elif call.is_named() or call.may_have_happened() or self._repeats_arrival(call):
             error = OutcomeUnknownError(Status.NO_ANSWER, f"the outcome of {what} is unknown: {why}")
         else:
             error = DidNotHappenError(Status.NOT_SENT, f"{what} did not happen: {why}")
@@ -256,6 +274,13 @@ class RequestTracker:
             self._settle(call, result)
             call.question = None
             self._calls.release(call)
+
+    def _kind_answered(self, question: Call, request: Request[Any], answer: Result) -> None:
+        """A refusal of the question is left for the call itself to meet."""
+        self._calls.remove(question)
+        self._kinds.answered(request, answer)
+        self._hand_over(request, self._make_or_resume(request, "generated"))
+        question.request = None
 
     def _surveyed(self, call: Call, request: Request[Any], result: Result) -> None:
         self._calls.remove(call)

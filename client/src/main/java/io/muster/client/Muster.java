@@ -111,7 +111,8 @@ public final class Muster implements AutoCloseable {
 
     public CompletableFuture<@Nullable Object> callAsync(
             String type, String name, String method, @Nullable Object... arguments) {
-        return caller.submit(caller.request(Kind.of(type, method), Decoding::anything, type, name, method, arguments));
+        return caller.submit(caller.request(Kind.of(type, method), Decoding::anything, type, name, method, arguments)
+                .generic());
     }
 
     /** Calls a method that only reads, and keeps no record: it uses none of a named client's numbers. */

@@ -2,13 +2,13 @@ package io.muster.client;
 
 import io.muster.client.SharedMap.Merge;
 import io.muster.client.engine.TaskWrite;
+import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,16 +17,6 @@ import org.jspecify.annotations.Nullable;
  * got there first. So they have no results, and the task does not see them. Read through the client. Thread-safe.
  */
 public final class Task {
-    /** The cluster itself refuses a wait in a deployed type. */
-    private static final Map<String, Set<String>> WAITS = Map.of(
-            "value", Set.of("await"),
-            "latch", Set.of("await"),
-            "barrier", Set.of("await", "await-round"),
-            "queue", Set.of("take"),
-            "semaphore", Set.of("acquire", "reacquire"),
-            "allreduce", Set.of("reduce", "total", "allgather", "broadcast"),
-            "tasks", Set.of("await", "claim", "finish"));
-
     private final int index;
     private final Consumer<String> onLostWrite;
     private final boolean borrows;
@@ -86,7 +76,7 @@ public final class Task {
         if (type.startsWith(String.valueOf(Operation.SYSTEM_PREFIX))) {
             throw new IllegalArgumentException("a task cannot call the system's type " + type);
         }
-        if (WAITS.getOrDefault(type, Set.of()).contains(method)) {
+        if (BuiltInMethods.mayWait(type, method)) { // The cluster itself refuses a wait in a deployed type.
             throw new IllegalArgumentException(
                     "a task's writes cannot wait, as " + method + " may: call it through the client");
         }

@@ -7,10 +7,9 @@ import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import io.muster.objects.BuiltInTypes;
 import io.muster.objects.core.ObjectType;
+import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.Limits;
-import io.muster.protocol.Operation;
 import io.muster.server.text.ValueText;
-import io.muster.state.core.Slots;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -19,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -61,8 +59,6 @@ import picocli.CommandLine.Parameters;
         })
 public final class CallCommand implements Callable<Integer> {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
-    private static final List<String> WAITS =
-            List.of("await", "await-round", "reduce", "allgather", "broadcast", "total", "take", "acquire");
 
     @Parameters(index = "0", paramLabel = "TYPE", description = "The object's type.")
     private String type = "";
@@ -164,7 +160,7 @@ public final class CallCommand implements Callable<Integer> {
         }
     }
 
-    /** Closing withdraws a take or an acquire. If its result comes first, that is still printed. */
+    /** Closing withdraws a take, an acquire or a deployed wait. If its result comes first, that is still printed. */
     private void closeOnInterrupt(Muster client) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             client.close();
@@ -186,14 +182,14 @@ public final class CallCommand implements Callable<Integer> {
         Muster.Builder builder = cluster.client().deadline(Objects.requireNonNullElse(timeout, DEFAULT_TIMEOUT));
         if (namespace != null) {
             builder.namespace(
-                    identity == null && onlyReads() && !WAITS.contains(method)
+                    identity == null && onlyReads() && !BuiltInMethods.isWait(type, method)
                             ? tokenOf(namespace, builder)
                             : namespace);
         }
         if (identity != null) {
             builder.clientName(identity.client);
         }
-        boolean endless = timeout == null && mayWait();
+        boolean endless = timeout == null && mayWait(builder);
         try (Muster client = endless ? builder.connect() : builder.build()) {
             closeOnInterrupt(client);
             Muster view = identity == null ? client : client.withSequence(identity.sequence);
@@ -208,16 +204,12 @@ public final class CallCommand implements Callable<Integer> {
         }
     }
 
-    /** A deployed type's wait cannot be withdrawn, so one that was given up would swallow what it waits for. */
-    private boolean mayWait() {
-        if (type.startsWith("$")
-                || BuiltInTypes.all().stream().anyMatch(known -> known.name().equals(type))) {
-            return WAITS.contains(method);
+    private boolean mayWait(Muster.Builder builder) {
+        if (!BuiltInMethods.isDeployed(type) || method.equals("delete")) {
+            return BuiltInMethods.isWait(type, method);
         }
-        try (Muster asker = cluster.client().deadline(DEFAULT_TIMEOUT).build()) {
-            String slot = Integer.toString(Slots.ofName(name));
-            return asker.read(Operation.RANGE_TYPE, slot, "waits", type, method) instanceof Map<?, ?> answer
-                    && Objects.equals(answer.get("waits"), true);
+        try (Muster asker = builder.build()) {
+            return Objects.equals(asker.read(type, name, BuiltInMethods.WAITS_QUESTION, method), true);
         }
     }
 

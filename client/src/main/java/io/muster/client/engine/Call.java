@@ -3,6 +3,7 @@ package io.muster.client.engine;
 import static io.muster.client.engine.Time.MILLIS;
 import static io.muster.client.engine.Time.NEVER;
 
+import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Frames;
@@ -102,6 +103,10 @@ final class Call {
     /** Set in both calls while one asks whether the other's result still holds. */
     @Nullable
     Confirmation confirmation;
+
+    /** Set if it only asks whether its request's method waits: what that request has yet to send. */
+    @Nullable
+    Payload precedes;
 
     /** Set if it is one of the calls that raise that. */
     @Nullable
@@ -207,7 +212,9 @@ final class Call {
 
     /** A wait that has been sent weighs nothing, or it could keep out the calls that would end it. */
     long weight() {
-        return kind.waits() && wasSent ? 0 : payload.bytes() + BOOKKEEPING_BYTES;
+        return kind.waits() && wasSent
+                ? 0
+                : Objects.requireNonNullElse(precedes, payload).bytes() + BOOKKEEPING_BYTES;
     }
 
     boolean isBulk() {
@@ -240,7 +247,7 @@ final class Call {
     }
 
     boolean isDeployedWait() {
-        return kind.waits() && MethodEffect.isDeployed(payload.current().type);
+        return kind.waits() && BuiltInMethods.isDeployed(payload.current().type);
     }
 
     /** Whether the answer says that the call left its object as it was, so that it may as well be made afresh. */

@@ -14,7 +14,7 @@ final class EncodedOperation {
 
     final String type;
     final String object;
-    private final String method;
+    final String method;
     final MethodEffect effect;
     final int length;
 

@@ -1,6 +1,5 @@
 package io.muster.client.engine;
 
-import io.muster.protocol.Operation;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -61,10 +60,6 @@ enum MethodEffect {
         }
         MethodEffect effect = BY_TYPE_AND_METHOD.getOrDefault(type, Map.of()).getOrDefault(method, CHANGE);
         return effect == ARRIVAL && arguments.length > 1 && arguments[1] != null ? NAMED_ARRIVAL : effect;
-    }
-
-    static boolean isDeployed(String type) {
-        return !BY_TYPE_AND_METHOD.containsKey(type) && type.charAt(0) != Operation.SYSTEM_PREFIX;
     }
 
     /** Whether it acts on a lease, which must be possible wherever the client stands in its program. */

@@ -1,6 +1,7 @@
 package io.muster.client.engine;
 
 import io.muster.client.DidNotHappenException;
+import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import java.util.List;
@@ -35,10 +36,13 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
         /** Sends nothing, and succeeds when it could have been sent. */
         READY;
 
-        /** The kind of a generic call. */
+        /** The kind of a generic call. For a deployed type it is a guess. */
         public static Kind of(String type, String method) {
             if (type.equals(Operation.NODE_TYPE)) {
                 return UNRECORDED;
+            }
+            if (!BuiltInMethods.isDeployed(type)) {
+                return BuiltInMethods.isWait(type, method) ? BOUNDED_WAIT : CHANGE;
             }
             return switch (method) {
                 case "await", "take", "acquire" -> BOUNDED_WAIT;
@@ -56,7 +60,6 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     }
 
     final CallOptions options;
-    final Kind kind;
     final @Nullable TaskLoop loop = TaskLoop.current();
     final Thread thread = CallingThread.current();
 
@@ -66,6 +69,11 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     private final Engine engine;
     private final Function<Object, T> convert;
     private @Nullable Supplier<T> atWaitLimit;
+
+    Kind kind;
+
+    /** Whether {@link DeployedKinds} may know better. */
+    boolean kindIsGuessed;
 
     Payload payload = SingleOperation.NONE;
 
@@ -143,6 +151,13 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
                 options,
                 Kind.RESUME,
                 saved -> Optional.ofNullable((List<?>) saved).map(pair -> CarriedChains.stateIn(pair.get(1))));
+    }
+
+    /** For one whose kind came from {@link Kind#of}. */
+    public Request<T> generic() {
+        EncodedOperation operation = payload.current();
+        kindIsGuessed = operation.effect != MethodEffect.DELETE && BuiltInMethods.isDeployed(operation.type);
+        return this;
     }
 
     /** Goes under a generated id even from a named client, whose rerun must not be told the same. */

@@ -25,6 +25,7 @@ final class RequestTracker {
     private final long defaultDeadline;
     private final Calls calls;
     private final AbandonedWaits abandoned;
+    private final DeployedKinds kinds = new DeployedKinds();
     private final Deque<Call> failing = new ArrayDeque<>(0);
     private List<Request<?>> finished = List.of();
 
@@ -56,6 +57,7 @@ final class RequestTracker {
 
     /** What a request to a client that has ended is told. It may be the repeat of a call that did happen. */
     MusterException refusalOf(Request<?> request, Result why) {
+        kinds.correct(request);
         return leftInDoubt && request.kind != Kind.READY && (program.isNamed() || request.isResumable())
                 ? new OutcomeUnknownException(
                         why.status(), why.message() + ", and an earlier copy of this call may have got through")
@@ -71,6 +73,8 @@ final class RequestTracker {
             }
             calls.hold(call);
             calls.release(call);
+        } else if (call.precedes != null && call.request != null) {
+            kindAnswered(call, call.request, result, now);
         } else if (call.fence != null && call.request != null) {
             fenceAnswered(call, call.fence, call.request, result);
         } else if (call.confirmation != null) {
@@ -113,6 +117,7 @@ final class RequestTracker {
         }
         if (resumable && call.mayHaveHappened()) {
             abandoned.add(call);
+            kinds.gaveUp(call);
         } else if (!call.withdrawing) { // A withdrawal outlives its caller's deadline, since closing needs its answer.
             abandoned.parties.ended(call, null);
             end(call, null);
@@ -137,10 +142,10 @@ final class RequestTracker {
         if (call == null) {
             return;
         }
-        String what =
-                call.kind == Kind.READY ? "connecting" : call.fence != null ? "a checkpoint" : call.payload.describe();
-        boolean mayHaveHappened =
-                call.isNamed() || call.fence != null || call.mayHaveHappened() || abandoned.repeatsArrival(call);
+        Payload asked = Objects.requireNonNullElse(call.precedes, call.payload);
+        String what = call.kind == Kind.READY ? "connecting" : call.fence != null ? "a checkpoint" : asked.describe();
+        boolean mayHaveHappened = call.precedes == null
+                && (call.isNamed() || call.fence != null || call.mayHaveHappened() || abandoned.repeatsArrival(call));
         RuntimeException failure = mayHaveHappened
                 ? new OutcomeUnknownException(Status.NO_ANSWER, "the outcome of " + what + " is unknown: " + why)
                 : new DidNotHappenException(Status.NOT_SENT, what + " did not happen: " + why);
@@ -236,6 +241,18 @@ final class RequestTracker {
             settle(call, result);
             calls.release(call);
         }
+    }
+
+    /** Any other refusal of the question is left for the call itself to meet. */
+    private void kindAnswered(Call question, Request<?> request, Result answer, long now) {
+        if (answer.status() == Status.NO_SUCH_METHOD) {
+            settle(question, answer);
+            return;
+        }
+        request.detachFrom(question);
+        calls.remove(question);
+        kinds.answered(request, answer);
+        makeOrResume(request, Identity.GENERATED, now);
     }
 
     private void fenceAnswered(Call call, Fence fence, Request<?> request, Result answer) {
@@ -372,11 +389,23 @@ final class RequestTracker {
         Duration limit = request.options.waitLimit();
         request.waitLimitAt = limit == null ? NEVER : now + Time.nanos(limit);
         Identity identity = identityOf(request);
+        if (identity == Identity.GENERATED) {
+            kinds.correct(request);
+        }
+        if (identity == Identity.GENERATED && request.kindIsGuessed) {
+            join(request, launch(DeployedKinds.questionAbout(request), request));
+        } else {
+            makeOrResume(request, identity, now);
+        }
+        request.deadline = deadlineOf(request, now);
+        calls.dueBy(request.deadline);
+    }
+
+    private void makeOrResume(Request<?> request, Identity identity, long now) {
+        Duration limit = request.options.waitLimit();
         Call resumed = identity == Identity.GENERATED && request.isResumable() ? resume(request) : null;
         Call call = resumed == null ? start(request, identity) : resumed;
         join(request, call);
-        request.deadline = deadlineOf(request, now);
-        calls.dueBy(request.deadline);
         if (call.payload instanceof SingleOperation && request.kind.waits()) {
             if (limit != null && (call.resumed || call.isNamed())) {
                 calls.enforceLimit(call, request.waitLimitAt);

@@ -97,8 +97,13 @@ final class Deployments {
     }
 
     boolean waits(String name, String method) {
-        return types.stored().get(name) instanceof UserType type
-                && "waits".equals(type.methods().get(method));
+        String kind = types.stored().get(name) instanceof UserType type
+                ? type.methods().get(method)
+                : null;
+        if (kind == null) {
+            throw new Refusal(Status.NO_SUCH_METHOD, "type '" + name + "' has no method '" + method + "'");
+        }
+        return kind.equals("waits");
     }
 
     List<Map<String, Object>> describe() {

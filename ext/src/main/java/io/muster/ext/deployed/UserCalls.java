@@ -3,10 +3,13 @@ package io.muster.ext.deployed;
 import static io.muster.state.apply.OperatorMethods.next;
 
 import io.muster.objects.values.Refusal;
+import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
+import io.muster.protocol.Values;
 import io.muster.state.api.Divergence;
 import io.muster.state.apply.CallHook;
 import io.muster.state.apply.Dispatcher;
@@ -20,6 +23,7 @@ import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.records.Envelope;
 import io.muster.state.types.TypeTable;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -45,6 +49,7 @@ public class UserCalls implements CallHook {
     /** In place of a generation, at the end of an entry: the bytes that it is charged, and those that it lacked. */
     private static final long CHARGES = -1;
 
+    private static final byte[] WAITS_QUESTION = BuiltInMethods.WAITS_QUESTION.getBytes(StandardCharsets.UTF_8);
     private static final byte[] BUSY = Status.LATER.result("too many calls of deployed types are under way");
     private static final byte[] UNAVAILABLE =
             Status.LATER.result("the primary cannot run deployed code: see `muster status`");
@@ -136,7 +141,7 @@ public class UserCalls implements CallHook {
     }
 
     /**
-     * The methods are the reads {@code types}, {@code waits TYPE METHOD} and {@code jar TYPE}, {@code deploy VERSION JAR
+     * The methods are the reads {@code types} and {@code jar TYPE}, {@code deploy VERSION JAR
      * METHODS [REPLACED]}, where METHODS maps each type to a map of its methods' kinds,
      * and {@code $fence TYPE VERSION METHOD}.
      */
@@ -146,7 +151,6 @@ public class UserCalls implements CallHook {
         if (call.isRead()) {
             switch (method) {
                 case "types" -> result.put("types", deployments.describe());
-                case "waits" -> result.put("waits", deployments.waits(next(in, String.class), next(in, String.class)));
                 case "jar" -> result.put("jar", deployments.jarOf(next(in, String.class)));
                 default -> {
                     return false;
@@ -174,11 +178,24 @@ public class UserCalls implements CallHook {
     @Override
     public void read(@Nullable NamespaceState space, Envelope envelope, Replies replies) {
         try {
+            if (envelope.call().method().is(WAITS_QUESTION)) {
+                envelope.answer(Values.result(waits(envelope.call())), replies);
+                return;
+            }
             TypeTable.Method method = group.types.methodOf(envelope.call());
             StoredObject object = group.objectToRead(space, envelope.call(), envelope.objectKey(), method);
             answer((UserType) method.type(), ((UserObject) object.live).state(), method.name(), envelope, replies);
         } catch (Refusal refusal) {
             envelope.answer(refusal.result(), replies);
+        }
+    }
+
+    private boolean waits(CallView question) {
+        ByteReader in = new ByteReader(question.bytes(), question.argumentsOffset(), question.argumentsLength());
+        try {
+            return deployments.waits(question.type().toString(), next(in, String.class));
+        } catch (MalformedException e) {
+            throw new Refusal(Status.BAD_ARGUMENT, "bad arguments for '" + question.method() + "': " + e.getMessage());
         }
     }
 

@@ -170,13 +170,10 @@ final class Admission {
         return status.result("a node's heap is too short of room for a call of " + bytes + " bytes");
     }
 
-    /** Of the system's calls, a run has only its workers' fences, and those that find its namespace or a method's kind. */
+    /** Of the system's calls, a run has only its workers' fences, and those that find its namespace. */
     private static boolean isWithin(Role.Run run, CallView call) {
         if (!call.isSystem() || Fences.isForWorkers(call)) {
             return call.namespace() == run.generation();
-        }
-        if (asksWhetherAMethodWaits(call)) {
-            return true;
         }
         return call.isRead()
                 && call.type().is(NAMESPACES_TYPE)
@@ -186,16 +183,8 @@ final class Admission {
                                 new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength())));
     }
 
-    /** That tells no more than calling the method would. */
-    private static boolean asksWhetherAMethodWaits(CallView call) {
-        return call.isRead()
-                && call.type().is(RANGE_TYPE)
-                && call.method().toString().equals("waits");
-    }
-
     private static boolean isForWorkers(CallView call) {
         return call.type().is(NAMESPACES_TYPE)
-                || asksWhetherAMethodWaits(call)
                 || (call.type().is(RANGE_TYPE)
                         && WORKERS_RANGE_METHODS.contains(call.method().toString()));
     }

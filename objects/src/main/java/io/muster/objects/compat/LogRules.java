@@ -244,6 +244,11 @@ public enum LogRules {
         return isSince(4);
     }
 
+    /** Before, a lapse left a deployed call that had yet to be tried to end as at its wait limit. */
+    public boolean lapsesOnlyKnownWaits() {
+        return isSince(4);
+    }
+
     /** Before, only the limit of a wait's first copy counted. */
     public boolean heedsLimitsOfCopies() {
         return isSince(4);

@@ -1,6 +1,7 @@
 package io.muster.server.monitor;
 
 import io.muster.node.relay.CallMeter;
+import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
@@ -8,7 +9,6 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBucket;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -20,10 +20,6 @@ public final class Traffic {
     private static final int BOUNDS = 37;
     private static final int MEAN_SAMPLE_GAP = 32;
     private static final int STATUS_CODES = 128;
-
-    /** These, and the calls of tasks, take as long as the other parties do, which says nothing of the cluster. */
-    private static final Set<String> WAITS =
-            Set.of("await", "await-round", "take", "acquire", "reduce", "allgather", "broadcast", "total");
 
     final Histogram latency = Histogram.builder()
             .name("muster_call_latency")
@@ -78,7 +74,8 @@ public final class Traffic {
                 return NOT_TIMED;
             }
             untilSample = ThreadLocalRandom.current().nextInt(1, 2 * MEAN_SAMPLE_GAP);
-            boolean waits = WAITS.contains(call.method().toString())
+            // Waits, and the calls of tasks, take as long as the other parties do, which says nothing of the cluster.
+            boolean waits = BuiltInMethods.isWaitOfAnyType(call.method().toString())
                     || call.type().toString().equals(TaskCalls.TYPE);
             return waits ? NOT_TIMED : System.nanoTime();
         }

@@ -2,7 +2,9 @@ package io.muster.state.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.core.LiveObject;
 import io.muster.objects.simple.LiveSemaphore;
+import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.state.namespace.GroupNamespaces;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A wait for a queue's item or a semaphore's permits would take them from live clients if its own had vanished, and an
  * unnamed client never comes back for them. So such a wait has a lease, which a copy of any of its client's waits renews.
+ * A wait on a deployed type may take something too, and any call to its object could serve it.
  * Only the primary keeps count, in checks rather than time, so that its own pauses count against nobody.
  *
  * <p>A lease is long, so that a client which has only moved keeps its place. From the first sign that the client may have
@@ -46,6 +49,10 @@ public final class WaitLeases {
     private static final long LONGEST_DELAY_MILLIS = (CHECKS_TO_LAPSE + 4) * RENEW_EVERY_MILLIS;
 
     private static final Set<String> SERVING_METHODS = Set.of("put", "release", "init");
+
+    /** A lease is renewed by a whole copy of its call, so a deployed call with more has none. */
+    private static final int MOST_ARGUMENT_BYTES = 8 << 10;
+
     private static final int LAPSED_PER_CALL = 2048;
     private static final int CALLS_PER_CHECK = 1024;
     private static final String QUEUE = "queue";
@@ -57,12 +64,18 @@ public final class WaitLeases {
 
     /** 0 for a call that has no lease if it waits. Otherwise a hash of its client and namespace. */
     public static int holderOf(CallView call) {
-        boolean leased = call.kind() == CallHeader.GENERATED && concern(call);
+        boolean leased = call.kind() == CallHeader.GENERATED
+                && (isOnQueueOrSemaphore(call)
+                        || (call.argumentsLength() <= MOST_ARGUMENT_BYTES && BuiltInMethods.isDeployed(call)));
         return leased ? Long.hashCode(Client.keyOf(call) + call.namespace()) | 1 : 0;
     }
 
     /** Whether the call's object may have leased waits. */
     public static boolean concern(CallView call) {
+        return isOnQueueOrSemaphore(call) || BuiltInMethods.isDeployed(call);
+    }
+
+    private static boolean isOnQueueOrSemaphore(CallView call) {
         return call.type().is(QUEUE_BYTES) || call.type().is(SEMAPHORE_BYTES);
     }
 
@@ -86,7 +99,8 @@ public final class WaitLeases {
                 || object == null
                 || object.waits == null
                 || call.isWithdrawal()
-                || !SERVING_METHODS.contains(call.method().toString())) {
+                || !(object.live instanceof LiveObject.Deferring
+                        || SERVING_METHODS.contains(call.method().toString()))) {
             return List.of();
         }
         // A put serves one taker, and a release may serve any number.
@@ -176,7 +190,10 @@ public final class WaitLeases {
     }
 
     private static boolean hasLease(Waiter waiter) {
-        return waiter.client != null && waiter.client.isGenerated();
+        return waiter.client != null
+                && waiter.client.isGenerated()
+                && !(waiter.waits.object.live instanceof LiveObject.Deferring deployed
+                        && deployed.argumentBytes(waiter.number) > MOST_ARGUMENT_BYTES);
     }
 
     /** Returns the numbers of the waiters whose leases have lapsed. */
@@ -194,11 +211,16 @@ public final class WaitLeases {
         return lapsed;
     }
 
+    private static boolean mayHaveLeases(LiveObject object) {
+        return object instanceof LiveObject.Deferring
+                || object.type().name().equals(QUEUE)
+                || object.type().name().equals(SEMAPHORE);
+    }
+
     private static void forEachLeased(GroupNamespaces namespaces, BiConsumer<NamespaceState, Waits> action) {
         for (NamespaceState space : namespaces.all()) {
             for (Waits waits : space.room.byObject()) {
-                String type = waits.object.live.type().name();
-                if (!space.sealed && (type.equals(QUEUE) || type.equals(SEMAPHORE))) {
+                if (!space.sealed && mayHaveLeases(waits.object.live)) {
                     action.accept(space, waits);
                 }
             }

@@ -141,7 +141,7 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
         StoredObject object = space.objects.find(key, name, 0, name.length);
         for (int i = numbers.length - 1; i >= 0 && object != null && object.waits != null; i--) {
             Waiter waiter = object.waits.find(numbers[i]);
-            if (waiter != null && waiter.client != null) {
+            if (waiter != null && waiter.client != null && !mayYetRun(waiter)) {
                 end(space, waiter, VACATED, replies);
                 waiter.client.touchedAt = namespaces.clocks.now + LAPSED_CLIENT_KEPT_MILLIS;
                 if (host.rules().keepsLapsedClients()) { // Nothing sets a stamp back.
@@ -150,6 +150,13 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
                 }
             }
         }
+    }
+
+    /** Every call of a deployed type is parked until it is tried, and one that need not wait runs even if its client has gone. */
+    private boolean mayYetRun(Waiter waiter) {
+        return host.rules().lapsesOnlyKnownWaits()
+                && waiter.waits.object.live instanceof LiveObject.Deferring deployed
+                && !deployed.isKnownToWait(waiter.number);
     }
 
     private void end(NamespaceState space, Waiter waiter, byte[] result, Replies replies) {

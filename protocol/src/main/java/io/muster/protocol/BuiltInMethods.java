@@ -1,0 +1,66 @@
+package io.muster.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** What clients, ports and tools know of the built-in types without asking a group: their names, and which methods wait. */
+public final class BuiltInMethods {
+    /** The read that asks an object of a deployed type whether the method in its argument waits. */
+    public static final String WAITS_QUESTION = "$waits";
+
+    private static final Map<String, Set<String>> WAITS = Map.of(
+            "counter", Set.of(),
+            "map", Set.of(),
+            "checkpoint", Set.of(),
+            "value", Set.of("await"),
+            "latch", Set.of("await"),
+            "barrier", Set.of("await", "await-round"),
+            "queue", Set.of("take"),
+            "semaphore", Set.of("acquire"),
+            "allreduce", Set.of("reduce", "total", "allgather", "broadcast"),
+            "tasks", Set.of("await"));
+
+    private static final Map<String, Set<String>> CLIENTS_OWN_WAITS =
+            Map.of("semaphore", Set.of("reacquire"), "tasks", Set.of("claim", "finish"));
+
+    private static final Set<String> NAMES_OF_WAITS =
+            WAITS.values().stream().flatMap(Set::stream).collect(Collectors.toUnmodifiableSet());
+
+    private static final byte[][] ENCODED_TYPES =
+            WAITS.keySet().stream().map(type -> type.getBytes(UTF_8)).toArray(byte[][]::new);
+
+    private BuiltInMethods() {}
+
+    /** Whether it is one of the waits that programs make. */
+    public static boolean isWait(String type, String method) {
+        return WAITS.getOrDefault(type, Set.of()).contains(method);
+    }
+
+    /** The same, or one that a client makes for itself. */
+    public static boolean mayWait(String type, String method) {
+        return isWait(type, method)
+                || CLIENTS_OWN_WAITS.getOrDefault(type, Set.of()).contains(method);
+    }
+
+    public static boolean isWaitOfAnyType(String method) {
+        return NAMES_OF_WAITS.contains(method);
+    }
+
+    public static boolean isDeployed(String type) {
+        return !WAITS.containsKey(type) && type.indexOf(Operation.SYSTEM_PREFIX) != 0;
+    }
+
+    /** Allocates nothing, since nodes ask it of every call. */
+    public static boolean isDeployed(CallView call) {
+        CallView.Span type = call.type();
+        for (byte[] builtIn : ENCODED_TYPES) {
+            if (type.length() == builtIn.length && type.is(builtIn)) {
+                return false;
+            }
+        }
+        return !call.isSystem();
+    }
+}

@@ -1,0 +1,124 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.ModelRequest;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An unnamed wait on a deployed type has a lease. Here {@code take} waits for an even count, and adds one. */
+class DeployedWaitStoriesTest extends Story {
+    private static final ModelRequest TURN = ModelRequest.of("turn", TAG + "t", "add");
+    private static final ModelRequest TAKE = ModelRequest.of("turn", TAG + "t", "take");
+    private static final ModelRequest LONG_TAKE = ModelRequest.of("turn", TAG + "t", "take", "x".repeat(20_000));
+    private static final ModelRequest LOOK = ModelRequest.of("turn", TAG + "t", "get");
+
+    @BeforeEach
+    void deploy() {
+        Map<String, ?> methods = Map.of("turn", Map.of("add", "changes", "get", "reads", "take", "waits"));
+        cluster.operator().changeEveryGroup("deploy", List.of(1, new byte[1], methods), () -> {});
+        within(MINUTE, cluster.operator()::isIdle);
+        assertReturns(send(TURN), 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 7000})
+    void aKilledClientsWaitTakesNothing(int millisLater) {
+        waiter(b, TAKE).kill();
+        world.runFor(millisLater * MILLISECOND);
+        assertThatNobodyTakes();
+    }
+
+    @Test
+    @ExpectedToFail("a lease is renewed by whole copies, so a wait with long arguments has none")
+    void norDoesOneWithLongArguments() {
+        waiter(b, LONG_TAKE).kill();
+        world.runFor(7 * SECOND);
+        assertThatNobodyTakes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWaitThatDiesWithItsNodeTakesNothing(boolean isPrimary) {
+        Machine home = isPrimary ? a : b;
+        waiter(home, TAKE).process().pause();
+        home.crash();
+        world.runFor(50 * MILLISECOND);
+        assertThatNobodyTakes();
+    }
+
+    @Test
+    void aFrozenClientsWaitIsMadeAgainOnceWhenItThaws() {
+        SimulatedClient client = clientOf(b);
+        Answer take = client.call(TAKE);
+        assertNoAnswerFor(SECOND, take);
+        client.process().pause();
+        world.runFor(12 * SECOND);
+        assertThatNobodyTakes();
+
+        client.process().resume();
+        assertReturns(take, 3);
+        assertReturns(send(TURN), 4);
+        assertReturns(send(LOOK), 4);
+    }
+
+    @Test
+    void liveClientsKeepTheirPlacesThroughAFailover() {
+        Answer first = clientOf(b).call(TAKE);
+        world.runFor(SECOND);
+        Answer second = clientOf(c).call(LONG_TAKE);
+        world.runFor(SECOND);
+        Answer third = clientOf(b).call(TAKE);
+        world.runFor(20 * SECOND);
+        a.cutPower();
+        world.runFor(20 * SECOND);
+
+        int count = 1;
+        for (Answer take : List.of(first, second, third)) {
+            assertReturns(clientOf(c).call(TURN), ++count);
+            assertReturns(take, ++count);
+        }
+    }
+
+    @Test
+    void aCallThatNeedNotWaitStillRunsAfterItsClientsDeath() {
+        cluster.members().forEach(machine -> machine.setCanRunCode(false));
+        waiter(b, TURN).kill();
+        world.runFor(10 * SECOND);
+        cluster.members().forEach(machine -> machine.setCanRunCode(true));
+        assertReturns(send(TURN), 3);
+    }
+
+    @Test
+    void aGenericCallThatWasGivenUpIsResumed() {
+        SimulatedClient client = clientOf(b);
+        var first = client.muster().callAsync("turn", TAG + "t", "take");
+        world.runFor(SECOND);
+        first.cancel(false);
+        assertReturns(send(TURN), 2);
+        assertReturns(client.follow(client.muster().callAsync("turn", TAG + "t", "take")), 3);
+        assertReturns(client.follow(client.muster().readAsync("turn", TAG + "t", "$waits", "take")), true);
+        assertReturns(client.follow(client.muster().readAsync("turn", TAG + "t", "$waits", "add")), false);
+    }
+
+    private SimulatedClient waiter(Machine home, ModelRequest request) {
+        SimulatedClient client = clientOf(home);
+        assertNoAnswerFor(3 * SECOND, client.call(request));
+        return client;
+    }
+
+    private void assertThatNobodyTakes() {
+        assertReturns(clientOf(c).call(TURN), 2);
+        assertReturns(clientOf(c).call(LOOK), 2);
+    }
+}
