@@ -173,6 +173,7 @@ def test_the_checksum_covers_every_form_of_rows(tmp_path):
         sums = [_rows.checksum(lightgbm.Dataset(form(rows))) for rows in (table, table.copy(), changed)]
         assert sums[0] == sums[1] != sums[2]
     assert len({_rows.checksum(lightgbm.Dataset(table, **{field: table[:, 0]})) for field in ("label", "weight")}) == 2
+    assert len({_rows.checksum(lightgbm.Dataset(rows).subset(range(5000))) for rows in (table, changed)}) == 2
 
 
 def test_no_callback_sees_a_tree_that_was_made_up_after_an_abort(client):

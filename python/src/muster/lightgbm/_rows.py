@@ -16,7 +16,8 @@ _BLOCK_ROWS = 4096
 
 
 def checksum(rows: lightgbm.Dataset) -> int:
-    total = 0
+    """A subset has its rows from its reference, and any other set its bins."""
+    total = 0 if rows.reference is None else checksum(rows.reference)
     for field in _FIELDS:
         total = zlib.crc32(field.encode(), total)
         for block in _blocks(getattr(rows, field, None)):
