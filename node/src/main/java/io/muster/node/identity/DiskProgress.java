@@ -7,6 +7,8 @@ import io.muster.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -32,6 +34,9 @@ public final class DiskProgress {
 
     /** This node first, and then the peers that were last heard to make progress, the latest at the end. */
     private final List<Reached> told = new ArrayList<>();
+
+    /** Nodes that clients have told of, and that this one has not heard lately. */
+    private final Set<Integer> unheard = ConcurrentHashMap.newKeySet();
 
     private volatile byte[] latest = {};
 
@@ -75,6 +80,7 @@ public final class DiskProgress {
         while (seen.hasMore() && open.size() <= PEERS_TOLD) {
             open.add(new Reached(seen.natural(), Watermark.read(seen)));
         }
+        judge(open); // So that strangers are asked while the first call is under way.
         return () -> open.isEmpty() ? Status.OK : judge(open);
     }
 
@@ -91,7 +97,11 @@ public final class DiskProgress {
             } else if (folder != null && (seen.node == self || clock.now() - folder.heardAt < SILENT_MILLIS)) {
                 old++;
                 counting += runsAfter(seen, folder) && folder.counts ? 1 : 0;
+                if (!folder.counts) {
+                    unheard.add(seen.node);
+                }
             } else {
+                unheard.add(seen.node);
                 Folder served = folder != null && folder.hasServed ? folder : recalled.get(seen.node);
                 if (served != null && !served.history.covers(seen.watermark)) {
                     silent++;
@@ -106,6 +116,16 @@ public final class DiskProgress {
         }
         Folder own = folders.get(self);
         return open.isEmpty() || (own != null && own.counts) ? Status.OK : Status.LATER;
+    }
+
+    /** In a large cluster most nodes never speak to each other, so these must be asked. */
+    Set<Integer> takeUnheard() {
+        if (unheard.isEmpty()) {
+            return Set.of();
+        }
+        Set<Integer> nodes = new TreeSet<>(unheard);
+        unheard.removeAll(nodes);
+        return nodes;
     }
 
     private int tooMany() {

@@ -39,6 +39,7 @@ public final class Epochs implements Peers.Header {
     private static final Logger LOG = LoggerFactory.getLogger(Epochs.class);
 
     private static final long PARTNER_QUERY_MILLIS = 500;
+    private static final long STRANGER_QUERY_MILLIS = 250;
     private static final long ANSWER_LIFE_MILLIS = 2000;
     private static final long UNREACHED_MILLIS = 5000;
 
@@ -257,6 +258,14 @@ public final class Epochs implements Peers.Header {
             if (clock.now() >= nextPartnerQueryAt) {
                 queryPartners();
             }
+            progress.takeUnheard().forEach(this::askForClient);
+        }
+    }
+
+    private void askForClient(int node) {
+        String address = map.get().addressOf(node);
+        if (node != self && address != null && clock.now() - contacts.of(node).queriedAt >= STRANGER_QUERY_MILLIS) {
+            contacts.query(contacts.of(node), address);
         }
     }
 
