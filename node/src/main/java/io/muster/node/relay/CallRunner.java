@@ -221,18 +221,25 @@ final class CallRunner {
             if (!(pending.find(tag) instanceof ClientCall held)) {
                 return;
             }
-            byte[] refusal = NumberClaims.refusalOf(
-                    new CallView().wrap(held.bytes, held.offset, held.length), Status.of(result[0]));
-            if (refusal != null) {
-                end(held, refusal, 0, refusal.length);
-            } else {
-                begin(held, true);
-            }
+            onClaimed(held, Status.of(result[0]));
         });
     }
 
+    private void onClaimed(ClientCall call, Status claim) {
+        byte[] refusal = NumberClaims.refusalOf(view.wrap(call.bytes, call.offset, call.length), claim);
+        if (refusal == null) {
+            begin(call, true);
+        } else if (Status.of(refusal[0]) == Status.NO_ROOM && !view.hasAttempt()) {
+            call.slot = Slots.of(view);
+            askForRecord(call, refusal); // Release 0.3.0 recorded such calls without claims.
+        } else {
+            end(call, refusal, 0, refusal.length);
+        }
+        view.release();
+    }
+
     /**
-     * A named call that is too large to pass on may have run. A withdrawal that has no attempt gets the record, and otherwise
+     * A named call that there is no room for may have run. A withdrawal that has no attempt gets the record, and otherwise
      * does nothing. It needs only the fingerprint of the arguments.
      */
     private void askForRecord(ClientCall call, byte[] refusal) {

@@ -65,6 +65,34 @@ class AdmissionTest {
         assertThat(answers).containsExactly(Status.OK, Status.NO_ROOM);
     }
 
+    @Test
+    void soDoesAStepWhoseKeyThereIsNoRoomToClaim() {
+        Connection client = new Connection() {
+            @Override
+            public void send(byte[] frames, int length) {
+                ByteReader reply = new ByteReader(frames, Integer.BYTES + 1, length - Integer.BYTES - 1);
+                reply.varint();
+                reply.varint();
+                answers.add(Status.of(reply.u8()));
+            }
+
+            @Override
+            public void close() {}
+        };
+        for (byte[] groupsAnswer : List.of(Values.result(1), Status.WITHDRAWN.result(""))) {
+            ByteWriter add = new ByteWriter();
+            CallHeader.step(add, 0, NAMESPACE, CallHeader.NO_WAIT_LIMIT, new byte[] {'w'}, new byte[] {'k'});
+            Values.write(Operation.begin(add, "counter", "trees", "add"), 1);
+            home.relay.openTrusted(client, Role.CLIENT).make(home.relay.budget.shareBySize(add.size()), add);
+            for (byte[] answer : List.of(Status.NO_ROOM.result(""), groupsAnswer)) {
+                turn();
+                home.answerAll(answer);
+                turn();
+            }
+        }
+        assertThat(answers).containsExactly(Status.OK, Status.NO_ROOM);
+    }
+
     private Role runIn(long namespace) {
         return new Role(Role.Rank.CLIENT, new Role.Run(home.clusterId(), "run", namespace), () -> false);
     }
