@@ -21,10 +21,10 @@ Some of these hold the same arrays. Each is a bound for the whole node, so they 
 of up to 1 MiB. Send queues lie in direct memory, which [has one total](send-queues-have-no-total.md). Only three nodes were tried.
 
 **How it showed.** The nodes held 90 MiB. Values of 8 MB were set and read through both ports of one, beside merges, by 16 clients of each kind. That node
-died in four runs of four. Its heap held about twenty copies in a dozen places. Either port's writers alone left it alive.
+died in both runs. Its heap held about twenty copies in a dozen places. Either port's writers alone left it alive.
 
 **What was tried.** Half of the copies were Redis commands, which are now [held within a total](redis-writers-kill-small-node.md). A primary also kept its last eight results
-whatever their size, and now keeps only what fits in two [units](../../docs/architecture.md#overload). The nodes then outlived that load. We added waiting contributions, small writes and a disk that hangs, for one run each:
+whatever their size, and now keeps only what fits in two [units](../../docs/architecture.md#overload). The nodes then outlived one run of that load. We added waiting contributions, small writes and a disk that hangs, for one run each:
 
 | Heap, MiB | Data, MiB | Values, MB | Nodes that died |
 |---|---|---|---|
@@ -34,7 +34,7 @@ whatever their size, and now keeps only what fits in two [units](../../docs/arch
 | 256 | 80 | 11 | 2 |
 | 512 | 215 | 11 | 0 |
 
-**What is left.** In those deaths no place held more than three values. Every bound must let one item of any size through, or that item would wait for ever, and a
+**What is left.** In those deaths the copies were spread over a dozen places. Every bound must let one item of any size through, or that item would wait for ever, and a
 call passes many places. One total would have to be reserved for all of a call's copies on all its replicas before it starts, and likewise for results, or calls that
 each hold a part would wait for each other. That was not built.
 

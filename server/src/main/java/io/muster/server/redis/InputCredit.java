@@ -58,6 +58,10 @@ final class InputCredit {
         return room;
     }
 
+    boolean hasTurn() {
+        return hasTurn;
+    }
+
     /** The wish lasts until the next {@link #hold}, and the place in line until the turn has come. */
     void askForTurn() {
         wantsTurn = true;

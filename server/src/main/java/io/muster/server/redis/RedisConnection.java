@@ -261,6 +261,11 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
     private boolean hasHeapToReadOn() {
         boolean room = conversation.mayBeWaiting() || input.tryGrowTo(countedBytes(decoder.awaitedBytes()));
         if (!room && conversation.isIdle()) {
+            // What is left of its last command's reservation could keep the turn from ever coming.
+            long unused = reservedBytes - countedBytes(0);
+            port.memory().giveBack(unused);
+            port.commands().giveBack(unused);
+            reservedBytes -= unused;
             input.askForTurn();
             awaitMemory();
         }
@@ -283,8 +288,12 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
     }
 
     private boolean tryAdmit(long bytes) {
-        if (!DirectMemory.OF_NODE.hasRoomFor(bytes, Use.CLIENT)
-                || !port.commands().tryTake(bytes, bytes <= ORDINARY_WORD_BYTES ? Fill.MOST : Fill.HALF)) {
+        if (!DirectMemory.OF_NODE.hasRoomFor(bytes, Use.CLIENT)) {
+            return false;
+        }
+        if (input.hasTurn()) {
+            port.commands().take(bytes); // The other commands may be waiting for this one.
+        } else if (!port.commands().tryTake(bytes, bytes <= ORDINARY_WORD_BYTES ? Fill.MOST : Fill.HALF)) {
             return false;
         }
         boolean admitted = port.memory().tryTake(bytes, Fill.ALL);

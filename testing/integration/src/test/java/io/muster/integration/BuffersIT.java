@@ -2,6 +2,7 @@ package io.muster.integration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.SparePorts;
@@ -17,6 +18,7 @@ import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -122,7 +124,17 @@ class BuffersIT {
     }
 
     @Test
-    void soDoRedisContributionsThatWait() throws Exception {
+    void pipelinesOfTheLongestCommandsTakeTurns() throws Exception {
+        start("");
+        String set = "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$15000000\r\n" + "x".repeat(15_000_000) + "\r\n";
+        byte[] pipeline = (set.repeat(3) + "QUIT\r\n").getBytes(UTF_8);
+
+        assertThat(assertTimeoutPreemptively(Duration.ofMinutes(1), () -> sendAtOnce(4, _ -> pipeline)))
+                .containsOnly("+OK\r\n".repeat(4));
+    }
+
+    @Test
+    void waitingRedisContributionsFitBesideTheDataOfANearlyFullNode() throws Exception {
         start("");
         fill(98);
         int parties = 46;
