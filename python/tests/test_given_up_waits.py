@@ -191,3 +191,17 @@ def test_a_client_that_is_dropped_does_not_keep_its_given_up_take(run, client):
     time.sleep(0.5)  # For its node to see the connection end.
     client.queue("left").put("job")
     assert client.queue("left").poll() == "job"
+
+
+@pytest.mark.parametrize("kind", ["unnamed", "named", "step"])
+def test_a_take_that_is_resumed_with_a_longer_limit_keeps_its_place(run, client, kind):
+    name = None if kind == "unnamed" else "ada"
+    with muster.Client(namespace=run, name=name) as early, ThreadPoolExecutor(1) as pool:
+        early.queue("jobs").size()
+        view = early.step("job") if kind == "step" else early
+        give_up(lambda: view.with_deadline(0.5).queue("jobs").take(limit=3))
+        resumed = pool.submit(view.queue("jobs").take, limit=60)
+        give_up(client.with_deadline(3).queue("jobs").take)
+        for job in ("first", "second"):
+            client.queue("jobs").put(job)
+        assert [resumed.result(), client.queue("jobs").take()] == ["first", "second"]

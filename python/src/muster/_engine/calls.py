@@ -97,6 +97,8 @@ class Call:
     ends_at = NEVER
     #: Whether a copy may be waiting under an earlier request's longer limit.
     had_longer_limit = False
+    #: Whether its copies ask for more time than an earlier request's did.
+    extends_limit = False
     #: Set if it is an anonymous wait at a barrier, or an `arrive`, under a generated id.
     arrival: Arrival | None = None
     #: Set while it is held as it may repeat another caller's arrival: when it is refused.
@@ -256,6 +258,8 @@ class Call:
             flags, identity = flags | frames.NONCE, identity + self.nonce
         if self.retry:
             flags |= frames.RETRY | (frames.WITHDRAW if self.withdrawing else 0)
+        if self.extends_limit and limit and not self.withdrawing:
+            flags |= frames.EXTEND
         namespace = frames.DEFAULT_NAMESPACE if self.system else namespace
         return frames.header(flags, namespace, limit, identity)
 
@@ -308,7 +312,7 @@ class Calls:
         self.hold(call)
         old_id, call.id = call.id, None
         call.result = None
-        call.retry = call.resumed = call.withdrawing = call.is_ending = False
+        call.retry = call.resumed = call.withdrawing = call.is_ending = call.extends_limit = False
         call.ends_at = NEVER
         self.remove(call)
         if old_id is not None:
@@ -325,6 +329,11 @@ class Calls:
         else:
             call.is_ending = True
         self._send_anew(call)
+
+    def extend_wait(self, call: Call) -> None:
+        call.extends_limit = True
+        if call.stage == "sent":
+            self._send_anew(call)
 
     def end_wait(self, call: Call) -> None:
         call.is_ending, call.ends_at = True, NEVER

@@ -57,6 +57,8 @@ class RequestTracker:
             return
         request.deadline = self._deadline_of(request, now)
         self._calls.due_by(request.deadline)
+        if request.kind in WAITS and call.result is None:
+            self._extend_limit(call, request, now)
         self._hand_over(request, call)
 
     def _make_or_resume(self, request: Request[Any], identity: Identity) -> Call:
@@ -88,6 +90,9 @@ class RequestTracker:
     def answered(self, call: Call, result: Result) -> None:
         if call.withdrawing:
             self._withdrawal_answered(call, result)
+        elif call.resumed and result.status is Status.WITHDRAWN:  # Its old limit had passed.
+            call.extends_limit = False
+            self.answered(call, Result(Status.WAIT_LIMIT, result.value))
         elif result.status and call.is_named() and self._must_ask_again(call, result):
             if result.status is Status.WITHDRAWN:
                 call.nonce = b""  # Its copies so far are bound by a withdrawal.
@@ -193,6 +198,14 @@ class RequestTracker:
             self._calls.withdraw(call)
         else:
             self._calls.remove(call)
+
+    def _extend_limit(self, call: Call, request: Request[Any], now: float) -> None:
+        if call.identity == "explicit":
+            call.extends_limit = self.left_in_doubt  # A step's repeat is a new call to this client.
+        elif call.resumed and (call.is_ending or now >= call.wait_limit_at):
+            call.extends_limit = False  # A copy that ends the wait may be on its way.
+        elif call.may_have_happened() and request.wait_limit_at > call.wait_limit_at:
+            self._calls.extend_wait(call)
 
     def _tie(self, request: Request[Any], call: Call) -> None:
         request.progress = call.progress
@@ -448,5 +461,6 @@ def _came_to_nothing_for_another(call: Call, request: Request[Any], result: Resu
     if result.status is not Status.WAIT_LIMIT:
         return call.resumed and call.is_judged_by_result() and call.took_nothing(result)
     if call.identity == "generated":
-        return call.resumed and not call.is_ending
+        had_own_limit = call.is_ending or (call.extends_limit and request.wait_limit_at != NEVER)
+        return call.resumed and not had_own_limit
     return call.identity == "program order" and request.wait_limit_at == NEVER

@@ -23,8 +23,13 @@ class ResumedWaitsTest {
         Received sent = cluster.next();
         first.cancel(false);
         var second = muster.queue("jobs").pollAsync(Duration.ofSeconds(8));
+        Received copy = cluster.next();
+        assertThat(copy.call().identity()).isEqualTo(sent.call().identity());
+        assertThat(copy.call().view().extendsLimit()).isTrue();
+        assertThat(copy.call().view().waitLimitMillis()).isEqualTo(8000);
         cluster.run(3000);
         sent.refuse(Status.WAIT_LIMIT);
+        copy.refuse(Status.WITHDRAWN); // It came too late.
 
         assertThat(second).isNotDone();
         assertThat(cluster.next().call().view().waitLimitMillis()).isEqualTo(5000);

@@ -145,6 +145,9 @@ final class Call {
     /** Whether a copy may be waiting under an earlier request's longer limit. */
     boolean hadLongerLimit;
 
+    /** Whether its copies ask for more time than an earlier request's did. */
+    boolean extendsLimit;
+
     /** Whether it last ended for want of room. */
     boolean foundNoRoom;
 
@@ -206,7 +209,7 @@ final class Call {
 
     void forgetIdentity() {
         id = null;
-        retry = resumed = false;
+        retry = resumed = extendsLimit = false;
         restarted = true;
     }
 
@@ -305,6 +308,7 @@ final class Call {
     void writeHeader(ByteWriter out, long namespace, ProgramOrder program, int placeInChain, long now) {
         int flags = flags() | (id != null || hasAttempt ? CallHeader.NONCE : 0);
         long limit = limitMillis(now);
+        flags |= extendsLimit && limit != 0 && !withdrawing ? CallHeader.EXTEND : 0;
         if (identity == Identity.NONE) {
             CallHeader.unrecorded(out, flags, namespace);
         } else if (id != null) {

@@ -67,6 +67,9 @@ final class RequestTracker {
     void answered(Call call, Result result, long now) {
         if (call.withdrawing) {
             withdrawalAnswered(call, result);
+        } else if (call.resumed && result.status() == Status.WITHDRAWN) { // Its old limit had passed.
+            call.extendsLimit = false;
+            answered(call, new Result(Status.WAIT_LIMIT, null, result.message()), now);
         } else if (call.isNamed() && mustAskAgain(call, result)) {
             if (result.status() == Status.WITHDRAWN) {
                 call.endAttempt();
@@ -273,7 +276,7 @@ final class RequestTracker {
     /** Whether the limit that ended the call was an earlier request's or run's, and this one can wait afresh. */
     private static boolean waitsOn(Call call, Request<?> request, long now) {
         return call.identity == Identity.GENERATED
-                ? request.waitLimitAt == NEVER || (call.resumed && now < request.waitLimitAt)
+                ? request.waitLimitAt == NEVER || (call.resumed && !call.extendsLimit && now < request.waitLimitAt)
                 : call.identity == Identity.PROGRAM_ORDER && request.waitLimitAt == NEVER;
     }
 
@@ -403,7 +406,7 @@ final class RequestTracker {
 
     private void makeOrResume(Request<?> request, Identity identity, long now) {
         Duration limit = request.options.waitLimit();
-        Call resumed = identity == Identity.GENERATED && request.isResumable() ? resume(request) : null;
+        Call resumed = identity == Identity.GENERATED && request.isResumable() ? resume(request, now) : null;
         Call call = resumed == null ? start(request, identity) : resumed;
         join(request, call);
         if (call.payload instanceof SingleOperation && request.kind.waits()) {
@@ -449,7 +452,7 @@ final class RequestTracker {
         }
     }
 
-    private @Nullable Call resume(Request<?> request) {
+    private @Nullable Call resume(Request<?> request, long now) {
         Call call = abandoned.take(request);
         if (call == null) {
             return null;
@@ -462,9 +465,20 @@ final class RequestTracker {
         }
         call.resumed = true;
         if (call.followers.isEmpty()) { // Or a delete is ending it.
-            call.waitLimitAt = request.waitLimitAt;
+            changeLimit(call, request.waitLimitAt, now);
         }
         return call;
+    }
+
+    /** If the old limit has passed, a copy that ends the wait may be on its way. */
+    private void changeLimit(Call call, long limitAt, long now) {
+        if (now >= call.waitLimitAt) {
+            call.extendsLimit = false;
+        } else if (limitAt > call.waitLimitAt && call.kind.waits() && call.result == null) {
+            call.extendsLimit = true;
+            calls.sendAfresh(call);
+        }
+        call.waitLimitAt = limitAt;
     }
 
     private Call start(Request<?> request, Identity identity) {
@@ -486,6 +500,9 @@ final class RequestTracker {
     }
 
     private Call launch(Call call, Request<?> request) {
+        call.extendsLimit = call.identity == Identity.EXPLICIT
+                ? leftInDoubt && call.kind.waits() // A step's repeat is a new call to this client.
+                : call.retry && call.kind.waits() && (call.extendsLimit || call.waitLimitAt < request.waitLimitAt);
         call.hadLongerLimit |= call.retry && call.waitLimitAt > request.waitLimitAt;
         call.waitLimitAt = request.waitLimitAt;
         call.inDoubt = false;

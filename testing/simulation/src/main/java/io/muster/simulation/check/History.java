@@ -102,8 +102,8 @@ public final class History {
         attempts.set(attempts.lastIndexOf(attempt), attempt.answeredAt(++clock, result));
     }
 
-    /** The wait missed its deadline, was resumed under a new limit, and went on past the old one. */
-    public void outlastedFirstLimit(long namespace, Exchange attempt) {
+    /** The wait missed its deadline, and its limit passed before its group could hear that it had been resumed. */
+    public void resumedAfterItsLimit(long namespace, Exchange attempt) {
         namespace(namespace)
                 .firstWaits
                 .computeIfAbsent(attempt.request().name(), _ -> new ArrayList<>())

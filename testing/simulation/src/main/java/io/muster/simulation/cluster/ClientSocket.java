@@ -22,12 +22,15 @@ public final class ClientSocket implements Link {
     private final SimulatedProcess client;
     private final Machine machine;
     private final Listener listener;
+    private final LateResumptions resumptions;
     private final Stream toNode = new Stream();
     private final Stream toClient = new Stream();
     private @Nullable NodeEnd nodeEnd;
     private boolean closedAtClient;
 
-    ClientSocket(Cluster cluster, SimulatedProcess client, Machine machine, Listener listener) {
+    ClientSocket(
+            Cluster cluster, SimulatedProcess client, Machine machine, Listener listener, LateResumptions resumptions) {
+        this.resumptions = resumptions;
         this.cluster = cluster;
         this.world = cluster.world();
         this.client = client;
@@ -66,6 +69,7 @@ public final class ClientSocket implements Link {
     public boolean send(byte[] frame, boolean alone) {
         if (!closedAtClient) {
             world.witness(frame);
+            resumptions.sent(frame);
             cluster.history().giveBacks.sent(client.toString(), frame);
             cluster.history().chainedCalls.sent(client.toString(), frame);
             toNode.send(() -> {
@@ -153,6 +157,7 @@ public final class ClientSocket implements Link {
             if (nodeEnd != null) {
                 byte[] bytes = Arrays.copyOf(frames, length);
                 world.witness(bytes);
+                resumptions.answered(bytes);
                 int cut = cluster.dice().nextInt(4 * length + 1);
                 tellClient(() -> listener.received(bytes, 0, Math.min(cut + 1, length)));
                 if (cut + 1 < length) {

@@ -46,6 +46,7 @@ public final class SimulatedClient {
     private final List<ClientSocket> sockets = new ArrayList<>(1);
     private @Nullable ClientSocket socket;
     private final Set<ModelRequest> resumed = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<ModelRequest> resumedLate = Collections.newSetFromMap(new IdentityHashMap<>());
     private int unanswered;
     private final Map<String, SharedBarrier> barriers = new HashMap<>();
     private boolean warnedByClose;
@@ -105,7 +106,6 @@ public final class SimulatedClient {
         world.note(process, request);
         Exchange attempt = cluster.history().sent(process.toString(), namespace, identity, request);
         Answer answer = new Answer(attempt);
-        long sentAt = world.now();
         CompletableFuture<?> call = identity == null && request.type().equals("barrier")
                 ? barriers.computeIfAbsent(
                                 request.name(),
@@ -115,11 +115,10 @@ public final class SimulatedClient {
                 : submit(request, view, identity != null);
         follow(call, request.isNamedArrival()).then(result -> {
             world.note(process, world.isTracing() ? request + " -> " + result : "");
-            // A node's clock may run fast.
-            if (resumed.remove(request)
-                    && request.hasWaitLimit()
-                    && (world.now() - sentAt) * 5 / 4 / Nanos.MILLISECOND >= request.waitLimitMillis()) {
-                cluster.history().outlastedFirstLimit(namespace, attempt);
+            resumed.remove(request);
+            if (resumedLate.remove(request)) {
+                world.count(process, "wait resumed after its limit");
+                cluster.history().resumedAfterItsLimit(namespace, attempt);
             }
             cluster.history().answered(attempt, result);
             answer.give(result);
@@ -223,6 +222,7 @@ public final class SimulatedClient {
                     ? view.readAsync(request.type(), request.name(), request.method(), arguments)
                     : view.callAsync(request.type(), request.name(), request.method(), arguments);
         }
+        long begunAt = process.nanoTime();
         return (request.isWait()
                         ? limit(view, request).awaitAsync(request.type(), request.name(), request.method(), arguments)
                         : view.callAsync(request.type(), request.name(), request.method(), arguments))
@@ -231,9 +231,17 @@ public final class SimulatedClient {
                         return CompletableFuture.failedFuture(failure);
                     }
                     world.count(process, "wait resumed after a deadline");
-                    resumed.add(request);
+                    if (request.hasWaitLimit()) {
+                        boolean isLate =
+                                (process.nanoTime() - begunAt) / Nanos.MILLISECOND >= request.waitLimitMillis();
+                        (isLate ? resumedLate : resumed).add(request);
+                    }
                     return submit(request, muster, false);
                 });
+    }
+
+    private void onLateResumption(String object) {
+        resumed.stream().filter(wait -> wait.name().equals(object)).forEach(resumedLate::add);
     }
 
     private static boolean missedDeadline(Throwable failure) {
@@ -296,7 +304,12 @@ public final class SimulatedClient {
         @Override
         public Link open(String address, Link.Listener listener) {
             world.note(process, "connects to " + address);
-            socket = new ClientSocket(cluster, process, cluster.machineAt(address), listener);
+            socket = new ClientSocket(
+                    cluster,
+                    process,
+                    cluster.machineAt(address),
+                    listener,
+                    new LateResumptions(SimulatedClient.this::onLateResumption));
             sockets.removeIf(ClientSocket::isClosed);
             sockets.add(socket);
             return socket;

@@ -42,7 +42,7 @@ class HistoryTest {
         isBrokenBy(() -> call(GET, 0), "not linearizable");
     }
 
-    /** Seed 110014327. This one is bad until the wait is known to have been two calls. */
+    /** This one is bad until the wait is known to have been two calls. */
     @Test
     void aResumedArrivalMayBeWithdrawnAtItsFirstLimitButCountsOnlyOnce() {
         Exchange wait = send(AWAIT.withWaitLimit(100));
@@ -52,7 +52,7 @@ class HistoryTest {
         call(AWAIT, 1);
         answer(wait, 1);
         assertThatThrownBy(history::check).hasMessageContaining("not linearizable");
-        history.outlastedFirstLimit(RUN, wait);
+        history.resumedAfterItsLimit(RUN, wait);
         isBrokenBy(() -> call(AWAIT, 2), "not linearizable");
     }
 
@@ -61,7 +61,7 @@ class HistoryTest {
         Exchange wait = send(AWAIT.withWaitLimit(100));
         call(AWAIT, 0);
         fail(send(ModelRequest.of("barrier", "step", "await", 1)), Status.FAILED);
-        history.outlastedFirstLimit(RUN, wait);
+        history.resumedAfterItsLimit(RUN, wait);
         answer(wait, 0);
         assertThatThrownBy(history::check).hasMessageContaining("not linearizable");
     }
