@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Role;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
@@ -27,15 +28,20 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One Redis connection, with the test in the place of its groups. */
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RedisConnectionTest {
     private static final String TAKE = "MUSTER.CALL queue jobs take\r\n";
+    private static final int LONG_BYTES = 8 << 20;
+    private static final String START_OF_LONG_SET = "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$" + LONG_BYTES + "\r\n";
 
     private final Endpoint node = new Endpoint("test", 0, PeerNetwork.Bounds.forMemory(0), Transport.best());
     private final Departure departure = new Departure();
     private volatile boolean revoked;
+    private RedisPort port;
     private Socket client;
     private Channel channel;
 
@@ -43,7 +49,7 @@ class RedisConnectionTest {
 
     @BeforeEach
     void connect() throws Exception {
-        RedisPort port = new RedisPort("test", _ -> new Role(Role.Rank.CLIENT, null, () -> revoked), 0, departure);
+        port = new RedisPort("test", _ -> new Role(Role.Rank.CLIENT, null, () -> revoked), 0, departure);
         CompletableFuture<Channel> accepted = new CompletableFuture<>();
         Address address = Endpoint.freeAddress();
         new Acceptor(node.host.thread(), socket -> {
@@ -143,6 +149,45 @@ class RedisConnectionTest {
         answer(wait, Status.WAIT_LIMIT.result(""));
         answer(copy, Status.WAIT_LIMIT.result(""));
         assertThat(rest()).matches("-WITHDRAWN[^\r]*\r\n");
+    }
+
+    @Test
+    void theEndOfInputIsSeenBehindADeployedWaitAndALongCommand() throws Exception {
+        send("MUSTER.CALL inbox jobs next\r\n" + START_OF_LONG_SET + "x".repeat(LONG_BYTES) + "\r\n");
+        client.shutdownOutput();
+        Forwarded wait = next();
+        Forwarded copy = next();
+        while (copy.call.waitLimitMillis() != 0) {
+            copy = next();
+        }
+        assertThat(copy.call.sequence()).isEqualTo(wait.call.sequence());
+    }
+
+    @Test
+    void theKernelLooksAsSoonForTheClientOfADeployedWait() throws Exception {
+        send("MUSTER.CALL inbox jobs next\r\n");
+        while (secondsToFindSilence() > 8) {
+            Thread.sleep(20);
+        }
+        assertThat(next().call.method().toString()).isEqualTo("next");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"latch l await", "barrier b await-round 0", "WAITLIMIT 60000 allreduce a total 0"})
+    void aLongCommandBehindAWaitThatIsStillInLineTakesNoMemory(String wait) throws Exception {
+        port.commands().setLimit(8_000_000);
+        send("INCR waiting\r\nMUSTER.CALL " + wait + "\r\n*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$2000000\r\n");
+        next();
+        node.host.thread().loop().submit(() -> {}).sync();
+        assertThat(port.commands().hasRoomFor(7_000_000, Fill.ALL)).isTrue();
+    }
+
+    @Test
+    void whatWasReadBehindATakeKeepsNobodyOutDuringTheNextWait() throws Exception {
+        send(TAKE + "MUSTER.CALL latch l await\r\n" + START_OF_LONG_SET);
+        answer(next(), Values.result("job"));
+        port.waiting().incrementAndGet();
+        assertThat(rest()).startsWith("$3\r\njob\r\n-OOM");
     }
 
     @Test

@@ -25,14 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class AnyCall {
     static final String KEYWORD = "muster.call";
 
+    final CallTarget target;
+
     private final String clusterId;
     private final RedisCaller caller;
     private final Resp reply;
     private final Runnable afterWithdrawal;
     private final boolean onlyReads;
     private final boolean takes;
-    private final boolean waits;
-    private final boolean isDeployed;
     private final boolean outlivesWaitLimit;
     private final String type;
     private final byte[] name;
@@ -64,29 +64,23 @@ final class AnyCall {
         this.reply = reply;
         this.afterWithdrawal = afterWithdrawal;
         byte[][] words = request.words;
-        int at = 1;
-        while (at + 1 < words.length && takeOption(Scalars.keyword(words[at]), words[at + 1])) {
-            at += 2;
+        if (request.target == null) {
+            throw RedisError.arity(KEYWORD);
         }
-        request.needWords(at + 3, Integer.MAX_VALUE);
+        target = request.target;
+        int at = target.typeAt();
+        for (int option = 1; option < at; option += 2) {
+            takeOption(Scalars.keyword(words[option]), words[option + 1]);
+        }
         if ((client == null) != (sequence == 0)) {
             throw new RedisError("ERR CLIENT and SEQ go together");
         }
-        type = new String(words[at], UTF_8);
+        type = target.type();
         name = words[at + 1];
-        String method = new String(words[at + 2], UTF_8);
+        String method = target.method();
         onlyReads = BuiltInTypes.all().stream()
                 .anyMatch(known -> known.name().equals(type) && known.effectOf(method) == Effect.READS);
-        boolean waitsToTake = (type.equals("queue") && method.equals("take"))
-                || (type.equals("semaphore") && method.equals("acquire"));
-        takes = waitsToTake || (type.equals("queue") && method.equals("poll") && client == null);
-        isDeployed = !type.startsWith("$")
-                && BuiltInTypes.all().stream().noneMatch(known -> known.name().equals(type));
-        waits = waitsToTake
-                || method.equals("await")
-                || type.matches("allreduce|tasks")
-                || isDeployed
-                || type.startsWith("$");
+        takes = target.takes();
         outlivesWaitLimit = (type.equals("barrier") && method.equals("await") && words.length > at + 4)
                 || (type.equals("allreduce") && method.matches("reduce|allgather|broadcast"));
         ByteWriter encoded =
@@ -110,21 +104,6 @@ final class AnyCall {
     static String failure(Status status, ByteReader message) {
         return status + " " + new String(message.array(), message.position(), message.remaining(), UTF_8)
                 + (status.outcome() == Status.Outcome.UNKNOWN ? " (the outcome is unknown)" : "");
-    }
-
-    /** Whether it may wait for other clients' calls. Any method of a deployed type may. */
-    boolean mayWait() {
-        return waits;
-    }
-
-    /** Whether it takes an item or permits from other clients. */
-    boolean takes() {
-        return takes;
-    }
-
-    /** Whether it must not wait once its client has gone. A deployed type's method may take something too. */
-    private boolean needsItsClient() {
-        return takes || (isDeployed && client == null);
     }
 
     long heapBytes() {
@@ -159,7 +138,7 @@ final class AnyCall {
 
     /** Takes the call back, if it needs its client and has not been answered. A take closes the connection's caller. */
     void withdraw(String reason) {
-        if (!needsItsClient() || stage == Stage.WITHDRAWING || stage == Stage.ANSWERED) {
+        if (!target.needsItsClient() || stage == Stage.WITHDRAWING || stage == Stage.ANSWERED) {
             return;
         }
         if (!takes) {
@@ -202,17 +181,14 @@ final class AnyCall {
         }
     }
 
-    private boolean takeOption(String option, byte[] value) {
+    private void takeOption(String option, byte[] value) {
         switch (option) {
             case "namespace" -> namespace = new String(value, UTF_8);
             case "client" -> client = value;
             case "seq" -> sequence = atLeast(1, value, "SEQ");
             case "waitlimit" -> waitLimitMillis = atLeast(0, value, "WAITLIMIT");
-            default -> {
-                return false;
-            }
+            default -> throw new IllegalStateException("not an option: " + option);
         }
-        return true;
     }
 
     private static long atLeast(long least, byte[] word, String option) {

@@ -247,13 +247,11 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
      * take are read while memory is plentiful, since the end of the client's input would come behind them.
      */
     private boolean wantsInput() {
-        if (!conversation.mayBeWaiting()) {
+        if (!conversation.hasWaitAhead()) {
             return conversation.queuedBytes() < READ_AHEAD_BYTES;
         }
-        AnyCall wait = conversation.callUnderWay();
         return conversation.queuedBytes() + decoder.heldBytes() + decoder.awaitedBytes() < UNCOUNTED_BYTES
-                || (wait != null
-                        && wait.takes()
+                || (waitWatch.looksForEndOfInput()
                         && port.commands().hasRoomFor(countedBytes(decoder.awaitedBytes()) - reservedBytes, Fill.HALF));
     }
 
@@ -377,7 +375,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
             return;
         }
         boolean inOthersWay = reservedBytes > 0 && port.waiting().get() > 0;
-        String reason = waitWatch.check(channel.config().isAutoRead() && !inOthersWay);
+        String reason = waitWatch.check(
+                channel.config().isAutoRead() && !inOthersWay, inOthersWay && reservedBytes > READ_AHEAD_BYTES);
         if (reason != null) {
             lastWords = new RedisError(reason);
             end();

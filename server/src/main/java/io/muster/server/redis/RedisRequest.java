@@ -5,15 +5,11 @@ import io.muster.ext.redis.RedisError;
 import io.muster.ext.redis.RedisScript;
 import io.muster.ext.redis.Scalars;
 import io.muster.state.core.Slots;
-import java.util.Arrays;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One command as a client sent it. */
 final class RedisRequest {
     static final int NO_SLOT = -1;
-
-    private static final Set<String> TAKING = Set.of("take", "poll", "acquire");
 
     final byte[][] words;
     final String keyword;
@@ -29,10 +25,14 @@ final class RedisRequest {
 
     final int slot;
 
+    /** Null unless it is a {@code MUSTER.CALL} that names a method. */
+    final @Nullable CallTarget target;
+
     RedisRequest(byte[][] words, int weight) {
         this.words = words;
         this.weight = weight;
         keyword = Scalars.keyword(words[0]);
+        target = keyword.equals(AnyCall.KEYWORD) ? CallTarget.of(words) : null;
         RedisCommand command = RedisCommand.named(keyword);
         int found = NO_SLOT;
         RedisError refusal = null;
@@ -46,10 +46,12 @@ final class RedisRequest {
         step = command == null || refusal != null ? null : new RedisScript.Step(command, words);
     }
 
-    /** Whether it looks like a call that takes an item or permits. */
+    boolean mayWait() {
+        return target != null && target.mayWait();
+    }
+
     boolean mayTake() {
-        return keyword.equals(AnyCall.KEYWORD)
-                && Arrays.stream(words).map(Scalars::keyword).anyMatch(TAKING::contains);
+        return target != null && target.needsItsClient();
     }
 
     void needWords(int least, int most) {

@@ -51,6 +51,7 @@ final class RedisSession {
     private @Nullable Transaction transaction;
     private @Nullable AnyCall lastCall;
     private long queuedBytes;
+    private int queuedWaits;
     private boolean ordersByKey;
     /** The next command is a read with a long reply, which its group will not record with the writes behind it. */
     private boolean readsApart;
@@ -89,6 +90,7 @@ final class RedisSession {
     void add(RedisRequest request) {
         queue.add(request);
         queuedBytes += request.weight;
+        queuedWaits += request.mayWait() ? 1 : 0;
     }
 
     /** Answers or sends off what is next. Returns false if there is nothing that it can do now. */
@@ -134,7 +136,12 @@ final class RedisSession {
 
     /** Whether the call under way may go unanswered until other clients act. */
     boolean mayBeWaiting() {
-        return lastCall != null && lastCall.mayWait() && isBusy();
+        return lastCall != null && lastCall.target.mayWait() && isBusy();
+    }
+
+    /** Whether such a call is under way or in line. */
+    boolean hasWaitAhead() {
+        return queuedWaits > 0 || mayBeWaiting();
     }
 
     @Nullable
@@ -142,11 +149,12 @@ final class RedisSession {
         return lastCall != null && lastCall.isUnderWay() ? lastCall : null;
     }
 
-    /** Whether it has a take under way, or in line behind a wait. */
+    /** Whether it has a call that may take something under way, or in line behind a wait. */
     boolean mayTake() {
         AnyCall call = callUnderWay();
         return call != null
-                && (call.takes() || (call.mayWait() && queue.stream().anyMatch(RedisRequest::mayTake)));
+                && (call.target.needsItsClient()
+                        || (call.target.mayWait() && queue.stream().anyMatch(RedisRequest::mayTake)));
     }
 
     /** Counts a long call that may be waiting among the parked. Returns false if they have no room for it. */
@@ -257,7 +265,7 @@ final class RedisSession {
             if (refusal != null) {
                 lastCall.withdraw(refusal);
             }
-            if (refusal == null || !lastCall.takes()) {
+            if (refusal == null || !lastCall.target.takes()) {
                 lastCall.send();
             }
         } else if (request.keyword.equals("muster.order")) {
@@ -434,6 +442,7 @@ final class RedisSession {
     private RedisRequest take() {
         RedisRequest request = queue.remove();
         queuedBytes -= request.weight;
+        queuedWaits -= request.mayWait() ? 1 : 0;
         return request;
     }
 }

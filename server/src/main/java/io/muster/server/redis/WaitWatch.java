@@ -21,13 +21,20 @@ final class WaitWatch {
         this.conversation = conversation;
     }
 
+    /** Most deployed calls do not wait, so one counts only once a check has found it unanswered. */
+    boolean looksForEndOfInput() {
+        AnyCall call = conversation.callUnderWay();
+        return call != null && (call.target.takes() || (call.target.needsItsClient() && call.equals(watched)));
+    }
+
     /**
      * Returns why the connection must end, or null if it need not.
      *
      * @param readsOn whether the node reads all that the client sends, behind which the end of its input would come
+     * @param keepsOthersOut whether it holds much that other connections are waiting for
      */
     @Nullable
-    String check(boolean readsOn) {
+    String check(boolean readsOn, boolean keepsOthersOut) {
         KeepAlive wanted = conversation.mayTake() ? KeepAlive.KEEN : KeepAlive.USUAL;
         if (wanted != keepAlive) {
             keepAlive = wanted;
@@ -42,11 +49,13 @@ final class WaitWatch {
         if (!conversation.isAuthenticated()) {
             return RedisSession.TOKEN_WITHDRAWN;
         }
-        blindChecks = same && call.takes() && !readsOn ? blindChecks + 1 : 0;
+        blindChecks = same && call.target.needsItsClient() && !readsOn ? blindChecks + 1 : 0;
         if (blindChecks >= PATIENCE_CHECKS) {
-            conversation.takeNoMore("the node has no room for all that was sent behind this call");
+            conversation.withdraw("the node has no room for all that was sent behind this call");
         }
-        checksWithoutRoom = conversation.tryPark() || !same ? 0 : checksWithoutRoom + 1;
+        // What was read behind an earlier take may now lie behind a wait that is never withdrawn.
+        boolean isStuck = keepsOthersOut && call.target.mayWait() && !call.target.needsItsClient();
+        checksWithoutRoom = (conversation.tryPark() && !isStuck) || !same ? 0 : checksWithoutRoom + 1;
         return checksWithoutRoom < PATIENCE_CHECKS ? null : RedisConnection.NO_MEMORY;
     }
 }

@@ -1,0 +1,46 @@
+package io.muster.server.redis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.ext.redis.Scalars;
+import io.muster.protocol.BuiltInMethods;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@code MUSTER.CALL} calls, which its connection must know while the command is still in line.
+ *
+ * @param typeAt the place of the type's word, which follows the options
+ */
+record CallTarget(int typeAt, String type, String method, boolean isNamed) {
+    private static final Set<String> OPTIONS = Set.of("namespace", "client", "seq", "waitlimit");
+
+    /** Null if the command has too few words. */
+    static @Nullable CallTarget of(byte[][] words) {
+        int at = 1;
+        boolean isNamed = false;
+        for (; at + 1 < words.length && OPTIONS.contains(Scalars.keyword(words[at])); at += 2) {
+            isNamed |= Scalars.keyword(words[at]).equals("client");
+        }
+        return words.length < at + 3
+                ? null
+                : new CallTarget(at, new String(words[at], UTF_8), new String(words[at + 2], UTF_8), isNamed);
+    }
+
+    /** Whether it may wait for other clients' calls. Any method of a deployed type may. */
+    boolean mayWait() {
+        return BuiltInMethods.mayWait(type, method) || BuiltInMethods.isDeployed(type) || type.startsWith("$");
+    }
+
+    /** Whether it takes an item or permits from other clients. */
+    boolean takes() {
+        return type.equals("queue")
+                ? method.equals("take") || (method.equals("poll") && !isNamed)
+                : type.equals("semaphore") && method.equals("acquire");
+    }
+
+    /** Whether it must not wait once its client has gone. A deployed type's method may take something too. */
+    boolean needsItsClient() {
+        return takes() || (BuiltInMethods.isDeployed(type) && !isNamed);
+    }
+}
