@@ -14,7 +14,8 @@ An attempt that must wait leaves no trace, so to other clients a wait that lapse
 **What is still open.** A relay renews a lease with a whole copy of the call every second, and an object may hold 256 MiB of waiting calls.
 So a call with over 8 KiB of arguments has no lease. It would need a copy without arguments, which was not built.
 `DeployedWaitStoriesTest.norDoesOneWithLongArguments` is expected to fail. A relay reports a missing client only for calls under 2 KiB, so
-a longer one is in doubt only after three seconds. The gaps that a `take` has are here too.
+a longer one is in doubt only after three seconds. The gaps that a `take` has are here too. A type that was deployed to 0.1.0 as `tasks`
+or `allreduce` has no leases.
 
 **Cost.** Each waiting client costs its group one copy a second, which is not logged. A frozen waiter or a failover can hold up the object's
 changes for about six seconds, even if the wait would only have watched.

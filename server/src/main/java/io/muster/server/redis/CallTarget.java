@@ -27,9 +27,13 @@ record CallTarget(int typeAt, String type, String method, boolean isNamed) {
                 : new CallTarget(at, new String(words[at], UTF_8), new String(words[at + 2], UTF_8), isNamed);
     }
 
-    /** Whether it may wait for other clients' calls. Any method of a deployed type may. */
+    /** Whether it may wait for other clients' calls. Any method of a deployed type may, and 0.1.0 let those have the last two names. */
     boolean mayWait() {
-        return BuiltInMethods.mayWait(type, method) || BuiltInMethods.isDeployed(type) || type.startsWith("$");
+        return BuiltInMethods.mayWait(type, method)
+                || BuiltInMethods.isDeployed(type)
+                || type.startsWith("$")
+                || type.equals("allreduce")
+                || type.equals("tasks");
     }
 
     /** Whether it takes an item or permits from other clients. */

@@ -211,10 +211,12 @@ public final class WaitLeases {
         return lapsed;
     }
 
+    /** Relays go by a type's name, so they would renew nothing for one of 0.1.0's that hides a built-in type. */
     private static boolean mayHaveLeases(LiveObject object) {
+        String type = object.type().name();
         return object instanceof LiveObject.Deferring
-                || object.type().name().equals(QUEUE)
-                || object.type().name().equals(SEMAPHORE);
+                ? BuiltInMethods.isDeployed(type)
+                : type.equals(QUEUE) || type.equals(SEMAPHORE);
     }
 
     private static void forEachLeased(GroupNamespaces namespaces, BiConsumer<NamespaceState, Waits> action) {
