@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Machines that run real nodes, the network between them, and the history of the clients that use them. */
 public final class Cluster {
-    /** What the tally calls an entry that was made while some replica of its group had no room. */
-    public static final String REPLICA_FULL = "entry of a full group applied";
-
     private final World world;
     private final Setup setup;
     private final Dice dice;

@@ -345,9 +345,6 @@ final class WatchedStates implements GroupState.Factory {
         @Override
         public void allow(Room room) {
             onTwin(other -> other.allow(room));
-            if (room.isFull()) {
-                machine.count(Cluster.REPLICA_FULL);
-            }
             state.allow(room);
         }
     }
