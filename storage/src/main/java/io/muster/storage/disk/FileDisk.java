@@ -147,6 +147,9 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public Handle open(String name) throws IOException {
         watch.checkFolder();
+        if (FileNames.isScratch(name) && isLinkedElsewhere(folder.resolve(name))) {
+            delete(name); // It is about to be written over, and a copy of the folder may need it.
+        }
         var handle = new FileHandle(name);
         handles.add(handle);
         return handle;
@@ -176,7 +179,7 @@ public final class FileDisk implements Disk, Closeable {
         watch.checkFolder();
         watch.unwatch(name);
         Path path = folder.resolve(name);
-        if (Files.exists(path) && Files.getAttribute(path, "unix:nlink").equals(1)) {
+        if (Files.exists(path) && !isLinkedElsewhere(path)) {
             try (var file = new RandomAccessFile(path.toFile(), "rw")) {
                 for (long left = file.length() - FREED_AT_ONCE_BYTES; left > 0; left -= FREED_AT_ONCE_BYTES) {
                     long start = System.nanoTime();
@@ -188,6 +191,10 @@ public final class FileDisk implements Disk, Closeable {
             }
         }
         delete(name);
+    }
+
+    private static boolean isLinkedElsewhere(Path file) throws IOException {
+        return Files.exists(file) && !Files.getAttribute(file, "unix:nlink").equals(1);
     }
 
     /** The store asks this regularly even when idle, so it is also when all the files are looked at. */

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,10 +21,18 @@ public final class ReadOnlyDisk extends UnwritableDisk implements Closeable {
         this.folder = folder;
         Path lockFile = folder.resolve("lock");
         lock = Files.exists(lockFile) ? FileChannel.open(lockFile) : null;
-        if (lock != null && lock.tryLock(0, Long.MAX_VALUE, true) == null) {
+        if (lock != null && !tryToShare(lock)) {
             lock.close();
             throw new FileSystemException(
                     folder.toString(), null, "a running node is using this folder, so stop it first");
+        }
+    }
+
+    private static boolean tryToShare(FileChannel lock) throws IOException {
+        try {
+            return lock.tryLock(0, Long.MAX_VALUE, true) != null;
+        } catch (OverlappingFileLockException _) {
+            return true; // This process holds it already, for a copy that was made of hard links.
         }
     }
 

@@ -132,6 +132,26 @@ class RealFilesTest {
     }
 
     @Test
+    void aSpareThatIsLinkedIntoACopyIsNotWrittenOver(@TempDir Path copy) throws IOException {
+        Path spare = Files.write(folder.resolve(FileNames.spare(4)), new byte[] {1});
+        Path link = Files.createLink(copy.resolve(FileNames.segment(4)), spare);
+        try (var disk = new FileDisk(folder);
+                var file = disk.open(FileNames.spare(4))) {
+            file.write(0, new byte[] {2}, 1);
+        }
+        assertThat(link).hasBinaryContent(new byte[] {1});
+    }
+
+    @Test
+    void aFolderAndItsLinkedCopyCanBeSalvagedTogether(@TempDir Path copy) throws IOException {
+        Files.createLink(copy.resolve("lock"), Files.createFile(folder.resolve("lock")));
+        try (var original = new ReadOnlyDisk(folder);
+                var linked = new ReadOnlyDisk(copy)) {
+            assertThat(linked.list()).isEqualTo(original.list());
+        }
+    }
+
+    @Test
     void deletingGentlyRemovesAFileButSparesAnotherLinkToIt() throws IOException {
         Files.write(folder.resolve("alone"), new byte[3 << 20]);
         Path link = Files.createLink(folder.resolve("link"), Files.write(folder.resolve("linked"), new byte[3 << 20]));
