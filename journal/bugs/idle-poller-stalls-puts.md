@@ -18,13 +18,12 @@ Waits that are in doubt only because of a failover or a broken link still get un
 **The second fix.** That left a `put`, or the `release` of a longer lease, waiting for up to six seconds. The cluster cannot tell such a client
 from a frozen one, so the client must speak. When a blocking client gives up an unnamed `take` or `acquire`, it starts a thread (`StandIn`) that
 takes a turn ten times a second while no caller does. So the client pings, reads replies and changes nodes as a waiting one would. The thread ends
-when no such wait is left, or the client is closed or no longer referred to.
+when no such wait is left, or the client is closed or [has been idle](dropped-client-swallows-item.md).
 
 **What else was considered.** Withdrawing the wait at the deadline needs no thread, but the manual says that it still counts. A thread that only
 wrote pings would not follow the wait to another node.
 
-**Its cost.** Such a client has a second thread for that time. Its wait no longer lapses while its program does other things, so it takes its item
-or lease however late that comes, as a Java or asyncio client's does. The next equal call gets that, or `close` gives it back.
+**Its cost.** Such a client has a second thread for that time.
 
 **Its tests.** `test_a_taker_between_two_tries_holds_up_no_put`, and `test_a_client_that_is_dropped_does_not_keep_its_given_up_take`.
 

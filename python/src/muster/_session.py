@@ -46,11 +46,13 @@ class Session:
         return self._driver
 
     def run(self, request: Request[Any]) -> Any:
+        driver = self.driver()
         try:
-            return self.driver().run(request)
+            if driver.engine.tracker.ledger:  # Any call makes the given-up waits again.
+                driver.keep_in_touch()
+            return driver.run(request)
         except BaseException:
-            session = ref(self)
-            self.driver().keep_in_touch(lambda: session() is not None)
+            driver.keep_in_touch()
             raise
 
     def spare_driver(self) -> AbstractContextManager[Driver]:

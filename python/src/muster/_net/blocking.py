@@ -8,11 +8,11 @@ from time import monotonic
 
 from .._engine.request import Options, Request
 from .._engine.timing import NEVER
-from .._typing import TYPE_CHECKING, Any, Callable
+from .._typing import TYPE_CHECKING, Any
 from .driver import Driver
 from .link import Link
 from .polling import POLLIN, Watched
-from .stand_in import StandIn
+from .stand_in import PATIENCE, StandIn
 from .turns import REENTERED, Visit, wake
 
 if TYPE_CHECKING:
@@ -72,9 +72,9 @@ class BlockingDriver(Driver):
             self._run(Request("closed", Options()))
         self._raise_left_over()
 
-    def keep_in_touch(self, is_wanted: Callable[[], bool]) -> None:
+    def keep_in_touch(self) -> None:
         if self._stand_in is None and self.engine.has_given_up_wait_that_lapses():
-            StandIn(self._turn_of_stand_in, is_wanted).start()
+            StandIn(self._turn_of_stand_in).start()
 
     def watch(self, link: Link) -> None:
         self._watched = None
@@ -163,14 +163,19 @@ class BlockingDriver(Driver):
         if self._stand_in not in (None, stand_in):
             return
         self._stand_in = None  # So another can start, if an exception ends this one.
-        if not (stand_in.is_wanted() and self.engine.has_given_up_wait_that_lapses()):
+        if not self.engine.has_given_up_wait_that_lapses():
             return
+        if stand_in.watched_at != self._last_turn_at or self._callers:
+            stand_in.alone_since = monotonic()
         watched, stand_in.watched = stand_in.watched, None
         if self._leader is None or self._leader.is_over():
             if watched is not None and stand_in.watched_at == self._last_turn_at:
                 self._act(watched.serve, (stand_in.events,))
             else:
                 self._act(self._catch_up, ())
+            if monotonic() - stand_in.alone_since > PATIENCE and self.engine.has_given_up_wait_that_lapses():
+                self._start_over()  # The cluster withdraws the waits of a connection that has ended.
+                return
             stand_in.watched, stand_in.watched_at = Watched(self._links), self._last_turn_at
         self._stand_in = stand_in
 

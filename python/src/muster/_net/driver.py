@@ -79,7 +79,7 @@ class Driver(ABC):
     def _wake(self, finished: list[Request[Any]]) -> None:
         """Ends a turn. A request may be named more than once, and its caller may have gone."""
 
-    def keep_in_touch(self, is_wanted: Callable[[], bool]) -> None:  # noqa: B027
+    def keep_in_touch(self) -> None:  # noqa: B027
         """A caller has left, and its wait may go on. An event loop gives that its turns anyway."""
 
     def send_ahead(self, requests: list[Request[Any]], caller: Caller) -> None:

@@ -15,15 +15,16 @@ if TYPE_CHECKING:
     from .polling import Watched
 
 _PAUSE = 0.1
+#: A program that makes no call for this long may never come back, as a pool's process that ends without closing.
+PATIENCE = 2.5
 
 
 class StandIn:
     """It never leads, so a caller that comes back switches no threads."""
 
-    def __init__(self, take_turn: Callable[[StandIn], bool], is_wanted: Callable[[], bool]) -> None:
+    def __init__(self, take_turn: Callable[[StandIn], bool]) -> None:
         self._take_turn = take_turn
-        #: Whether anybody could still come for the wait's result.
-        self.is_wanted = is_wanted
+        self.alone_since = time.monotonic()
         #: The sockets as its last turn left them, when that was, and what has happened to them since.
         self.watched: Watched | None = None
         self.watched_at = 0.0

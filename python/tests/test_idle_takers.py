@@ -1,0 +1,23 @@
+"""A blocking client whose program has gone on to other things, as a pool's idle process has."""
+
+import time
+
+import pytest
+
+import muster
+
+
+@pytest.mark.parametrize("calls_meanwhile", [False, True])
+def test_an_idle_client_does_not_keep_its_given_up_take(run, client, calls_meanwhile):
+    with muster.Client(namespace=run) as idle:
+        idle.queue("jobs").poll()
+        with pytest.raises(muster.OutcomeUnknownError):
+            idle.with_deadline(0.5).queue("jobs").take()
+        time.sleep(5)
+        if calls_meanwhile:
+            idle.counter("other").get()
+            time.sleep(5)
+        client.queue("jobs").put("first")
+        assert client.queue("jobs").poll() == "first"
+        client.queue("jobs").put("second")
+        assert idle.queue("jobs").take() == "second"
