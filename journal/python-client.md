@@ -7,6 +7,7 @@ much of a new process's 50 ms. So the engine does no I/O, and two drivers run it
 blocking one, a waiting thread polls for all and hands the job on when it leaves. A lone caller never switches threads.
 Each method is written once and returns a description of its request; a decorator has the driver run it, and is typed
 so that the result is `T` or a coroutine of `T`. Neither a thread-based nor a wrapped-asyncio design was built.
+A thread does [take turns between calls](bugs/idle-poller-stalls-puts.md) while a given-up take is waiting.
 
 Python brought three problems that the Java client does not have:
 

@@ -173,7 +173,7 @@ semaphores, odd ones only random calls and chains, and twice as many were short 
 | 131000155 | Fixed: [a forgotten partner was taken for a bystander](bugs/forgotten-partner-taken-for-a-bystander.md). |
 | 111018107 | Fixed: [a move stuck in a swap](bugs/move-stuck-in-an-unwanted-swap.md). |
 | 130010303, 111012164 | Fixed: [a rare slow sync kept primaries away](bugs/rare-slow-sync-keeps-primaries-away.md). |
-| 110014327, 111023559, 130009785 | **A wrong answer**, open: [a resumed wait lapses at its old limit](bugs/resumed-wait-lapses-at-old-limit.md). The check allows it until it is fixed. |
+| 110014327, 111023559, 130009785 | **A wrong answer**: [a resumed wait lapsed at its old limit](bugs/resumed-wait-lapses-at-old-limit.md). |
 | 111003992, 111028685, 131007878 | The check's, mended. An unnamed `acquire` ended `EXPIRED` with its permits held, and no clean `close` followed. The ledger took the next equal call for its answer. |
 | 130000603, 131005261 | The search could not decide a map with many calls side by side. With chained calls tried in the order they began, both pass in under 10 s. |
 | 130002709, and the unfinished 110015968, 110030673 and 130005573 | The search could not decide them, and all pass on 6d980b85, which records what allreduces refused. We saw that it was an allreduce in all but 110030673. |
