@@ -147,11 +147,12 @@ public final class Salvage {
     private void findOldCopies() {
         for (SurveyedFolder folder : folders) {
             folders.stream()
-                    .filter(witness -> OldCopies.isExposedBy(
-                            witness.records(),
-                            witness.identity().map(),
-                            folder.identity().node(),
-                            folder.records()))
+                    .filter(witness -> !folder.hasGaps()
+                            && OldCopies.isExposedBy(
+                                    witness.records(),
+                                    witness.identity().map(),
+                                    folder.identity().node(),
+                                    folder.records()))
                     .findFirst()
                     .ifPresent(witness -> {
                         oldCopies.add(folder);

@@ -28,7 +28,8 @@ final class SurveyedFolder {
         this.name = name;
         this.remains = remains;
         this.identity = identity;
-        records = remains.latestWholeState().load().records();
+        records = new TreeMap<>(remains.latestWholeState().load().records());
+        records.putAll(remains.nodeRecords());
     }
 
     String name() {
@@ -41,6 +42,11 @@ final class SurveyedFolder {
 
     Map<Integer, byte[]> records() {
         return records;
+    }
+
+    /** If so, its records need not show how far it had got. */
+    boolean hasGaps() {
+        return remains.hasGaps();
     }
 
     List<Copy> copies() {

@@ -56,6 +56,11 @@ public final class SalvageReader {
         return scan.mayHaveLostItsEnd() ? "the last write in its log is broken, and may have been acknowledged" : null;
     }
 
+    /** Whether some of the log is missing or unreadable. */
+    public boolean hasGaps() {
+        return scan.damage() != null;
+    }
+
     /** Whether an earlier start dropped such a last write of that lineage. */
     public boolean mayHaveLostTheEndOf(long lineage) {
         return files.contains(FileNames.torn(lineage));

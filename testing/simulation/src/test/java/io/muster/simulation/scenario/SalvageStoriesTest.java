@@ -65,6 +65,46 @@ class SalvageStoriesTest extends Story {
     }
 
     @Test
+    void aCurrentFolderWhoseLogHasLostItsBeginningIsDamagedButNotOld() {
+        add(5);
+        crashAndDamageTheOldestSegmentOf(c);
+
+        Salvaged salvaged = salvage(folderOf(b), folderOf(c));
+        assertThat(salvaged.findings.remarks()).singleElement().asString().contains("folder 1 is damaged");
+        assertThat(salvaged.verdictOn(ADD.name())).isEqualTo(Verdict.PERHAPS_OLD);
+    }
+
+    @Test
+    void suchAFolderStillShowsThatAnotherIsOld() {
+        b.crash();
+        MemoryDisk.Copy old = folderOf(c);
+        c.crash();
+        c.start();
+        add(5);
+        crashAndDamageTheOldestSegmentOf(a);
+
+        Salvaged salvaged = salvage(folderOf(a), folderOf(b), old);
+        assertThat(salvaged.verdictOn(ADD.name())).isEqualTo(Verdict.PERHAPS_OLD);
+        assertThat(salvaged.findings.remarks()).anyMatch(remark -> remark.contains("folder 2 is an old copy"));
+    }
+
+    private void crashAndDamageTheOldestSegmentOf(Machine machine) {
+        for (int i = 0; i < 1000 && segmentsOf(machine).size() < 2; i++) {
+            add(1);
+        }
+        machine.crash();
+        assertThat(segmentsOf(machine)).hasSizeGreaterThan(1);
+        machine.drive().disk().flipBit(segmentsOf(machine).getFirst(), 400);
+    }
+
+    private static List<String> segmentsOf(Machine machine) {
+        return machine.drive().disk().list().stream()
+                .filter(name -> name.startsWith("log-"))
+                .sorted()
+                .toList();
+    }
+
+    @Test
     void aDamagedSnapshotIsKept() {
         add(300);
         world.runFor(10 * SECOND);
