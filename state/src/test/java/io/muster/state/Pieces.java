@@ -14,8 +14,9 @@ public final class Pieces {
     public static List<byte[]> of(GroupState... states) {
         List<byte[]> pieces = new ArrayList<>();
         List<Unpacker> unpackers = new ArrayList<>();
+        Unpacker.Numbers numbers = new Unpacker.Numbers();
         for (GroupState state : states) {
-            unpackers.add(new Unpacker((_, _, piece) -> pieces.add(piece.toArray()), new ListSpill()));
+            unpackers.add(new Unpacker((_, _, piece) -> pieces.add(piece.toArray()), new ListSpill(), numbers));
             Replica.drain(state.freeze()).forEach(unpackers.getLast()::add);
         }
         Unpacker.finish(unpackers);
@@ -40,7 +41,7 @@ public final class Pieces {
                 sum[0] += unpackedBytes;
             }
         };
-        Replica.drain(state.freeze()).forEach(new Unpacker(sink, new ListSpill())::add);
+        Replica.drain(state.freeze()).forEach(new Unpacker(sink, new ListSpill(), new Unpacker.Numbers())::add);
         return sum[0];
     }
 

@@ -303,6 +303,22 @@ class RestoreTest {
         assertThat(target.counter(counter)).isEqualTo(16L);
     }
 
+    /** Release 0.3.0 let a client use one number for calls to two groups. */
+    @Test
+    void aResultIsLoadedThoughTheRecordThatBroughtItHasATwinInAnotherGroup() {
+        Replica upper = new Replica(source.state.splitOff(Slots.COUNT / 2));
+        String value = Replica.nameIn(true, "v");
+        upper.call(Caller.generated(1, 1).call("value", value, "set", value.repeat(200)));
+        source.call(Caller.named("n", 1).add(Replica.nameIn(false, "n")));
+        upper.call(Caller.named("n", 1).call("value", value, "await"));
+        upper.call(Caller.named("n", 2).call("value", value, "await"));
+        upper.call(Caller.generated(1, 2).call("value", value, "set", "later"));
+        restore(source.state, upper.state);
+
+        assertThat(target.call(Caller.named("n", 2).call("value", value, "await")))
+                .isEqualTo(value.repeat(200));
+    }
+
     private static CallView addAfterCheckpoint(boolean upper) {
         return Caller.at("w-" + upper, new Position(4, 4, 1, 0, 0)).add(Replica.nameIn(upper, "n"));
     }

@@ -72,8 +72,9 @@ public final class RestoreCommand implements Callable<Integer> {
         try (SpillFile spill = new SpillFile()) {
             Loading loading = new Loading(ranges, begin(ranges, groups, attempt, backup), attempt);
             Map<Integer, Unpacker> unpackers = new TreeMap<>();
+            Unpacker.Numbers numbers = new Unpacker.Numbers();
             BackupFile.Summary read = BackupFile.read(
-                    file, group -> unpackers.computeIfAbsent(group, _ -> new Unpacker(loading, spill))::add);
+                    file, group -> unpackers.computeIfAbsent(group, _ -> new Unpacker(loading, spill, numbers))::add);
             if (!read.equals(backup)) {
                 throw CommandFailure.refused(file + " changed while it was read: restore into a new cluster");
             }

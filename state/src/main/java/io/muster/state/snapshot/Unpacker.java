@@ -16,6 +16,7 @@ import io.muster.state.core.SnapshotFormat;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.records.CallRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -65,7 +66,26 @@ public final class Unpacker {
     /** Of the records that a first attempt's floors freed, a second loads only the positional ones again. */
     private record Sent(long position, int slot, boolean positional) {}
 
+    /**
+     * The records that one restore's unpackers have handed on. Two groups may have recorded one number of a client, and
+     * a group that takes over from both skips the second.
+     */
+    public static final class Numbers {
+        private static final int BITS = 1 << 26;
+
+        private final BitSet hashes = new BitSet();
+
+        /** Returns true only if the number is surely new. */
+        private boolean add(ByteWriter number) {
+            int bit = Math.floorMod(Hashes.of(number.array(), 0, number.size()), BITS);
+            boolean isNew = !hashes.get(bit);
+            hashes.set(bit);
+            return isNew;
+        }
+    }
+
     private final Sink sink;
+    private final Numbers numbersSent;
     private final Spill spill;
     private final GroupNamespaces namespaces = new GroupNamespaces(new GroupClocks(1));
     private final SnapshotParser reader = new SnapshotParser(namespaces, new Pieces());
@@ -76,7 +96,8 @@ public final class Unpacker {
     private final ByteWriter body = new ByteWriter();
     private final ByteWriter piece = new ByteWriter();
 
-    public Unpacker(Sink sink, Spill spill) {
+    public Unpacker(Sink sink, Spill spill, Numbers numbersSent) {
+        this.numbersSent = numbersSent;
         this.sink = sink;
         this.spill = spill;
     }
@@ -210,9 +231,11 @@ public final class Unpacker {
             if (!wanted || record.form == CallRecord.PARKED) {
                 return;
             }
-            body.u8(SnapshotFormat.RECORD).raw(identity).varint(record.sequence).i64(record.fingerprint);
+            boolean isFirst =
+                    numbersSent.add(body.u8(SnapshotFormat.RECORD).raw(identity).varint(record.sequence));
+            body.i64(record.fingerprint);
             if (record.form == CallRecord.SHARED) {
-                writeResult(new Sent(record.value, record.slot, positional), record.mark);
+                writeResult(new Sent(record.value, record.slot, positional), record.mark, isFirst);
             } else {
                 record.writeValue(body.u8(record.form | record.mark));
             }
@@ -233,7 +256,7 @@ public final class Unpacker {
             return builtIn == null ? _ -> 0 : builtIn.create().partWeigher();
         }
 
-        private void writeResult(Sent sent, int mark) {
+        private void writeResult(Sent sent, int mark, boolean willBeLoaded) {
             Long hash = sentHashes.get(sent);
             if (hash != null) {
                 body.u8(PieceLoader.SENT_BEFORE | mark).i64(hash);
@@ -241,7 +264,7 @@ public final class Unpacker {
             }
             byte[] result = spill.get(resultPlaces.getLong((int) sent.position));
             body.u8(CallRecord.SHARED | mark).blob(result);
-            if (result.length >= REMEMBERED_FROM_BYTES) {
+            if (willBeLoaded && result.length >= REMEMBERED_FROM_BYTES) {
                 sentHashes.put(sent, Hashes.of(result, 0, result.length));
             }
         }

@@ -91,8 +91,9 @@ public final class SimulatedBackup {
 
     void unpackTo(Unpacker.Sink sink) {
         List<Unpacker> unpackers = new ArrayList<>();
+        Unpacker.Numbers numbers = new Unpacker.Numbers();
         for (GroupState state : states.values()) {
-            unpackers.add(new Unpacker(sink, new MemorySpill(new ArrayList<>())));
+            unpackers.add(new Unpacker(sink, new MemorySpill(new ArrayList<>()), numbers));
             GroupState.Snapshot snapshot = state.freeze();
             for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; ) {
                 unpackers.getLast().add(chunk);
