@@ -22,14 +22,11 @@ a pipeline that was held up for longer would be lost on every replica. Taking on
 of them replay alike. Remembering the refused holds takes less heap than remembering the granted ones, but then any hold that the reading
 missed would count as granted, and nothing in the log would end its lock.
 
-**What is left.** If the pipeline's node died or stopped between its hold and its decision, no `run` follows, and the `finish` goes to every
-slot, held or not. The pipeline was not confirmed, but the calls that it put off and the later tickets can be wrong as before. A lock's
-own `settle` would prove the grant, but the home's often ends the lock first, and it is in another group's log. Guessing from the slot's
-last hold could drop confirmed calls when it is wrong.
+**What it left.** The estimate still decided the holds that had been refused, and those whose node died. The replay now
+[looks for more traces](upgrade-replays-refused-hold-as-lock.md).
 
 **Cost.** A start on such entries reads the log once more, and keeps up to 32 bytes for each granted hold until it has loaded. The entries
 that wait take up to a sixteenth of the heap, shared among the groups. A replica that lacks a hold's end on its disk, and does not meet it
 within its share, can differ from the majority until the audit replaces it.
 
-**Tests.** `OldPipelinesTest`, whose `aCallIsAlsoReplayedAfterAHoldWhoseNodeDied` is expected to fail, and
-`WaveTest.aCallThatAnOldHoldPutOffIsReplayedAfterIt`.
+**Tests.** `OldPipelinesTest` and `WaveTest.aCallThatAnOldHoldPutOffIsReplayedAfterIt`.

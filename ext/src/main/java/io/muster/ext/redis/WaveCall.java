@@ -11,6 +11,7 @@ import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.GroupState;
+import io.muster.state.api.HoldEvidence;
 import io.muster.state.apply.Dispatcher;
 import io.muster.state.apply.Purpose;
 import io.muster.state.apply.RoomVerdict;
@@ -120,8 +121,8 @@ public final class WaveCall {
         if (group.host.rules().holdsByDataBytes()) {
             return haveShortReplies(steps, object -> object.live.dataBytes()) && reservesRoom(steps) && lock(content);
         }
-        return (group.foreseenGrants.contains(GroupState.holdId(wave.id(), slot))
-                        || haveShortReplies(steps, WaveCall::oldEstimate))
+        HoldEvidence evidence = group.foreseenHolds.getOrDefault(GroupState.holdId(wave.id(), slot), HoldEvidence.NONE);
+        return (evidence == HoldEvidence.GRANTED || haveShortReplies(steps, object -> oldEstimate(object, evidence)))
                 && lock(content);
     }
 
@@ -129,11 +130,20 @@ public final class WaveCall {
         return add(LOCK, content, PATIENCE_MILLIS, wave.settle(slot));
     }
 
-    /** It errs on the large side, since the log shows a grant, but nothing in it ends a lock that never was. */
-    private static long oldEstimate(StoredObject object) {
-        return object.bytes() <= MOST_SHOWN_BYTES && object.live instanceof LiveMap map
-                ? object.bytes() + map.bytesMoreIfMerged()
-                : object.bytes();
+    /**
+     * A map's heap depended on its history. Where the log leaves a doubt, this errs on the large side, since a lock
+     * that never was would put off calls that were confirmed.
+     */
+    private static long oldEstimate(StoredObject object, HoldEvidence evidence) {
+        if (object.bytes() > MOST_SHOWN_BYTES || !(object.live instanceof LiveMap map)) {
+            return object.bytes();
+        }
+        long bytes = object.bytes() + map.bytesMoreIfMerged();
+        return switch (evidence) {
+            case REFUSED -> Long.MAX_VALUE;
+            case UNENDED -> map.hasLayeredSum() ? 4 * bytes : bytes;
+            case NONE, GIVEN_UP, GRANTED -> bytes;
+        };
     }
 
     /** Held commands must run, so this is their only check. Those that fail it go alone, and can then be put off. */

@@ -15,6 +15,7 @@ import io.muster.protocol.Status;
 import io.muster.state.GroupStates;
 import io.muster.state.Replica;
 import io.muster.state.api.GroupState;
+import io.muster.state.api.HoldEvidence;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import java.util.ArrayDeque;
@@ -22,8 +23,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -135,7 +136,7 @@ class WaveTest {
     }
 
     private void foreseeGrantOf(Wave old) {
-        group.state.foreseeGrants(Set.of(GroupState.holdId(old.id(), Slots.ofName("b"))));
+        group.state.foreseeHolds(Map.of(GroupState.holdId(old.id(), Slots.ofName("b")), HoldEvidence.GRANTED));
     }
 
     /** Returns the replica that made the merges. */

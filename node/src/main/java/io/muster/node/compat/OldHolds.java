@@ -2,119 +2,256 @@ package io.muster.node.compat;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.muster.node.entry.Commands;
-import io.muster.node.entry.Pieces;
-import io.muster.node.wire.Envelopes;
-import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.PackedLongs;
 import io.muster.replication.Entry;
 import io.muster.state.api.GroupState;
+import io.muster.state.api.HoldEvidence;
+import io.muster.state.apply.Staging;
 import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What some entries of release 0.3.0 show of its Redis pipelines' holds. It granted one by an estimate of the heap that
- * a replay lacks. But only a hold that was granted is later told to {@code run}, or counts in a {@code finish}.
+ * What some entries of release 0.3.0 show of its Redis pipelines' holds, each known by its {@link GroupState#holdId}.
+ * It granted one by an estimate of the heap that a replay lacks.
+ *
+ * <p>A hold was granted if it is told to {@code run}, if it counts in a {@code finish}, or if the next call to its slot
+ * is sent again after its {@code finish}. It was refused if, before anything has ended it, that call is answered or a
+ * hold comes that is granted.
  */
 public final class OldHolds {
     private static final byte[] TYPE = "@wave".getBytes(UTF_8);
 
-    /** By hold, the place in its pipeline below which it must have been granted. */
-    private final Long2IntMap grantedBelow = new Long2IntOpenHashMap();
+    /** A lock's primary began to settle it after 300 ms. */
+    private static final long LONG_OVERDUE_MILLIS = 1000;
 
-    /** Its id is a {@link GroupState#holdId}. */
-    public record Hold(long id, long firstPlace) {}
+    private final LongSet granted = new LongOpenHashSet();
 
-    private interface Steps {
-        void accept(String method, long holdId, ByteReader rest);
+    /** With their first places, since a call that was given up looks answered, and a finish may yet show the grant. */
+    private final Long2LongMap refused = new Long2LongOpenHashMap();
+
+    private final Long2ObjectMap<Hold> doubtful = new Long2ObjectOpenHashMap<>();
+    private final Map<Slot, Hold> latest = new HashMap<>();
+
+    /** By the sender of their next calls. */
+    private final Long2ObjectMap<List<Hold>> followed = new Long2ObjectOpenHashMap<>();
+
+    private long steps;
+
+    private record Slot(long namespace, int number) {
+        static Slot of(Envelope call) {
+            return new Slot(call.call().namespace(), Slots.ofKey(call.objectKey()));
+        }
     }
 
-    public static boolean mayBeIn(Entry entry) {
-        return Commands.hasCallsUnder(LogRules.VERSION_3, entry);
+    /** Equal only for a relay's copies of one call: a rerun also repeats calls that were answered. */
+    private record Call(long sender, long sequence, int origin, long tag, long fingerprint) {
+        static Call of(Envelope call) {
+            boolean isSystem = call.call().isSystem();
+            return new Call(
+                    isSystem ? call.tag() : call.clientKey() + call.call().namespace(),
+                    isSystem ? 0 : call.sequence(),
+                    call.origin(),
+                    call.tag(),
+                    call.fingerprint());
+        }
+    }
+
+    private static final class Hold {
+        final long id;
+        final long firstPlace;
+        final OldCalls.Clock clock;
+        final long heldAt;
+
+        /** The slot's last hold that had not ended when this one came. */
+        @Nullable
+        Hold before;
+
+        @Nullable
+        Call nextCall;
+
+        boolean hasCallBehind;
+
+        // In the order of all steps.
+        final long step;
+        long givenUpAt = Long.MAX_VALUE;
+
+        Hold(long id, long firstPlace, long step, OldCalls.Clock clock) {
+            this.step = step;
+            this.id = id;
+            this.firstPlace = firstPlace;
+            this.clock = clock;
+            heldAt = clock.millis;
+        }
+
+        boolean isGivenUp() {
+            return givenUpAt != Long.MAX_VALUE;
+        }
     }
 
     /** The holds of an entry that follows these pieces. */
-    public static List<Hold> in(Entry entry, Pieces before) {
-        List<Hold> holds = new ArrayList<>();
-        forEachStep(entry, before, (method, id, rest) -> {
-            if (method.equals("hold")) {
-                holds.add(
-                        new Hold(id, Arrays.stream(PackedLongs.read(rest)).min().orElse(0)));
+    public static List<Long> in(Entry entry, List<Entry> piecesBefore) {
+        List<Long> ids = new ArrayList<>();
+        new OldCalls(piecesBefore).read(entry, envelope -> {
+            CallView call = envelope.call();
+            if (call.type().is(TYPE)
+                    && call.method().toString().equals("hold")
+                    && call.argumentsLength() >= Long.BYTES) {
+                ids.add(GroupState.holdId(argumentsOf(call).i64(), Slots.of(call)));
             }
         });
-        return holds;
+        return ids;
     }
 
-    /** Takes a group's next entry, and moves that group's pieces on past it. */
-    public void read(Entry entry, Pieces pieces) {
-        pieces.dropUnlessOfTerm(entry.term());
-        forEachStep(entry, pieces, (method, id, rest) -> {
-            if (method.equals("run")) {
-                grantedBelow.put(id, Integer.MAX_VALUE);
-            } else if (method.equals("finish")) {
-                grantedBelow.put(id, Math.max(grantedBelow.get(id), rest.upTo(Integer.MAX_VALUE)));
-            }
-        });
-        if (entry.kind() == Commands.PIECE) {
-            pieces.add(entry);
-        } else if (entry.kind() == Commands.LAST_PIECE) {
-            pieces.take(entry);
-        }
-    }
-
-    public boolean showsGranted(Hold hold) {
-        return hold.firstPlace < grantedBelow.get(hold.id);
-    }
-
-    public void forget(Hold hold) {
-        grantedBelow.remove(hold.id);
-    }
-
-    private static void forEachStep(Entry entry, Pieces before, Steps steps) {
-        if (!mayBeIn(entry)) {
-            return;
-        }
-        Envelopes run =
-                new Envelopes().wrap(Commands.Calls.read(whole(entry, before)).envelopes());
-        Envelope envelope = new Envelope();
-        try {
-            while (run.next()) {
-                if (!run.isCombined()
-                        && !run.isFold()
-                        && run.parseInto(envelope).call().type().is(TYPE)) {
-                    step(envelope.call(), steps);
+    /** Takes the next entry of that log. */
+    public void read(Entry entry, OldCalls log) {
+        log.read(entry, envelope -> {
+            CallView call = envelope.call();
+            try {
+                if (call.type().is(TYPE)) {
+                    onStep(envelope, log.clock);
+                } else if (!doubtful.isEmpty()
+                        && (call.isSystem() ? Staging.handles(call) : call.kind() != CallHeader.UNRECORDED)) {
+                    onCall(envelope);
                 }
+            } catch (MalformedException _) {
+                // The call was refused.
             }
-        } catch (MalformedException _) {
-            // Applying skips the rest too. Pieces that began before a snapshot also end here, and follow no later hold.
+        });
+    }
+
+    public HoldEvidence of(long id) {
+        Hold hold = doubtful.get(id);
+        if (granted.contains(id)) {
+            return HoldEvidence.GRANTED;
+        } else if (hold == null) {
+            return refused.containsKey(id) ? HoldEvidence.REFUSED : HoldEvidence.NONE;
+        } else if (hold.isGivenUp()) {
+            return HoldEvidence.GIVEN_UP;
+        }
+        return hold.hasCallBehind || hold.clock.millis - hold.heldAt >= LONG_OVERDUE_MILLIS
+                ? HoldEvidence.UNENDED
+                : HoldEvidence.NONE;
+    }
+
+    private void onStep(Envelope step, OldCalls.Clock clock) {
+        ByteReader in = argumentsOf(step.call());
+        Slot slot = Slot.of(step);
+        long id = GroupState.holdId(in.i64(), slot.number);
+        in.varint(); // The wave's home.
+        steps++;
+        switch (step.call().method().toString()) {
+            case "hold" ->
+                onHold(
+                        slot,
+                        new Hold(id, Arrays.stream(PackedLongs.read(in)).min().orElse(0), steps, clock));
+            case "run" -> grant(id);
+            case "finish" -> onFinish(id, in.varint());
+            default -> {}
+        }
+        latest.computeIfPresent(slot, (_, hold) -> lastUnended(hold, steps));
+    }
+
+    private void onHold(Slot slot, Hold hold) {
+        if (!granted.contains(hold.id) && !refused.containsKey(hold.id) && !doubtful.containsKey(hold.id)) {
+            doubtful.put(hold.id, hold);
+            hold.before = lastUnended(latest.put(slot, hold), steps);
         }
     }
 
-    private static void step(CallView call, Steps steps) {
-        ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
-        try {
-            long id = GroupState.holdId(in.i64(), Slots.of(call));
-            in.varint(); // The wave's home.
-            steps.accept(call.method().toString(), id, in);
-        } catch (MalformedException _) {
-            // The call was refused.
+    private void onFinish(long id, long count) {
+        Hold hold = doubtful.get(id);
+        if (count > (hold == null ? refused.getOrDefault(id, Long.MAX_VALUE) : hold.firstPlace)) {
+            grant(id);
+        } else if (hold != null) {
+            hold.givenUpAt = Math.min(hold.givenUpAt, steps);
         }
     }
 
-    private static Entry whole(Entry entry, Pieces before) {
-        if (entry.kind() == Commands.CALLS) {
-            return entry;
+    private void onCall(Envelope envelope) {
+        Call call = Call.of(envelope);
+        for (Hold hold : List.copyOf(followed.getOrDefault(call.sender, List.of()))) {
+            onSendersLaterCall(hold, call, envelope.call());
         }
-        List<Entry> all = new ArrayList<>(before.toList());
-        all.add(entry);
-        return Pieces.join(all);
+        Hold last = lastUnended(latest.get(Slot.of(envelope)), steps);
+        if (last != null && !last.hasCallBehind) {
+            last.nextCall = call;
+            followed.computeIfAbsent(call.sender, _ -> new ArrayList<>()).add(last);
+        }
+        for (Hold hold = last; hold != null && !hold.hasCallBehind; hold = hold.before) {
+            hold.hasCallBehind = true;
+        }
+    }
+
+    private void onSendersLaterCall(Hold hold, Call call, CallView view) {
+        Call next = hold.nextCall;
+        if (hold.isGivenUp() && call.equals(next)) {
+            grant(hold.id);
+        } else if (next != null
+                && !view.isSystem()
+                && view.kind() != CallHeader.POSITIONAL
+                && view.floor() > next.sequence) {
+            stopFollowing(hold);
+            refuseFrom(hold, steps);
+        }
+    }
+
+    private void grant(long id) {
+        granted.add(id);
+        Hold hold = doubtful.remove(id);
+        if (hold != null) {
+            stopFollowing(hold);
+            refuseFrom(hold.before, hold.step);
+            hold.before = null;
+        }
+    }
+
+    /** The slot was free at some time between that hold and that step. */
+    private void refuseFrom(@Nullable Hold last, long step) {
+        for (Hold hold = lastUnended(last, step); hold != null; hold = lastUnended(hold.before, step)) {
+            doubtful.remove(hold.id);
+            refused.put(hold.id, hold.firstPlace);
+            stopFollowing(hold);
+        }
+    }
+
+    private void stopFollowing(Hold hold) {
+        if (hold.nextCall != null) {
+            List<Hold> holds = Objects.requireNonNull(followed.get(hold.nextCall.sender));
+            holds.remove(hold);
+            if (holds.isEmpty()) {
+                followed.remove(hold.nextCall.sender);
+            }
+            hold.nextCall = null;
+        }
+    }
+
+    /** Whatever settles a hold settles those before it, so the search stops there. */
+    private @Nullable Hold lastUnended(@Nullable Hold last, long step) {
+        Hold hold = last;
+        while (hold != null && hold.givenUpAt <= step) {
+            hold = hold.before;
+        }
+        return hold != null && doubtful.containsKey(hold.id) ? hold : null;
+    }
+
+    private static ByteReader argumentsOf(CallView call) {
+        return new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
     }
 }

@@ -1,7 +1,7 @@
 package io.muster.node.replica;
 
+import io.muster.node.compat.OldCalls;
 import io.muster.node.compat.OldHolds;
-import io.muster.node.entry.Pieces;
 import io.muster.node.identity.GroupRecord;
 import io.muster.node.status.Absence;
 import io.muster.replication.Entry;
@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -109,9 +110,10 @@ final class GroupLoader {
     OldHolds oldHolds() {
         if (oldHolds == null) {
             OldHolds found = new OldHolds();
-            Map<Integer, Pieces> pieces = new HashMap<>();
+            Map<Integer, OldCalls> logs = new HashMap<>();
             contents.readEntries(entry -> found.read(
-                    new Entry(entry.term(), entry.bytes()), pieces.computeIfAbsent(entry.group(), _ -> new Pieces())));
+                    new Entry(entry.term(), entry.bytes()),
+                    logs.computeIfAbsent(entry.group(), _ -> new OldCalls(List.of()))));
             oldHolds = found;
         }
         return oldHolds;

@@ -1,16 +1,18 @@
 package io.muster.node.replica;
 
+import io.muster.node.compat.OldCalls;
 import io.muster.node.compat.OldHolds;
 import io.muster.node.entry.Commands;
-import io.muster.node.entry.Pieces;
 import io.muster.objects.compat.LogRules;
 import io.muster.replication.Entry;
 import io.muster.replication.Log;
+import io.muster.state.api.HoldEvidence;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * Tells one replica's state which {@link OldHolds} were granted, before it applies them. A node's start searches its
+ * Tells one replica's state what the log shows of {@link OldHolds}, before it applies them. A node's start searches its
  * whole disk. That may end sooner than the group's log, so a hold near its end also waits for the entries that follow.
  */
 final class ReadAhead {
@@ -20,14 +22,14 @@ final class ReadAhead {
 
     // What the committed entries up to an index show.
     private OldHolds shown = new OldHolds();
-    private final Pieces pieces = new Pieces();
+    private OldCalls calls = new OldCalls(List.of());
     private long readIndex;
 
     /** Nothing that is still to come in this log can bear on the entries up to here. */
     private long finalIndex;
 
     // The holds of the entry that is next.
-    private List<OldHolds.Hold> holds = List.of();
+    private List<Long> holds = List.of();
     private long holdsIndex;
 
     ReadAhead(ReplicaServices services, Replicas groups, GroupReplica group) {
@@ -43,13 +45,13 @@ final class ReadAhead {
 
     /** Comes before each entry is applied. Returns false if it must wait until more has been committed. */
     boolean prepare(long index, Entry entry) {
-        if (!OldHolds.mayBeIn(entry)) {
+        if (!OldCalls.areIn(entry)) {
             forgetIfPassed(index);
             return true;
         }
         if (holdsIndex != index) {
             holdsIndex = index;
-            holds = OldHolds.in(entry, group.applier.pieces);
+            holds = OldHolds.in(entry, group.applier.pieces.toList());
         }
         if (!holds.stream().allMatch(this::isShownGranted)) {
             readFrom(index);
@@ -58,18 +60,17 @@ final class ReadAhead {
             }
         }
         if (!holds.isEmpty()) {
-            group.state()
-                    .foreseeGrants(holds.stream()
-                            .filter(this::isShownGranted)
-                            .map(OldHolds.Hold::id)
-                            .collect(Collectors.toSet()));
-            holds.forEach(shown::forget);
+            group.state().foreseeHolds(holds.stream().distinct().collect(Collectors.toMap(id -> id, this::evidenceOf)));
         }
         return true;
     }
 
-    private boolean isShownGranted(OldHolds.Hold hold) {
-        return shown.showsGranted(hold) || groups.diskShowsGranted(hold);
+    private boolean isShownGranted(long hold) {
+        return evidenceOf(hold) == HoldEvidence.GRANTED;
+    }
+
+    private HoldEvidence evidenceOf(long hold) {
+        return Collections.max(List.of(shown.of(hold), groups.evidenceOnDisk(hold)));
     }
 
     /** Nothing follows a hold that was refused, so the wait must end before the entries fill the heap. */
@@ -84,11 +85,12 @@ final class ReadAhead {
     private void readFrom(long index) {
         if (readIndex < index) {
             readIndex = index - 1;
-            pieces.restore(group.applier.pieces.toList());
+            shown = new OldHolds(); // It must not take the entries that it skipped for silence.
+            calls = new OldCalls(group.applier.pieces.toList());
         }
         while (readIndex < group.replica.commit()) {
             Entry entry = group.replica.log().entryAt(++readIndex);
-            shown.read(entry, pieces);
+            shown.read(entry, calls);
             // A start must get past each split, to find the child's state.
             if (entry.kind() == Commands.SPLIT || Commands.hasCallsUnder(LogRules.CURRENT, entry)) {
                 finalIndex = Math.max(finalIndex, readIndex);
@@ -100,7 +102,7 @@ final class ReadAhead {
         if (readIndex != 0 && readIndex < index) {
             readIndex = 0;
             shown = new OldHolds();
-            pieces.restore(List.of());
+            calls = new OldCalls(List.of());
         }
     }
 }

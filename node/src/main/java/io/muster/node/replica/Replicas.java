@@ -1,6 +1,5 @@
 package io.muster.node.replica;
 
-import io.muster.node.compat.OldHolds;
 import io.muster.node.entry.ApplyCost;
 import io.muster.node.entry.CallRuns;
 import io.muster.node.entry.LazyState;
@@ -20,6 +19,7 @@ import io.muster.replication.Membership;
 import io.muster.replication.RaftMessage;
 import io.muster.state.api.AbandonedBatch;
 import io.muster.state.api.GroupState;
+import io.muster.state.api.HoldEvidence;
 import io.muster.state.api.Reminder;
 import io.muster.state.api.StateView;
 import io.muster.storage.Store;
@@ -322,8 +322,8 @@ public final class Replicas {
     }
 
     /** Only a start can read the disk. */
-    boolean diskShowsGranted(OldHolds.Hold hold) {
-        return loader != null && loader.oldHolds().showsGranted(hold);
+    HoldEvidence evidenceOnDisk(long hold) {
+        return loader == null ? HoldEvidence.NONE : loader.oldHolds().of(hold);
     }
 
     /** Whether the start that is under way will make this child itself. */

@@ -6,6 +6,7 @@ import io.muster.objects.values.Key;
 import io.muster.objects.values.Refusal;
 import io.muster.objects.vectors.Accumulator;
 import io.muster.objects.vectors.Count;
+import io.muster.objects.vectors.ShortSum;
 import io.muster.objects.vectors.ShortValue;
 import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
@@ -245,6 +246,16 @@ abstract class Entries implements LiveObject {
     @Override
     public final long bytes() {
         return HEAP_BYTES_WHEN_EMPTY + heapBytes;
+    }
+
+    /** Such a sum can take less heap once it has been saved and loaded. It may visit every key. */
+    public final boolean hasLayeredSum() {
+        boolean[] found = {false};
+        scan((key, value) -> {
+            found[0] |= value instanceof Accumulator || value instanceof ShortSum;
+            return !found[0];
+        });
+        return found[0];
     }
 
     /** What {@link #bytes} could gain at most if every array had been merged into. It visits every key. */

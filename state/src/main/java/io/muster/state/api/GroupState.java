@@ -6,7 +6,7 @@ import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
 import io.muster.state.records.Envelope;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +33,8 @@ public interface GroupState {
         allow(Room.UNLIMITED.under(rules));
     }
 
-    /** Comes before an entry of release 0.3.0 that has holds of Redis pipelines, with those that its log shows were granted. */
-    void foreseeGrants(Set<Long> holdIds);
+    /** Comes before an entry of release 0.3.0 that has holds of Redis pipelines, with what its log shows of each. */
+    void foreseeHolds(Map<Long, HoldEvidence> byId);
 
     /** A wave's id is random, so no two holds share this. */
     static long holdId(long wave, int slot) {

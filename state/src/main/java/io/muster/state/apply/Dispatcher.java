@@ -11,6 +11,7 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.api.HoldEvidence;
 import io.muster.state.core.Replies;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
@@ -19,7 +20,7 @@ import io.muster.state.records.Envelope;
 import io.muster.state.records.ResultPool;
 import io.muster.state.types.StoredType;
 import io.muster.state.types.TypeTable;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +37,8 @@ public final class Dispatcher {
     final CallHook hook;
     private final HotSampler sampler;
 
-    /** As last given to {@code GroupState.foreseeGrants}. */
-    public Set<Long> foreseenGrants = Set.of();
+    /** As last given to {@code GroupState.foreseeHolds}. */
+    public Map<Long, HoldEvidence> foreseenHolds = Map.of();
 
     Dispatcher(TypeTable types, GroupNamespaces namespaces, ObjectHost host, HotSampler sampler, Extension extension) {
         this.types = types;

@@ -97,7 +97,7 @@ public final class Staging {
                 && (call.method().is(STAGE_BYTES) || call.method().is(SHARE_BYTES));
     }
 
-    static boolean handles(CallView call) {
+    public static boolean handles(CallView call) {
         return RangeMethods.handles(call)
                 && (call.method().is(STAGE_BYTES)
                         || call.method().is(SHARE_BYTES)

@@ -10,6 +10,7 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.GroupState;
+import io.muster.state.api.HoldEvidence;
 import io.muster.state.api.StateView;
 import io.muster.state.compat.Format2Sets;
 import io.muster.state.core.GroupClocks;
@@ -23,7 +24,7 @@ import io.muster.state.namespace.OpenSnapshot;
 import io.muster.state.records.Envelope;
 import io.muster.state.types.TypeTable;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each step of a group's log to the part of the state that it is for, unless the group may not serve it. */
@@ -218,8 +219,8 @@ public final class StateMachine implements GroupState {
     }
 
     @Override
-    public void foreseeGrants(Set<Long> holdIds) {
-        dispatcher.foreseenGrants = holdIds;
+    public void foreseeHolds(Map<Long, HoldEvidence> byId) {
+        dispatcher.foreseenHolds = byId;
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.muster.simulation.check.Shortage;
 import io.muster.simulation.kernel.Violation;
 import io.muster.state.api.Divergence;
 import io.muster.state.api.GroupState;
+import io.muster.state.api.HoldEvidence;
 import io.muster.state.api.StateView;
 import io.muster.state.apply.Staging;
 import io.muster.state.core.Replies;
@@ -17,7 +18,6 @@ import io.muster.state.records.Envelope;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -332,9 +332,9 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
-        public void foreseeGrants(Set<Long> holdIds) {
-            onTwin(other -> other.foreseeGrants(holdIds));
-            state.foreseeGrants(holdIds);
+        public void foreseeHolds(Map<Long, HoldEvidence> byId) {
+            onTwin(other -> other.foreseeHolds(byId));
+            state.foreseeHolds(byId);
         }
 
         @Override

@@ -36,7 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The nodes start on entries of 0.3.0, with holds on a hash that a replay finds too large to hold. */
+/** The nodes start on entries of 0.3.0, with holds on a hash whose size in a replay does not say whether they were granted. */
 class OldPipelinesTest extends Story {
     private static final String HASH = "{b}hash";
     private static final String COUNTER = "{b}count";
@@ -45,6 +45,7 @@ class OldPipelinesTest extends Story {
 
     private final List<byte[]> log = new ArrayList<>();
     private long sequence;
+    private long floor;
 
     @Override
     Setup setup() {
@@ -117,7 +118,6 @@ class OldPipelinesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("a finish in which nothing counts is sent whether or not the hold was granted")
     void aCallIsAlsoReplayedAfterAHoldWhoseNodeDied() {
         log(hold(WAVE));
         byte[] putOff = entry(envelope(operation("counter", COUNTER, "set", 1)));
@@ -127,6 +127,83 @@ class OldPipelinesTest extends Story {
         log.add(putOff);
         startOn(log, log, log);
         assertThat(count()).isEqualTo(1);
+    }
+
+    @Test
+    void aHoldThatNothingEndsPutsOffNoCallWhereverADiskEnds() {
+        makeTheHashJustFitWithASum();
+        log(hold(WAVE));
+        log(operation("counter", COUNTER, "add", 1));
+        startOn(log, log, log.subList(0, log.size() - 1));
+        cluster.compareReplicas();
+        assertThat(count()).isEqualTo(1);
+    }
+
+    @Test
+    void norDoesItInASalvage() {
+        makeTheHashJustFitWithASum();
+        log(hold(WAVE));
+        log(operation("counter", COUNTER, "add", 1));
+        stopAndAppend(a, log);
+        assertThat(new Salvaged(List.of(a.drive().disk().copy())).counter(COUNTER))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aCallThatWasAnsweredShowsARefusalHoweverSmallTheHashIsNow() {
+        shrinkTheHashTo(1);
+        log(hold(WAVE));
+        log(hold(new Wave(2, SLOT)));
+        log(operation("counter", COUNTER, "add", 1));
+        floor = sequence + 1;
+        log(operation("counter", COUNTER, "add", 1));
+        log(finish(WAVE, 0));
+        startOn(log, log, log);
+        assertThat(count()).isEqualTo(2);
+    }
+
+    @Test
+    void soDoesALaterHoldThatWasGranted() {
+        shrinkTheHashTo(1);
+        log(hold(new Wave(2, SLOT)));
+        logHoldThatPutsOffACall();
+        startOn(log, log, log);
+        assertThat(count()).isEqualTo(11);
+    }
+
+    @Test
+    void aDecidedPipelineOnASmallHashIsFinishedThoughTheLogEndsUnderItsLock() {
+        shrinkTheHashTo(1);
+        logDecidedPipelineThatNeverRan();
+        assertThat(count()).isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedToFail("only the wave's home, which may be another group, knows that the hold counts")
+    void soIsOneOnALargeHash() {
+        logDecidedPipelineThatNeverRan();
+        assertThat(count()).isEqualTo(10);
+    }
+
+    private void logDecidedPipelineThatNeverRan() {
+        log(WAVE.open(new long[] {SLOT}));
+        log(hold(WAVE));
+        log(operation("counter", COUNTER, "add", 1));
+        log(WAVE.decide(2));
+        startOn(log, log, log);
+    }
+
+    private void makeTheHashJustFitWithASum() {
+        shrinkTheHashTo(5000);
+        for (double term : List.of(1e12, 1e-12)) {
+            double[] vector = new double[100];
+            Arrays.fill(vector, term);
+            log(operation("map", HASH, "merge", "sum", vector));
+        }
+    }
+
+    private void shrinkTheHashTo(int bytes) {
+        log(operation("map", HASH, "set", "ballast", "x".repeat(bytes)));
     }
 
     private void logHoldThatPutsOffACall() {
@@ -221,7 +298,13 @@ class OldPipelinesTest extends Story {
     private byte[] envelope(ByteWriter operation) {
         ByteWriter out = new ByteWriter().i32(0).i32(0).i64(0).i64(0);
         CallHeader.named(
-                out, 0, CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT, "old".getBytes(UTF_8), ++sequence, 0);
+                out,
+                0,
+                CallHeader.DEFAULT_NAMESPACE,
+                CallHeader.NO_WAIT_LIMIT,
+                "old".getBytes(UTF_8),
+                ++sequence,
+                floor);
         Envelopes.end(out.raw(operation.toArray()), 0);
         return out.toArray();
     }
