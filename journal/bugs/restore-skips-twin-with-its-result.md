@@ -3,7 +3,8 @@
 **Found by** reading the fix for [a second attempt](second-restore-misses-shared-result.md).
 
 **How it showed.** Release 0.3.0 let a client use one number for calls to two groups. If the second call had a long result that another
-record shared, a group that took over both ranges refused the restore's pieces.
+record shared, a group that took over both ranges refused the restore's pieces. On real nodes, both attempts failed with "a record's result
+has not been loaded".
 
 **Cause.** A result goes only with the first of a slot's records, and the others refer to it. The merged group already had a record of that
 number, so it skipped the second one, and with it the result.
