@@ -276,11 +276,14 @@ def test_a_chain_that_found_no_room_halfway_goes_on_from_there_after_a_checkpoin
         assert [driver.counter("{one}count").get(), driver.queue("{one}items").size()] == [1, 1]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=muster.OutcomeUnknownError, reason="a semaphore does not hear of a rerun that waits at another"
+)
 def test_reruns_get_past_each_others_later_leases_in_two_semaphores(run, client):
     def work(locks):
         with muster.Client(namespace=run, name=locks) as worker:
             first, second = map(worker.semaphore, locks)
-            first.release(first.try_acquire(limit=30))
+            first.release(first.try_acquire(limit=1))
             worker.barrier("swap", 2).wait()
             return second.acquire()
 

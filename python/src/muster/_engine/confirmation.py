@@ -37,7 +37,7 @@ def is_needed(call: Call, result: Result) -> bool:
     return call.effect == "acquire" or (call.effect == "arrival" and call.retry)
 
 
-def question(call: Call, old: Result, name: str | None, floor: int) -> Call:
+def question(call: Call, old: Result, name: str | None) -> Call:
     link = call.current()
     target, arguments = frames.split(link.operation)
     request: Request[Any] = Request("change", Options(), link.operation)
@@ -47,7 +47,7 @@ def question(call: Call, old: Result, name: str | None, floor: int) -> Call:
     if link.effect == "acquire" and old.status is Status.CONFIRM:
         request.kind = "wait"
         attempt = call.earlier_attempts << 32 | int.from_bytes(call.nonce, "little")
-        request.operation = frames.operation(target, "reacquire", (name, attempt, floor, int(old.value))) + arguments
+        request.operation = frames.operation(target, "reacquire", (name, attempt, int(old.value))) + arguments
     elif link.effect == "release":
         request.operation = signed(link.operation, name)
     elif link.effect == "acquire":

@@ -102,10 +102,6 @@ class ProgramOrder:
             hashed, name, caller = _hash_of_step(request), object_of(request), request.caller
             self._numbering.in_turn(lambda positions: positions.stepped(hashed, name, caller))
 
-    def known_floor(self) -> int:
-        """0 in a copy of a client, whose original saves the checkpoints."""
-        return 0 if self.inherited else self._numbering.positions.floor
-
     def require_name(self, feature: str) -> None:
         if self.name is None:
             raise MisuseError(f"{feature} needs a named client: pass name= when making the client")

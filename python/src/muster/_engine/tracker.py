@@ -264,7 +264,7 @@ class RequestTracker:
         else:
             call.result = result
         self._calls.hold(call)
-        question = confirmation.question(call, result, self.program.name, self.program.known_floor())
+        question = confirmation.question(call, result, self.program.name)
         question.confirms, question.asked_for = (call, result), call.place()
         question.may_follow_own_grant = call.may_follow_own_grant
         call.question = question

@@ -94,7 +94,6 @@ public final class Node {
     private final Fencing fencing;
     private final CodeOutage codeOutage;
     private final FloorSweep floorSweep;
-    private final RerunDeadlocks rerunDeadlocks;
     private final PressureWatch pressureWatch;
     private final Housekeeper housekeeper;
     private final Readiness readiness;
@@ -179,7 +178,6 @@ public final class Node {
         fencing = new Fencing(outside.states(), systemCalls);
         codeOutage = new CodeOutage(outside.states());
         floorSweep = new FloorSweep(groups, systemCalls, settings.stateBytes());
-        rerunDeadlocks = new RerunDeadlocks(groups, systemCalls);
         groups.load(contents);
         downtime = new Downtime(outside.store(), contents, clock, outside.wallClockMillis());
         readiness.open();
@@ -408,7 +406,6 @@ public final class Node {
         fencing.tick();
         codeOutage.tick(now);
         floorSweep.tick(now, condition.stateBytes());
-        rerunDeadlocks.tick(now);
         batchRecovery.tick(now);
         reminders.tick(now);
         pressureWatch.tick(now);

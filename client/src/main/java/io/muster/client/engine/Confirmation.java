@@ -97,7 +97,7 @@ final class Confirmation {
         List<@Nullable Object> arguments = new ArrayList<>(Operations.argumentsOf(operation.bytes()));
         if (old.status() == Status.CONFIRM) {
             String name = new String(program.name(), StandardCharsets.UTF_8);
-            arguments.addAll(0, List.of(name, call.attempt(), program.floor(), Long.valueOf(old.message())));
+            arguments.addAll(0, List.of(name, call.attempt(), Long.valueOf(old.message())));
             return Call.ofClient(
                     Identity.GENERATED,
                     Kind.WAIT,

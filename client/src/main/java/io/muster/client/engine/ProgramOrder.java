@@ -52,10 +52,6 @@ final class ProgramOrder {
         nameBytes = name == null ? new byte[0] : name.getBytes(StandardCharsets.UTF_8);
     }
 
-    long floor() {
-        return numbering.positions.floor;
-    }
-
     boolean isNamed() {
         return name != null;
     }

@@ -2,7 +2,6 @@ package io.muster.objects.simple;
 
 import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
-import static java.util.stream.Collectors.groupingBy;
 
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
@@ -21,7 +20,6 @@ import io.muster.protocol.Values;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -112,7 +110,7 @@ public final class LiveSemaphore implements LiveObject {
             case "release" -> {
                 long number = arguments.integer("LEASE");
                 Holder caller = call.rules().knowsHolders() && arguments.hasMore()
-                        ? Holder.of(arguments.text("NAME"), 0, Holder.ANY_FLOOR, 0)
+                        ? Holder.of(arguments.text("NAME"), 0, Holder.ANY_FLOOR)
                         : call.holder();
                 arguments.end();
                 Lease lease = release(number);
@@ -157,11 +155,7 @@ public final class LiveSemaphore implements LiveObject {
 
     private void reacquire(Arguments arguments, Invocation call) {
         Holder rerun = call.rules().knowsHolders() && arguments.at("LEASE").peek() == Values.TEXT
-                ? Holder.of(
-                        arguments.text("NAME"),
-                        arguments.integer("ATTEMPT", 0, Long.MAX_VALUE),
-                        Holder.ANY_FLOOR,
-                        arguments.integer("FLOOR", 0, Long.MAX_VALUE))
+                ? Holder.of(arguments.text("NAME"), arguments.integer("ATTEMPT", 0, Long.MAX_VALUE), Holder.ANY_FLOOR)
                 : null;
         acquire(arguments.integer("LEASE", 1, Long.MAX_VALUE), rerun, arguments, call);
     }
@@ -213,87 +207,14 @@ public final class LiveSemaphore implements LiveObject {
         if (lease == NEW_LEASE || holder == null || (isHeld && held <= permits)) {
             return isHeld;
         }
-        long ofLaterLeases = permitsOfLeasesAfter(lease, holder);
-        long lacking = lackingFor(lease, wanted) - ofLaterLeases;
-        return (isHeld || ofLaterLeases > 0) && (lacking <= 0 || lacking <= lentByWaitingReruns(holder));
-    }
-
-    private long lackingFor(long lease, long wanted) {
-        return held - (permits - (leases.containsKey(lease) ? 0 : wanted));
-    }
-
-    private long permitsOfLeasesAfter(long lease, Holder rerun) {
-        long count = 0;
+        long ofLaterLeases = 0;
         for (Lease other : leases.values()) {
-            if (other.number > lease && other.holder != null && other.holder.isOtherRunOf(rerun)) {
-                count += other.permits;
+            if (other.number > lease && other.holder != null && other.holder.isOtherRunOf(holder)) {
+                ofLaterLeases += other.permits;
             }
         }
-        return count;
-    }
-
-    /** Whether a rerun waits here while a named client holds a lease. */
-    public boolean keepsRerunWaiting() {
-        return !reruns.isEmpty() && namedLeases > 0;
-    }
-
-    public List<Holder> waitingReruns() {
-        return reruns.stream()
-                .map(requests::get)
-                .map(rerun -> Objects.requireNonNull(rerun.holder))
-                .toList();
-    }
-
-    public List<Long> holderNames() {
-        return leases.values().stream()
-                .map(Lease::holder)
-                .filter(Objects::nonNull)
-                .map(Holder::name)
-                .distinct()
-                .toList();
-    }
-
-    /** Those of these reruns whose workers hold or await a lease here. */
-    public List<Holder> concerned(List<Holder> deadlocked) {
-        Set<Long> names = new HashSet<>(holderNames());
-        waitingReruns().forEach(rerun -> names.add(rerun.name()));
-        return deadlocked.stream().filter(rerun -> names.contains(rerun.name())).toList();
-    }
-
-    public boolean canLendAmong(List<Holder> deadlocked) {
-        return nextBorrower(deadlocked) != null;
-    }
-
-    /** These reruns wait for each other, here or elsewhere. Each may use the leases that the others have yet to come to. */
-    public void lendAmong(List<Holder> deadlocked, Context context) {
-        for (Request next; (next = nextBorrower(deadlocked)) != null; ) {
-            admit(next, context);
-        }
-        serve(context);
-    }
-
-    private @Nullable Request nextBorrower(List<Holder> deadlocked) {
-        Map<Long, List<Holder>> byName = deadlocked.stream().collect(groupingBy(Holder::name));
-        Map<Long, Long> unused = new HashMap<>();
-        for (Lease lease : leases.values()) {
-            List<Holder> runs = lease.holder == null ? null : byName.get(lease.holder.name());
-            if (lease.holder != null && runs != null && runs.stream().allMatch(lease.holder::liesAheadOf)) {
-                unused.merge(lease.holder.name(), lease.permits, Long::sum);
-            }
-        }
-        long allUnused = unused.values().stream().mapToLong(Long::longValue).sum();
-        for (long waiter : reruns) {
-            Request request = Objects.requireNonNull(requests.get(waiter));
-            Holder rerun = Objects.requireNonNull(request.holder);
-            long ofOthers = allUnused - unused.getOrDefault(rerun.name(), 0L);
-            if (ofOthers > 0
-                    && byName.getOrDefault(rerun.name(), List.of()).contains(rerun)
-                    && lackingFor(request.lease, request.permits) - permitsOfLeasesAfter(request.lease, rerun)
-                            <= ofOthers) {
-                return request;
-            }
-        }
-        return null;
+        long lacking = held - ofLaterLeases - (permits - (isHeld ? 0 : wanted));
+        return (isHeld || ofLaterLeases > 0) && (lacking <= 0 || lacking <= lentByWaitingReruns(holder));
     }
 
     /** The permits of other workers' leases that their reruns have yet to come to. Two reruns would each wait for the other's. */
@@ -309,6 +230,7 @@ public final class LiveSemaphore implements LiveObject {
             Request rerun = lease.holder == null ? null : waiting.get(lease.holder.name());
             if (lease.holder != null
                     && rerun != null
+                    && lease.expiry == FOREVER // Its run may be alive, and any other lease ends by itself.
                     && lease.number >= rerun.lease
                     && lease.holder.isOtherRunOf(Objects.requireNonNull(rerun.holder))) {
                 lent += lease.permits;
@@ -381,14 +303,11 @@ public final class LiveSemaphore implements LiveObject {
     /** Grants requests in order up to the first that must wait, so that small ones cannot starve a large one. */
     private void serve(Context context) {
         for (Request next; (next = nextToServe()) != null; ) {
-            admit(next, context);
+            dequeue(next.waiter);
+            context.wake(
+                    next.waiter, Values.result(grant(next.lease, next.permits, next.ttlMillis, next.holder, context)));
         }
         scheduleExpiry(context);
-    }
-
-    private void admit(Request next, Context context) {
-        dequeue(next.waiter);
-        context.wake(next.waiter, Values.result(grant(next.lease, next.permits, next.ttlMillis, next.holder, context)));
     }
 
     private @Nullable Request nextToServe() {
@@ -487,7 +406,14 @@ public final class LiveSemaphore implements LiveObject {
     }
 
     private static void write(ByteWriter out, @Nullable Holder holder) {
-        Objects.requireNonNull(holder).write(out);
+        out.i64(Objects.requireNonNull(holder).name())
+                .i32(holder.attempt())
+                .i32(holder.earlierAttempts())
+                .varint(holder.floor());
+    }
+
+    private static Holder readHolder(ByteReader in) {
+        return new Holder(in.i64(), in.i32(), in.i32(), in.varint());
     }
 
     @Override
@@ -509,11 +435,11 @@ public final class LiveSemaphore implements LiveObject {
                 case HOLDER_OF_LEASE -> {
                     Lease was = Objects.requireNonNull(leases.get(part.varint()));
                     forget(was);
-                    hold(new Lease(was.number, was.permits, was.expiry, Holder.read(part)));
+                    hold(new Lease(was.number, was.permits, was.expiry, readHolder(part)));
                 }
                 case HOLDER_OF_REQUEST -> {
                     Request was = Objects.requireNonNull(requests.get(part.varint()));
-                    enqueue(new Request(was.waiter, was.permits, was.ttlMillis, was.lease, Holder.read(part)));
+                    enqueue(new Request(was.waiter, was.permits, was.ttlMillis, was.lease, readHolder(part)));
                 }
                 case HANDED_OVER -> handedOver.add(new HandedOver.Entry(part.i64(), part.varint(), part.varint()));
                 default -> throw RecordRuns.unknown(tag);

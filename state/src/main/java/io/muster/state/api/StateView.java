@@ -38,11 +38,6 @@ public interface StateView {
     @Nullable
     List<List<?>> lapsesBefore(Envelope call, long callsAhead);
 
-    List<WaitingReruns> waitingReruns();
-
-    /** For the primary: the arguments of the {@code LeaseLoans.LEND_METHOD} calls that would let one of these reruns go on. */
-    List<List<?>> loansTo(List<WaitingReruns> circles);
-
     /** Some of the named clients that hold much, and others at the next call. */
     List<ResultHolder> nextHolders();
 

@@ -39,11 +39,8 @@ record LeaseReplay(Replies replies, boolean renewal) implements Replies {
         if (call.kind() <= CallHeader.GENERATED) {
             return null;
         }
-        String name = call.client().toString();
-        long attempt = Integer.toUnsignedLong(call.attempt());
-        return call.kind() == CallHeader.POSITIONAL
-                ? Holder.of(name, attempt, call.floor(), call.floor())
-                : Holder.of(name, attempt, Holder.ANY_FLOOR, 1);
+        long floor = call.kind() == CallHeader.POSITIONAL ? call.floor() : Holder.ANY_FLOOR;
+        return Holder.of(call.client().toString(), Integer.toUnsignedLong(call.attempt()), floor);
     }
 
     @Override

@@ -74,13 +74,6 @@ record RangeMethods(GroupNamespaces spaces, int slot, int end, OperatorMethods o
                 case "list" -> list(number(in), cursor(in), lastNumber(in));
                 case "waiting" -> Values.result(WaitReport.of(spaces, end, withoutArguments(call)));
                 case "rounds" -> Values.result(RoundTimes.report(spaces, end));
-                case LeaseLoans.ASK_METHOD -> logged == null ? LeaseLoans.answer(spaces, end) : others.run(call, full);
-                case LeaseLoans.LEND_METHOD -> {
-                    ObjectHost host = others.loader().host();
-                    yield logged != null && host.rules().knowsHolders()
-                            ? LeaseLoans.lend(spaces, host, in, logged)
-                            : others.run(call, full);
-                }
                 default -> others.run(call, full);
             };
         } catch (MalformedException e) {

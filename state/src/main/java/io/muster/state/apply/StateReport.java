@@ -7,7 +7,6 @@ import io.muster.state.api.Reminder;
 import io.muster.state.api.ResultHolder;
 import io.muster.state.api.RoundSummary;
 import io.muster.state.api.StateView;
-import io.muster.state.api.WaitingReruns;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.Intent;
@@ -68,16 +67,6 @@ record StateReport(
     @Override
     public @Nullable List<List<?>> lapsesBefore(Envelope call, long callsAhead) {
         return WaitLeases.lapsesBefore(namespaces, call, callsAhead);
-    }
-
-    @Override
-    public List<WaitingReruns> waitingReruns() {
-        return LeaseLoans.waitingIn(namespaces);
-    }
-
-    @Override
-    public List<List<?>> loansTo(List<WaitingReruns> circles) {
-        return LeaseLoans.loansTo(namespaces, circles);
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.muster.protocol.Position;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a rerun finds when it takes its leases again. */
 class LeaseReplayTest {
@@ -28,9 +29,9 @@ class LeaseReplayTest {
         group.reload();
         long again = group.retry(Caller.generated(1, calls).call("semaphore", "gpu", "acquire", 1));
 
-        assertThat(call("reacquire", "ada", RERUN, 1, 1, 1)).isEqualTo(1L);
+        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(1L);
         assertThat(call("release", 1, "ada")).isEqualTo(true);
-        assertThat(call("reacquire", "ada", RERUNS_SECOND, 1, 2, 1)).isEqualTo(2L);
+        assertThat(call("reacquire", "ada", RERUNS_SECOND, 2, 1)).isEqualTo(2L);
         assertThat(group.answer(again)).isEqualTo(WAITING);
         call("release", 2, "ada");
         assertThat(group.answer(again)).isEqualTo(3L);
@@ -44,8 +45,8 @@ class LeaseReplayTest {
         call("release", 1, "ada");
         Object others = call("acquire", 1);
 
-        assertThat(call("reacquire", "ada", RERUN, 1, 1, 1)).isEqualTo(1L);
-        long second = group.send(unnamed("reacquire", "ada", RERUNS_SECOND, 1, 2, 1));
+        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(1L);
+        long second = group.send(unnamed("reacquire", "ada", RERUNS_SECOND, 2, 1));
         assertThat(group.answer(second)).isEqualTo(WAITING);
         assertThat(group.restored().digest()).isEqualTo(group.digest());
         call("release", others);
@@ -61,15 +62,40 @@ class LeaseReplayTest {
         acquire("ada", 1, 1);
         acquire("bob", 1, 1);
 
-        long ada = group.send(unnamed("reacquire", "ada", RERUN, 1, 1, 2));
+        long ada = group.send(unnamed("reacquire", "ada", RERUN, 1, 2));
         assertThat(group.answer(ada)).as("Bob may still be reading").isEqualTo(WAITING);
-        assertThat(call("reacquire", "bob", RERUN, 1, 2, 2)).isEqualTo(2L);
+        assertThat(call("reacquire", "bob", RERUN, 2, 2)).isEqualTo(2L);
         assertThat(group.answer(ada)).isEqualTo(WAITING);
         call("release", 2, "bob");
-        assertThat(call("reacquire", "bob", RERUNS_SECOND, 1, 4, 1)).isEqualTo(4L);
+        assertThat(call("reacquire", "bob", RERUNS_SECOND, 4, 1)).isEqualTo(4L);
         assertThat(group.answer(ada)).isEqualTo(WAITING);
         call("release", 4, "bob");
         assertThat(group.answer(ada)).isEqualTo(1L);
+    }
+
+    @Test
+    void aLeaseThatWillExpireIsNotLentToAnotherWorker() {
+        assertBobWaitsForAdasEarlierRun(1, 60_000);
+    }
+
+    @Test
+    @ExpectedToFail("a run that is slow cannot be told from one that died, whose lease would hold both reruns for ever")
+    void norIsAnyOtherWhoseRunIsStillAlive() {
+        assertBobWaitsForAdasEarlierRun(1);
+    }
+
+    private void assertBobWaitsForAdasEarlierRun(Object... adasLease) {
+        call("init", 2);
+        call("release", acquire("ada", 2, 1), "ada");
+        call("release", acquire("bob", 2, 1), "bob");
+        Position position = new Position(1, 1 + acquires, ++acquires, 0, 0);
+        group.call(WithdrawalsTest.attempt(
+                Caller.at("ada", position).call("semaphore", "gpu", "acquire", adasLease), FIRST_RUN));
+        acquire("bob", 1, 1);
+
+        group.send(unnamed("reacquire", "ada", RERUN, 1, 2));
+        assertThat(group.answer(group.send(unnamed("reacquire", "bob", RERUN, 2, 2))))
+                .isEqualTo(WAITING);
     }
 
     @Test
@@ -81,8 +107,8 @@ class LeaseReplayTest {
         acquire("bob", 1, 1);
         Object others = call("acquire", 1);
 
-        long ada = group.send(unnamed("reacquire", "ada", RERUN, 1, 1, 2));
-        long bob = group.send(unnamed("reacquire", "bob", RERUN, 1, 2, 3));
+        long ada = group.send(unnamed("reacquire", "ada", RERUN, 1, 2));
+        long bob = group.send(unnamed("reacquire", "bob", RERUN, 2, 3));
         assertThat(group.answer(ada)).isEqualTo(1L);
         call("release", others);
         assertThat(group.answer(bob)).isEqualTo(WAITING);
@@ -94,8 +120,8 @@ class LeaseReplayTest {
         call("release", acquire(1), "ada");
         acquire(1);
 
-        assertThat(call("reacquire", "ada", RERUNS_SECOND, 1, 2, 1)).isEqualTo(2L);
-        assertThat(call("reacquire", "ada", RERUN, 1, 1, 1)).isEqualTo(WAITING);
+        assertThat(call("reacquire", "ada", RERUNS_SECOND, 2, 1)).isEqualTo(2L);
+        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(WAITING);
     }
 
     @Test
@@ -105,7 +131,7 @@ class LeaseReplayTest {
         acquire(1);
 
         long since = 5_000_000;
-        assertThat(call("reacquire", "ada", (since << 32) + FIRST_RUN + since, 1, 1, 1))
+        assertThat(call("reacquire", "ada", (since << 32) + FIRST_RUN + since, 1, 1))
                 .isEqualTo(WAITING);
     }
 
@@ -115,11 +141,11 @@ class LeaseReplayTest {
         call("release", acquire(1));
         group = group.restored();
 
-        assertThat(call("reacquire", "ada", RERUN, 1, 1, 1)).isEqualTo(1L);
+        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(1L);
         assertThat(call("available")).isEqualTo(1L);
 
         call("release", acquire(10), "ada");
-        assertThat(call("reacquire", "ada", RERUN, 1, 1, 1)).isEqualTo(1L);
+        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(1L);
         assertThat(call("available")).isEqualTo(0L);
     }
 
