@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import threading
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
@@ -63,10 +64,11 @@ class Renewals:
             self._due.pop(holder, None)
 
     def _run(self) -> None:
+        pid = os.getpid()  # As a green thread, it would live on in a forked child.
         with ExitStack() as opened:
             spare = None
             apart = not self._blocking
-            while (holders := self._await_due()) is not None:
+            while (holders := self._await_due()) is not None and pid == os.getpid():
                 with _reporting_errors():
                     renewals = _renewals_of(holders)
                     if renewals and self._own().engine.refusal is None:

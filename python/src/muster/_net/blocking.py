@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import socket
 import threading  # Its names are looked up late, since eventlet and gevent may replace them after this import.
 from time import monotonic
@@ -156,6 +157,8 @@ class BlockingDriver(Driver):
 
     def _turn_of_stand_in(self, stand_in: StandIn) -> bool:
         """Says whether it is to come again."""
+        if self.pid != os.getpid():
+            return False
         self._turns.take(self._step_in, stand_in)
         return self._stand_in is stand_in
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import threading  # Its names are looked up late, since eventlet and gevent may replace them after this import.
 
 from .._errors import MisuseError
@@ -46,11 +47,14 @@ class Turns:
 
     def __init__(self, recover: Callable[[], None]) -> None:
         self._recover = recover
+        self._pid = os.getpid()
         #: The visit that began a turn, under None. Under a visit that was cut short, the one that took over from it.
         self._holders: dict[Visit | None, Visit] = {}
         self._vacancy = threading.Lock()
 
     def take(self, action: Callable[..., None], *arguments: object) -> None:
+        if self._pid != os.getpid():  # Green threads live on in a forked child.
+            raise MisuseError("this call was begun before a fork, and goes on only in the parent")
         Visit(self._take, action, arguments).make()
 
     def was_cut_short(self) -> bool:
