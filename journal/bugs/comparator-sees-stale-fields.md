@@ -17,6 +17,10 @@ Filling every initial container in place would have been simpler. But a `HashMap
 The same test compared 27 types with plain Java, which led to five smaller fixes. A `Deque` that holds a null can be loaded again. A wrapper such as `synchronizedSet` keeps its order, and `asLifoQueue` stays last in, first out.
 A field that a method gives another order keeps that one. A reversed map inside an `Object` fails its call.
 
+The first version walked the JDK's objects by serialization, and took any that it could not see into to refer to everything. The independent test of the clients' newest fixes showed that
+`Function.identity()` in a comparator then changed an unrelated map's order. The second JVM now opens those packages to reflection. That test also added containers inside records, and
+showed that a transient default must not be filled.
+
 **What is left.** A second instance of a lambda comparator cannot be told from another comparator, so assigning one fails its call with a clear message.
 
 **Cost.** A `HashMap` that a comparator refers to iterates as a `HashMap`, as it does in plain Java.

@@ -8,9 +8,6 @@ Each rerun waits for ever for its first lock, which the other's dead run holds.
 **Cause.** A semaphore lends a dead run's permits only while that worker's rerun waits in the same semaphore, which is the fix of
 two-reruns-wait-for-each-others-leases. It does not hear of a rerun that waits elsewhere.
 
-**What a fix needs.** A rerun does not know which semaphores its program will use later, so every group would have to find its leases by
-its name. That has not been tried.
-
 **What was tried.** Commit ff4f0691 found circles of waiting reruns across all groups, and let one use the leases that the others had yet to come to. It ended this wait, but
 [let two workers hold one permit](loan-of-a-lease-in-use.md), and was undone.
 

@@ -38,6 +38,9 @@ public final class CodeProcess implements AutoCloseable {
             "-XX:+UseSerialGC",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:-UsePerfData",
+            // For Reach. Deployed code may not use reflection.
+            "--add-opens=java.base/java.util=ALL-UNNAMED",
+            "--add-opens=java.base/java.util.function=ALL-UNNAMED",
             // Standard output carries the replies.
             "-XX:+DisplayVMOutputToStderr",
             "-Xlog:disable");

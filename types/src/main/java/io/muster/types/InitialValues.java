@@ -2,10 +2,10 @@ package io.muster.types;
 
 import io.muster.client.types.Order;
 import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -24,32 +24,28 @@ final class InitialValues {
     private final Set<Field> referredTo = new HashSet<>();
 
     InitialValues(Object constructed) throws IllegalAccessException {
-        List<Field> fields = new ArrayList<>();
-        for (Class<?> level = constructed.getClass(); level.getClassLoader() != null; level = level.getSuperclass()) {
-            fields.addAll(0, Arrays.asList(level.getDeclaredFields()));
-        }
-        fields.removeIf(field -> Modifier.isStatic(field.getModifiers()));
+        List<Field> fields = Reach.fieldsOf(constructed);
         IdentityHashMap<Object, Field> containers = new IdentityHashMap<>();
         for (Field field : fields) {
-            field.setAccessible(true);
             if (!Modifier.isTransient(field.getModifiers())) {
                 inOrderOfNeed.add(field);
-                Object value = field.get(constructed);
-                if (value instanceof Collection || value instanceof Map || isArray(value)) {
-                    containers.putIfAbsent(value, field);
-                }
+                Reach.from(field.get(constructed), InitialValues::isContainer)
+                        .forEach(container -> containers.putIfAbsent(container, field));
             }
         }
-        List<Object> sought = new ArrayList<>(containers.keySet());
-        sought.add(constructed);
         Set<Field> dependent = new HashSet<>();
         for (Field field : fields) {
-            Set<Object> reached = Reach.from(unstoredPartOf(field, constructed), sought);
-            reached.stream()
-                    .filter(containers::containsKey)
-                    .map(containers::get)
-                    .forEach(referredTo::add);
-            if (!reached.isEmpty()) {
+            List<Object> reached = Reach.from(
+                    unstoredPartOf(field, constructed),
+                    object -> containers.containsKey(object)
+                            || constructed.getClass().isInstance(object));
+            // A transient field that is the container itself may be a default, which must stay as it is.
+            if (!reached.isEmpty()
+                    && (inOrderOfNeed.contains(field) || !containers.containsKey(field.get(constructed)))) {
+                reached.stream()
+                        .filter(containers::containsKey)
+                        .map(containers::get)
+                        .forEach(referredTo::add);
                 dependent.add(field);
             }
         }
@@ -73,7 +69,11 @@ final class InitialValues {
 
     /** Returns the initial container with the stored one's contents, or else the stored one, which a method must have made. */
     @SuppressWarnings("unchecked") // Both are of one field.
-    static @Nullable Object refill(@Nullable Object initial, @Nullable Object stored) {
+    static @Nullable Object refill(@Nullable Object initial, @Nullable Object stored)
+            throws ReflectiveOperationException {
+        if (initial instanceof Record first && first.getClass().isInstance(stored)) {
+            return refillComponents(first, stored);
+        }
         try {
             if (!Order.areAlike(initial, stored)) {
                 return stored;
@@ -97,6 +97,23 @@ final class InitialValues {
         } catch (UnsupportedOperationException cannotBeChanged) {
             return stored;
         }
+    }
+
+    private static Object refillComponents(Record initial, @Nullable Object stored)
+            throws ReflectiveOperationException {
+        List<Field> fields = Reach.fieldsOf(initial);
+        List<@Nullable Object> components = new ArrayList<>();
+        for (Field field : fields) {
+            components.add(refill(field.get(initial), field.get(stored)));
+        }
+        Constructor<?> constructor = initial.getClass()
+                .getDeclaredConstructor(fields.stream().map(Field::getType).toArray(Class<?>[]::new));
+        constructor.setAccessible(true);
+        return constructor.newInstance(components.toArray());
+    }
+
+    private static boolean isContainer(Object value) {
+        return value instanceof Collection || value instanceof Map || isArray(value);
     }
 
     private static boolean isArray(@Nullable Object value) {

@@ -85,7 +85,7 @@ final class StoredFields {
      * Gives a new instance the stored values, by name. A field that the state lacks keeps its initial value, and one that
      * the class lacks is dropped.
      */
-    Instance restore(Object constructed, byte[] state) throws IllegalAccessException {
+    Instance restore(Object constructed, byte[] state) throws ReflectiveOperationException {
         Map<String, @Nullable Object> values = new TreeMap<>();
         ByteReader in = new ByteReader(state);
         while (in.hasMore() && in.bool()) {
@@ -112,7 +112,7 @@ final class StoredFields {
         private final Set<Field> tied = new HashSet<>();
 
         private Instance(Object object, InitialValues initial, Map<String, @Nullable Object> values)
-                throws IllegalAccessException {
+                throws ReflectiveOperationException {
             this.object = object;
             Map<Field, @Nullable Object> constructed = new HashMap<>();
             for (StoredField stored : fields.values()) {

@@ -35,6 +35,9 @@ class InitialValuesTest {
     Queue<Long> f = Collections.asLifoQueue(new ArrayDeque<>()); transient java.util.function.IntSupplier size = f::size; | f.add(n); | 2315
     Set<Long> f = new HashSet<>(); transient java.util.function.IntSupplier size = f::size; | f = n == 5 ? new TreeSet<>(Comparator.reverseOrder()) : f; f.add(n); | 5321
     Deque<Long> gaps = new LinkedList<>(); List<Long> f = new ArrayList<>(); | gaps.add(null); f.add((long) gaps.size()); | 1234
+    transient List<Long> none = new ArrayList<>(); List<Long> f = none; | f = new ArrayList<>(n == 3 ? none : f); f.add(n); | 32
+    record Box(List<Long> came) {} Box b = new Box(new ArrayList<>()); Set<Long> f = new TreeSet<>(Comparator.comparing(b.came()::indexOf)); | b.came().add(n); f.add(n); | 5132
+    Deque<Long> d = new ArrayDeque<>(); List<Long> f = new ArrayList<>(); | d.add(n); if (d instanceof ArrayDeque) f.add(n); | 5132
     Set<Long> f = new TreeSet<>(); | f = new LinkedHashSet<>(f); f.add(n); | 5132
     Set<Long> f = new TreeSet<>(Comparator.reverseOrder()); | f = n == 1 ? new TreeSet<>(List.copyOf(f)) : f; f.add(n); | 1235
     """)
@@ -44,8 +47,8 @@ class InitialValuesTest {
 
     @Test
     void aMapThatNothingRefersToStillComesBackSorted() throws IOException {
-        String fields =
-                "Map<Long, Long> m = new HashMap<>(); Set<Long> f = new TreeSet<>(Comparator.comparing(x -> -x));";
+        String fields = "Map<Long, Long> m = new HashMap<>(); Set<Long> f = new TreeSet<>(Comparator.comparing("
+                + "java.util.function.Function.<Long>identity().andThen(x -> -x)));";
 
         assertThat(afterFourCalls(fields, "if (m instanceof TreeMap) f.add(n);"))
                 .isEqualTo(Values.result(321));

@@ -18,11 +18,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -160,21 +162,24 @@ public final class Conversion {
         return new Conversion(type, Function.identity(), decode);
     }
 
+    @SuppressWarnings("JdkObsolete") // No other deque takes a null.
     private static Conversion ofCollection(Class<?> type, Conversion element) {
         Supplier<Collection<@Nullable Object>> empty = Stream.<Supplier<Collection<@Nullable Object>>>of(
-                        ArrayList::new, LinkedHashSet::new, Conversion::deque, ArrayDeque::new)
+                        ArrayList::new, LinkedHashSet::new, ArrayDeque::new)
                 .filter(maker -> Collection.class.isAssignableFrom(type) && type.isInstance(maker.get()))
                 .findFirst()
                 .orElseThrow(() -> unsupported(type));
         return new Conversion(
                 type,
                 items -> Order.valuesOf((Collection<?>) items, element::toValue),
-                value -> elements(value).map(element::fromValue).collect(Collectors.toCollection(empty)));
+                value -> elements(value)
+                        .map(element::fromValue)
+                        .collect(Collectors.toCollection(needsLinks(type, value) ? LinkedList::new : empty)));
     }
 
-    @SuppressWarnings("JdkObsolete") // An ArrayDeque could not take back a null that has been stored.
-    private static Collection<@Nullable Object> deque() {
-        return new LinkedList<>();
+    /** An ArrayDeque could not take back a null that has been stored. */
+    private static boolean needsLinks(Class<?> type, Object value) {
+        return (type == Queue.class || type == Deque.class) && elements(value).anyMatch(Objects::isNull);
     }
 
     /** A collection whose declared type does not tell its kind is stored in a map, under that kind's name. */
