@@ -2,8 +2,15 @@ package io.muster.simulation.scenario;
 
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.ext.redis.RedisCommand;
+import io.muster.ext.redis.RedisScript;
+import io.muster.node.relay.Relay;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.Operation;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
@@ -16,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The heaps have far more room than the disks, which must be able to save whatever the nodes take. */
 class SmallDisksStoriesTest extends Story {
@@ -113,6 +121,37 @@ class SmallDisksStoriesTest extends Story {
         worker.process().after(0, () -> computed.complete(true));
 
         assertThat(resultOf(run).status()).isEqualTo(Status.FULL);
+    }
+
+    @Test
+    void aRedisDeleteIsServed() {
+        assertThat(statusOfDeleting(100)).isEqualTo(Status.OK);
+    }
+
+    @Test
+    @ExpectedToFail("a call is logged before it frees anything, so a long one is refused whatever it does")
+    void soIsOneOfSeveralMegabytes() {
+        assertThat(statusOfDeleting(3000)).isEqualTo(Status.OK);
+    }
+
+    private Status statusOfDeleting(int fields) {
+        assertReturns(send(ModelRequest.of("value", "small", "set", new byte[MIB / 4])), null);
+        List.of(a, b, c).forEach(machine -> machine.drive().disk().setCapacity(4 * MIB));
+        world.runFor(SECOND);
+        byte[][] words = new byte[2 + fields][1000];
+        words[0] = "HDEL".getBytes(UTF_8);
+        words[1] = "k".getBytes(UTF_8);
+        ByteWriter delete = Operation.begin(new ByteWriter(), RedisScript.TYPE, "k", RedisScript.METHOD);
+        new RedisScript(2, false, List.of(new RedisScript.Step(RedisCommand.named("HDEL"), words))).write(delete);
+        Relay relay = a.running().node().newRelay(a.running()::execute);
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        relay.taskPort()
+                .callOnce(CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT, delete, () -> {}, result::complete);
+        within(10 * SECOND, () -> {
+            a.running().execute(relay::turn);
+            return result.isDone();
+        });
+        return Status.of(result.join()[0]);
     }
 
     @Test
