@@ -6,7 +6,9 @@ In 0.3.0 no step moved a read, so a rerun that skipped a read could be answered 
 depend on every step, and four patches then made it depend on which steps waited and which had failed. Threads' timing and steps' failures
 differ between runs, so reruns lost reads that 0.3.0 had kept, and work counted twice.
 
-## The rule
+A second design followed, and lost reads too. The next sections describe it, and [the last](#the-third-design-refuse-only-on-evidence) has the rule in force.
+
+## The second design's rule
 
 **A read's place depends only on calls that every run makes in the same order: the positional ones, and the steps that the read's own caller has
 begun. It never depends on how or when a step ends.** Equal reads at one place are told apart by counting.
@@ -18,7 +20,7 @@ and all callbacks count as one shared caller. A step counts only where it is fir
 
 `R` is a read, `S` a step that could alter it, and `C` a change. `S'` is another thread's, and `S!` ends with no outcome.
 
-| Bug file | First run | Rerun | The read needs | Now |
+| Bug file | First run | Rerun | The read needs | Second and third designs |
 |---|---|---|---|---|
 | rerun-reads-from-before-its-step | `R1`, or `R1 S R2` | `S R2` | The present, or its record | Right |
 | step-thread-unsettles-reads | `R C S'` | `S' R` | Its record | Right, but see 3 |
@@ -82,3 +84,44 @@ a killed run, and a read may steer nothing but steps. An error in the undecidabl
 
 A read that follows a step which could alter it has 4 to about 12 more bytes in its header, and a second record, counted as 48 bytes. Every new positional read
 takes one more lookup. A client keeps a number for each step until its next checkpoint. A named Python client walks its caller's stack for each call outside asyncio.
+
+## The third design: refuse only on evidence
+
+The second design took a step for new if this process had not begun it since its checkpoint, and it looked first under the count from the step. Both were
+guesses. A step that every run makes at its start is not new, so `S`, checkpoint, `R` followed by `S R` lost its read. And after `S R1 R2`, the rerun `R1 S R2`
+got the first result twice.
+
+**Reads are counted as in 0.3.0. A record is refused only if the read's caller has had a step's outcome at the place where that step was first begun, and the
+record was made with fewer steps begun.** Only then are reads counted from the step.
+
+- A step's header gives its place: a hash of the floor and the anchor. The claim that already comes before every step records the first place that it sees. A node
+  answers `ELSEWHERE` to any other, and the client sends the step again with none. Such a step moves nothing.
+- That answer names the first place, and the step counts as begun when the run gets there. A first draft lacked this, and an existing test caught it: after `S! C S`, the
+  run `S C R` left a record that `S! C S R` refused.
+- A step that is under way or was given up is no evidence. But it counts as begun, and one that was given up goes on counting past changes and checkpoints,
+  since its claim may never have arrived.
+- The two counts can now differ with timing, so a record's number holds both, and each count has a link to it.
+
+### What else was considered
+
+- Ignoring the steps between `resume` and the first change would miss a step that each process makes when it first needs it, and would bring back the first bug after every checkpoint.
+- A reply that says only "replayed" cannot tell `S`, checkpoint, `R` from `R1 S`, whose rerun `S R2` needs the present.
+- The floor alone would miss `S C R` followed by `C S R`.
+- The read's group cannot look at the step's record, which may be in another group.
+
+### What is left
+
+`ReadsAroundStepsTest` has an expected failure for each of these, and for the first two pairs above.
+
+| Runs | Outcome | Why |
+|---|---|---|
+| `R`, then `S R` with a step that is new or has overtaken the read | The present | It is the first bug's pair, call for call. |
+| `S`, then `R`, then `S R` | The present | The groups hold the same after `R1`, then `S`, then `S R2`, which is the first bug with one more kill. They share no order of events. |
+| `S' R1`, then `S' S R2`; or the same with a step that was given up in place of `S'` | The record, as in 0.3.0 | A link holds a count of steps, not their keys. |
+
+A rerun whose step has no outcome yet now gets a skipped read's result, as in 0.3.0. So does the third row's when the first run also made `S R2`. The second design had both right.
+
+### Cost
+
+A step's header and its claim have 8 more bytes. A step that is repeated at another place, or that a node has no room for, is sent twice. A read after its caller's step has three records of 48 bytes. While a step is
+given up, every read that it could alter has two. The client no longer keeps a number for each step until a checkpoint, but keeps one for each that is given up or made at another place.

@@ -226,6 +226,22 @@ def test_a_rerun_that_skips_a_read_is_not_answered_from_before_its_own_step(run)
     assert [work(True), work(False)] == [5, 5]
 
 
+@pytest.mark.parametrize("waits", [False, True])
+def test_a_step_that_every_run_makes_at_its_start_moves_no_read(run, client, waits):
+    def work():
+        with worker(run) as me:
+            saved = me.resume()
+            me.step("start").value("config").wait() if waits else me.step("start").counter("c").add()
+            if saved is None:
+                me.checkpoint(b"started")
+            seen = me.counter("c").get()
+        client.counter("c").add(10)
+        return seen
+
+    client.value("config").set(1)
+    assert work() == work()
+
+
 def test_a_rerun_is_not_told_that_an_acquire_which_succeeded_came_to_nothing(run, client):
     client.semaphore("lock").init(1)
     with worker(run) as first:

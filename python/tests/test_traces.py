@@ -80,6 +80,8 @@ def describe(call):
         identity = f"{name}[{sequence - above_floor} {sequence} {count}{read}]"
     elif flags & frames.STEP == frames.STEP:
         identity = f"{call.text()}/{call.text()}"
+        if flags & frames.PLACE:
+            identity += f"@{int.from_bytes(call.raw(8)[:2], 'little'):04x}"
     elif flags & frames.GENERATED:
         identity = f"id{call.raw(16)[0]}#{call.varint()}"
         _above_floor, stamp = call.varint(), call.varint()

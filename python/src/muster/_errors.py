@@ -30,6 +30,7 @@ class Status(IntEnum):
     NO_ANSWER = 35
     DROPPED = 36
     CONFIRM = 37
+    ELSEWHERE = 38
     NOT_SENT = 64
     LATER = 65
     WRONG_GROUP = 66

@@ -14,6 +14,7 @@ from .barrier_history import Arrival
 from .effect import is_deployed, takes
 from .progress import ChainProgress
 from .request import WAITS, Identity, Part, Request
+from .step_sums import Step
 from .timing import NEVER
 
 #: A "held" call is not sent until another has been answered.
@@ -103,6 +104,8 @@ class Call:
     arrival: Arrival | None = None
     #: Set while it is held as it may repeat another caller's arrival: when it is refused.
     held_until = NEVER
+    #: Set if it has a step key or a chosen number, and could alter later reads.
+    as_step: Step | None = None
     #: The `Survey` for which it asks one group.
     survey: Any = None
     #: Whether it only asks if its request's method waits, before that is sent.
@@ -254,6 +257,8 @@ class Call:
             flags, identity = frames.STEP, client_name + self.step
         else:
             flags, identity = frames.NAMED, frames.numbered(client_name, self.sequence, 0)
+        if self.as_step is not None and self.as_step.gives_place():
+            flags, identity = flags | frames.PLACE, identity + self.as_step.place.to_bytes(8, "little")
         if self.nonce:
             flags, identity = flags | frames.NONCE, identity + self.nonce
         if self.retry:

@@ -7,6 +7,7 @@ from .._wire.frames import Position
 from .calls import Call
 from .positions import READS, Positions
 from .prerequisites import Prerequisites, link
+from .step_sums import StraySteps
 
 
 class Numbering:
@@ -15,8 +16,8 @@ class Numbering:
     A change that the chain's course cannot renumber goes at once, since it may be what the chain is waiting for.
     """
 
-    def __init__(self, floor: int, sequence: int) -> None:
-        self.positions = Positions(floor, sequence)
+    def __init__(self, floor: int, sequence: int, stray_steps: StraySteps) -> None:
+        self.positions = Positions(floor, sequence, stray_steps)
         self.prerequisites = Prerequisites()
         #: It has been given positions, but has not been counted.
         self.open_chain: Call | None = None

@@ -9,7 +9,7 @@ from .._typing import NamedTuple
 from .._wire import frames
 from .._wire.frames import PriorSteps
 from .request import Part
-from .step_sums import StepSums
+from .step_sums import Step, StepSums, StraySteps
 
 READS = ("read", "watch", "renew", "release")
 _FNV_OFFSET, _FNV_PRIME = 0xCBF29CE484222325, 0x100000001B3
@@ -17,11 +17,11 @@ _64_BITS = (1 << 64) - 1
 
 
 class _Read(NamedTuple):
-    """The last of some equal reads, with the number of the latest step that could have altered it."""
+    """The last of some equal reads, with how many steps had been made before it."""
 
     repeat: int = 0
     steps: PriorSteps = frames.NO_STEPS
-    latest_step: int = 0
+    steps_made: int = 0
 
 
 _NO_READ = _Read()
@@ -30,22 +30,22 @@ _NO_READ = _Read()
 class Positions:
     """Counts from one checkpoint to the next: changes by their object, and reads from the last change or wait."""
 
-    def __init__(self, floor: int, sequence: int) -> None:
+    def __init__(self, floor: int, sequence: int, stray_steps: StraySteps) -> None:
         self.floor = floor
         #: The number of the next change.
         self.sequence = sequence
         self.changes: dict[str, int] = {}
         self._reads: dict[bytes, _Read] = {}
-        self._anchor = 0
+        self._stray_steps = stray_steps
+        self._anchor = self._anchor_of_change = 0
         self._branch = 0
         #: Since the last change.
         self._steps: StepSums | None = None
-        #: A step counts only where it is first begun, since one run may have to repeat it and another not.
-        self._hashes_of_steps: set[int] = set()
 
     def copy_for(self, parts: Iterable[Part]) -> Positions:
         """Enough of a copy to give these their positions."""
-        copy = Positions(self.floor, self.sequence)
+        copy = Positions(self.floor, self.sequence, self._stray_steps)
+        copy._anchor_of_change = self._anchor_of_change
         copy._anchor, copy._branch, copy._steps = self._anchor, self._branch, self._steps
         for part in parts:
             copy.changes[part.object_name] = self.changes.get(part.object_name, 0)
@@ -66,6 +66,7 @@ class Positions:
             self.sequence += 1
             self._steps = None
             self._anchor_at(hash_of_name(request.object_name) + count + 1 + self._branch)
+            self._anchor_of_change = self._anchor
             return frames.position(self.floor, sequence, count + 1, 0, 0), 0
         read = self._reads[request.operation] = self._next_read(request)
         position = frames.position(self.floor, sequence, count, read.repeat, self._anchor, read.steps)
@@ -77,12 +78,18 @@ class Positions:
         """Later reads are not taken for those before this wait."""
         self._anchor_at(_fnv(self._anchor ^ _FNV_OFFSET, operation))
 
-    def stepped(self, hashed: int, name: str, caller: object) -> None:
-        """Its caller's later reads are not taken for those before it. Another's may come on either side in a rerun."""
-        if hashed not in self._hashes_of_steps:
-            self._hashes_of_steps.add(hashed)
-            self._steps = self._steps or StepSums()
-            self._steps.add(hashed, name, caller)
+    def place(self, has_resumed: bool) -> int:
+        """The stretch, and the last wait in it. The first resume may come back here, but forgets earlier steps."""
+        wait = ((self._anchor + self.floor * _FNV_OFFSET) & _64_BITS) >> 32
+        return self._stretch() << 32 | wait & ~3 | (2 if has_resumed else 1)
+
+    def begun(self, step: Step) -> None:
+        self._steps = self._steps or StepSums()
+        self._steps.begun.add(step.object_name, step.id)
+
+    def ended(self, step: Step, has_outcome: bool) -> None:
+        if self._steps is not None:
+            self._steps.ended(step, has_outcome)
 
     def diverged(self, wait: bytes) -> None:
         """Runs that ended this wait in different ways share no later reads, even after equal changes."""
@@ -90,15 +97,22 @@ class Positions:
 
     def _next_read(self, read: Part) -> _Read:
         last = self._reads.get(read.operation, _NO_READ)
-        if self._steps is None:
+        strays = self._stray_steps.bearing_on(read.object_name, self._stretch())
+        if self._steps is None and not strays:
             return _Read(last.repeat + 1)
-        begun, own = self._steps.bearing_on(read.object_name, read.caller)
+        sums = self._steps or StepSums()
+        begun = sums.begun.bearing_on(read.object_name) + strays
+        own = sums.made_by(read.caller, read.object_name)
         # Only the first read after a step starts a count, which then means the same whichever threads make the reads.
-        if own.latest > last.latest_step:
-            hashes, since_step = own.hashes, 1
+        if own.latest > last.steps_made:
+            prior = PriorSteps(begun, own.steps, own.hashes, 1)
         else:
-            hashes, since_step = last.steps.hashes, last.steps.repeat and last.steps.repeat + 1
-        return _Read(last.repeat + 1, PriorSteps(begun.steps, own.steps, hashes, since_step), begun.latest)
+            prior = last.steps._replace(begun=begun, repeat=last.steps.repeat and last.steps.repeat + 1)
+        return _Read(last.repeat + 1, prior, len(sums.made))
+
+    def _stretch(self) -> int:
+        """Stands for the last checkpoint and change."""
+        return (self._anchor_of_change + self.floor * _FNV_OFFSET) % (1 << 32)
 
     def _anchor_at(self, anchor: int) -> None:
         self._anchor = anchor & _64_BITS

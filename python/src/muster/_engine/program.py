@@ -12,7 +12,7 @@ from .calls import Call
 from .numbering import Numbering
 from .positions import READS, hash_of_name
 from .request import ENTERED_LOOPS, Request
-from .step_sums import object_of
+from .step_sums import Step, StraySteps
 from .survey import Survey
 
 #: More than a chained call's header takes, apart from the client's name. Every client counts it alike.
@@ -40,7 +40,8 @@ class ProgramOrder:
         self.inherited = False
         #: Calls that ended without a recorded outcome. Only repeating them lets the program go on.
         self._unsettled: dict[int, Call] = {}
-        self._numbering = Numbering(1, 1)
+        self.stray_steps = StraySteps()
+        self._numbering = Numbering(1, 1, self.stray_steps)
         self._carried: carried.Carried = []
         #: The objects that were changed before the first resume, if that found no checkpoint. None until then.
         self._changed_before_resume: set[str] | None = None
@@ -96,11 +97,17 @@ class ProgramOrder:
     def diverged(self, wait: bytes) -> None:
         self._numbering.in_turn(lambda positions: positions.diverged(wait))
 
-    def stepped(self, request: Request[Any]) -> None:
-        """Takes a request with a step key or a number. How it ends may differ between runs, so that moves nothing."""
-        if request.effect not in ("read", "renew") and not self._task_loops & request.loops:
-            hashed, name, caller = _hash_of_step(request), object_of(request), request.caller
-            self._numbering.in_turn(lambda positions: positions.stepped(hashed, name, caller))
+    def begin_step(self, request: Request[Any]) -> Step | None:
+        """Takes a request with a step key or a number. Returns None if it can alter no read."""
+        if request.effect in ("read", "renew") or self._task_loops & request.loops:
+            return None
+        step = Step(request, _hash_of_step(request), self._place_of_step())
+        self._numbering.in_turn(lambda positions: positions.begun(step))
+        return step
+
+    def end_step(self, step: Step, has_outcome: bool) -> None:
+        self.stray_steps.ended(step, has_outcome)
+        self._numbering.in_turn(lambda positions: positions.ended(step, has_outcome))
 
     def require_name(self, feature: str) -> None:
         if self.name is None:
@@ -169,7 +176,7 @@ class ProgramOrder:
         half_done = self._carried + carried.carried_by(self.unsettled() if after_survey else [])
         self._address(request, "save", _POSITIONAL + next_floor, carried.saved_form(request.operation, half_done))
         if after_survey:
-            self._numbering, self._carried = Numbering(floor, sequence), half_done
+            self._numbering, self._carried = Numbering(floor, sequence, self.stray_steps), half_done
             self._unsettled.clear()
         elif repeated:
             self._replace_refused_checkpoint(request)
@@ -194,7 +201,7 @@ class ProgramOrder:
                 self._first_change = self._numbering.next_sequence() if number == 1 else 1
                 self._changed_before_resume = self._numbering.changed_objects() if number == 1 else set()
             floor = 1 if number == 1 else max(0, number - _POSITIONAL)
-            self._numbering = Numbering(floor, self._first_change if number == 1 else floor)
+            self._numbering = Numbering(floor, self._first_change if number == 1 else floor, self.stray_steps)
             self._carried = carried.parts_of(saved)[1]
             self._unsettled.clear()
             self._is_lost = False
@@ -213,8 +220,13 @@ class ProgramOrder:
     def must_repeat(self, call: Call) -> None:
         self._unsettled[call.sequence] = call
 
+    def _place_of_step(self) -> int:
+        if self.inherited or self._is_lost or self._numbering.open_chain is not None:
+            return 0
+        return self._numbering.positions.place(self._changed_before_resume is not None)
+
     def _follow(self, checkpoint: Call, floor: int) -> None:
-        self._numbering = Numbering(floor, floor)
+        self._numbering = Numbering(floor, floor, self.stray_steps)
         self._numbering.prerequisites.add(checkpoint, [])
 
     def _replace_refused_checkpoint(self, request: Request[Any]) -> None:

@@ -11,12 +11,70 @@ from .request import WAITS, Request
 _ANY_OBJECT = ""
 
 
-def object_of(step: Request[Any]) -> str:
-    return _ANY_OBJECT if step.kind in WAITS else step.object_name
+class Step:
+    """One try of a call that has a step key or a chosen number."""
+
+    #: Whether a node has refused to vouch that it was first begun at its place.
+    is_from_elsewhere = False
+
+    def __init__(self, request: Request[Any], hashed: int, place: int) -> None:
+        self.hashed = hashed
+        self.object_name = _ANY_OBJECT if request.kind in WAITS else request.object_name
+        self.caller = request.caller
+        #: Where in the program it was begun, or 0 if that is not known.
+        self.place = place
+        #: Equal for its tries at one place.
+        self.id = hashed + place
+
+    def gives_place(self) -> bool:
+        """Whether its copies give their place, so that an outcome shows that it was first begun there."""
+        return bool(self.place) and not self.is_from_elsewhere
+
+
+class StepSet:
+    """Some steps, counted for the reads that they could alter."""
+
+    def __init__(self) -> None:
+        self._by_object: dict[str, set[int]] = {}
+
+    def add(self, name: str, step: int) -> None:
+        self._by_object.setdefault(name, set()).add(step)
+
+    def remove(self, name: str, step: int) -> None:
+        steps = self._by_object.get(name, set())
+        steps.discard(step)
+        if not steps:
+            self._by_object.pop(name, None)
+
+    def contains(self, name: str, step: int) -> bool:
+        return step in self._by_object.get(name, ())
+
+    def bearing_on(self, name: str) -> int:
+        return len(self._by_object.get(name, ())) + len(self._by_object.get(_ANY_OBJECT, ()))
+
+
+class StraySteps:
+    """The steps that this run has begun, and that another could take for new at a later place."""
+
+    def __init__(self) -> None:
+        #: The cluster may not have heard of these, and would then take any later try for the first.
+        self._given_up = StepSet()
+        self._by_first_stretch: dict[int, StepSet] = {}
+
+    def ended(self, step: Step, has_outcome: bool) -> None:
+        (self._given_up.remove if has_outcome else self._given_up.add)(step.object_name, step.hashed)
+
+    def was_first_begun_at(self, step: Step, place: int) -> None:
+        self._by_first_stretch.setdefault(place >> 32, StepSet()).add(step.object_name, step.hashed)
+        step.is_from_elsewhere = True
+
+    def bearing_on(self, name: str, stretch: int) -> int:
+        here = self._by_first_stretch.get(stretch)
+        return self._given_up.bearing_on(name) + (here.bearing_on(name) if here else 0)
 
 
 class Sum(NamedTuple):
-    """The last of these steps was the `latest`-th of all."""
+    """The last of these steps was the `latest`-th of all that were made."""
 
     hashes: int = 0
     steps: int = 0
@@ -30,24 +88,26 @@ class StepSums:
     """The steps that have been begun since a change, summed up for the reads that they could alter."""
 
     def __init__(self) -> None:
-        self._begun = 0
-        self._by_object: dict[str, Sum] = {}
+        self.begun = StepSet()
+        #: Those that have had an outcome at the place where they were first begun.
+        self.made: set[int] = set()
         self._by_caller: WeakKeyDictionary[object, dict[str, Sum]] = WeakKeyDictionary()
 
-    def add(self, hashed: int, name: str, caller: object) -> None:
-        self._begun += 1
-        # The plain hashes of keys that differ in their last digits often have equal sums.
-        step = Sum((hashed ^ hashed >> 32) ** 2, 1, self._begun)
-        for sums in self._by_object, self._of(caller):
-            sums[name] = sums.get(name, Sum()).plus(step)
+    def ended(self, step: Step, has_outcome: bool) -> None:
+        if not self.begun.contains(step.object_name, step.id) or step.id in self.made:
+            return
+        if not has_outcome or step.is_from_elsewhere:
+            self.begun.remove(step.object_name, step.id)
+        elif step.gives_place():
+            self.made.add(step.id)
+            # The plain hashes of keys that differ in their last digits often have equal sums.
+            one, sums = Sum((step.hashed ^ step.hashed >> 32) ** 2, 1, len(self.made)), self._of(step.caller)
+            sums[step.object_name] = sums.get(step.object_name, Sum()).plus(one)
 
-    def bearing_on(self, name: str, caller: object) -> tuple[Sum, Sum]:
-        """Of all that could alter a read of this object, and of the caller's own among them."""
-        return _sum_in(self._by_object, name), _sum_in(self._of(caller), name)
+    def made_by(self, caller: object, name: str) -> Sum:
+        """Of those that could alter a read of this object."""
+        sums = self._of(caller)
+        return sums.get(name, Sum()).plus(sums.get(_ANY_OBJECT, Sum()))
 
     def _of(self, caller: object) -> dict[str, Sum]:
         return self._by_caller.setdefault(self if caller is None else caller, {})
-
-
-def _sum_in(sums: dict[str, Sum], name: str) -> Sum:
-    return sums.get(name, Sum()).plus(sums.get(_ANY_OBJECT, Sum()))

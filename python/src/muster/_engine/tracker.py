@@ -88,7 +88,11 @@ class RequestTracker:
             self.finish(request, None, DidNotHappenError(status, message))
 
     def answered(self, call: Call, result: Result) -> None:
-        if call.withdrawing:
+        if call.as_step is not None and result.status is Status.ELSEWHERE:
+            self.program.stray_steps.was_first_begun_at(call.as_step, int(result.value))
+            self._calls.hold(call)
+            self._calls.release(call)
+        elif call.withdrawing:
             self._withdrawal_answered(call, result)
         elif call.resumed and result.status is Status.WITHDRAWN:  # Its old limit had passed.
             call.extends_limit = False
@@ -374,6 +378,8 @@ class RequestTracker:
             self.program.resumed(result)
         elif call.survey is not None:
             self.program.survey_ended()
+        elif call.as_step is not None:
+            self.program.end_step(call.as_step, result is not None and outcomes.uses_up_position(call, result.status))
         elif call.identity == "program order":
             settled = result is not None and outcomes.uses_up_position(call, result.status)
             call.found_no_room = result is not None and result.status is Status.NO_ROOM
@@ -412,7 +418,7 @@ class RequestTracker:
         else:
             call = Call(identity, request)
             if identity == "explicit":
-                self.program.stepped(request)
+                call.as_step = self.program.begin_step(request)
             elif call.effect == "release":
                 call.operation = confirmation.signed(call.operation, self.program.name)
         call.result, call.in_doubt = None, False

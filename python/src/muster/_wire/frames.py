@@ -21,7 +21,7 @@ SEEN = 19
 BULK_BYTES = 192 << 10
 #: The kinds of identity, as they stand in the flags.
 UNRECORDED, GENERATED, STEP, POSITIONAL, AFTER_STEPS, NAMED = 0, 1, 3, 34, 35, 33
-RETRY, EXTEND, WITHDRAW, NONCE = 4, 8, 16, 64
+RETRY, EXTEND, WITHDRAW, NONCE, PLACE = 4, 8, 16, 64, 128
 
 _STATUSES = {status.value: status for status in Status}
 

@@ -147,11 +147,19 @@ class PublishedTracesTest {
         String identity =
                 view.kind() == CallHeader.POSITIONAL ? view.client() + describe(view.position()) : call.identity();
         return Stream.concat(
-                        Stream.of(identity + (view.isRetry() ? "*" : ""), view.type(), view.name(), view.method()),
+                        Stream.of(
+                                identity + placeOf(view) + (view.isRetry() ? "*" : ""),
+                                view.type(),
+                                view.name(),
+                                view.method()),
                         call.arguments().stream())
                 .map(PublishedTracesTest::show)
                 .collect(joining(" "))
                 .replaceFirst("(reacquire \\S+) [0-9]+", "$1 ATTEMPT");
+    }
+
+    private static String placeOf(CallView step) {
+        return step.place() == 0 ? "" : "@%04x".formatted(step.place() & 0xFFFF);
     }
 
     private static String show(Object part) {

@@ -52,6 +52,9 @@ public final class CallHeader {
      */
     public static final int NONCE = 64;
 
+    /** For a step or a chosen number: eight bytes before any nonce say where in its client's program it was begun. */
+    public static final int PLACE = 128;
+
     public static final long DEFAULT_NAMESPACE = 0;
 
     /** From a node that does not know the cluster's time. No node lets this stamp through, so it can always be replaced. */

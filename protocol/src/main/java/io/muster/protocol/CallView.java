@@ -20,6 +20,7 @@ public final class CallView {
     private long sequence;
     private long floor;
     private long stamp;
+    private long place;
     private int nonce;
     private long ordinal;
     private long count;
@@ -129,7 +130,7 @@ public final class CallView {
     }
 
     private void readIdentity() {
-        sequence = floor = stamp = 0;
+        sequence = floor = stamp = place = 0;
         nonce = 0;
         if (kind == CallHeader.UNRECORDED) {
             return;
@@ -143,6 +144,9 @@ public final class CallView {
             step.readName("a step key");
         } else {
             readNumbers();
+        }
+        if ((flags & CallHeader.PLACE) != 0 && (kind == CallHeader.STEP || kind == CallHeader.NAMED)) {
+            place = in.i64();
         }
         nonce = (flags & CallHeader.NONCE) == 0 ? 0 : in.i32();
     }
@@ -230,6 +234,11 @@ public final class CallView {
     /** The 16 bytes of a generated id, or a client's name. */
     public Span client() {
         return client;
+    }
+
+    /** As {@link CallHeader#PLACE}, or 0 if it gives none. */
+    public long place() {
+        return place;
     }
 
     public Span step() {

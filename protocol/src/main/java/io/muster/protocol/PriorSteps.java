@@ -1,19 +1,25 @@
 package io.muster.protocol;
 
 /**
- * The steps that could alter a positional read, among those that its client has begun since its last change.
+ * The steps that could alter a positional read. All but {@code begun} are as in the latest equal read that was the first
+ * after a step of its own caller's, or 0 if there is none.
  *
- * @param begun how many there are
- * @param own how many of them the read's own caller began, so that they come before it in every run
+ * @param begun at least how many may have been first begun since its client's last change, and before the read
+ * @param own how many of them the caller had made, at the places where they were first begun
  * @param isCallerShared whether that caller may stand for several, as a pool's threads do
- * @param sum if a caller's own step came between the anchor and an equal read, the hashes of the last such caller's steps
- * @param repeat how often the read has been made since that step, with this time, or 0 if there is none
+ * @param sum the hashes of those steps
+ * @param repeat how often the read has been made since the last of them, with this time
  */
 public record PriorSteps(int begun, int own, boolean isCallerShared, long sum, long repeat) {
     public static final PriorSteps NONE = new PriorSteps(0, 0, false, 0, 0);
 
     public boolean isEmpty() {
         return begun == 0;
+    }
+
+    /** For the next equal read, if its caller has made no step since this one. */
+    public PriorSteps ofNextRead(int nowBegun) {
+        return new PriorSteps(nowBegun, own, isCallerShared, sum, repeat == 0 ? 0 : repeat + 1);
     }
 
     void write(ByteWriter out) {

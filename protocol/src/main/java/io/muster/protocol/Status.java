@@ -39,6 +39,8 @@ public enum Status {
     DROPPED(36, Outcome.UNKNOWN),
     /** The message is the recorded result of a call on a lease, which the client must confirm with the semaphore. */
     CONFIRM(37, Outcome.UNKNOWN),
+    /** The step must be sent again with no place. The message is the one where it was first begun, or may have been. */
+    ELSEWHERE(38, Outcome.UNKNOWN),
     /** The node did not pass this copy on: it is busy or starting, or a first attempt's stamp is stale. */
     NOT_SENT(64, Outcome.SEND_AGAIN),
     /** Between nodes only: the group is busy, or the namespace is sealed. */

@@ -48,6 +48,10 @@ final class Call {
     final boolean system;
     private final byte @Nullable [] step;
 
+    /** Set if it has a step key or a chosen number, and could alter later reads. */
+    @Nullable
+    Step asStep;
+
     /** Null for a wait whose caller gave up. */
     @Nullable
     Request<?> request;
@@ -307,6 +311,7 @@ final class Call {
 
     void writeHeader(ByteWriter out, long namespace, ProgramOrder program, int placeInChain, long now) {
         int flags = flags() | (id != null || hasAttempt ? CallHeader.NONCE : 0);
+        flags |= placeOfStep() == Step.NO_PLACE ? 0 : CallHeader.PLACE;
         long limit = limitMillis(now);
         flags |= extendsLimit && limit != 0 && !withdrawing ? CallHeader.EXTEND : 0;
         if (identity == Identity.NONE) {
@@ -321,9 +326,16 @@ final class Call {
         } else {
             CallHeader.named(out, flags, namespace, limit, program.name(), sequence, 0);
         }
+        if (placeOfStep() != Step.NO_PLACE) {
+            out.i64(placeOfStep());
+        }
         if ((flags & CallHeader.NONCE) != 0) {
             out.i32(nonce);
         }
+    }
+
+    private long placeOfStep() {
+        return asStep != null && asStep.givesPlace() ? asStep.place : Step.NO_PLACE;
     }
 
     private int flags() {

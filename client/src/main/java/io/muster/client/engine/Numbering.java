@@ -33,8 +33,8 @@ final class Numbering {
             Call call, List<Request<?>> parts, Positions.@Nullable Before[] before, long sequence, int sureToBegin) {}
 
     /** Changes before {@code firstChange} have been made under this floor, and are not counted by object. */
-    Numbering(long floor, long firstChange) {
-        positions = new Positions(floor);
+    Numbering(long floor, long firstChange, StraySteps straySteps) {
+        positions = new Positions(floor, straySteps);
         positions.continueFrom(firstChange);
         recordedChanges = firstChange - floor;
     }

@@ -5,7 +5,6 @@ import io.muster.protocol.PriorSteps;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +18,7 @@ final class Positions {
 
     final long floor;
     private final ChangeNumbers changes = new ChangeNumbers();
-
-    /** A step counts only where it is first begun, since one run may have to repeat it and another not. */
-    private final Set<Long> hashesOfSteps = new HashSet<>(0);
+    private final StraySteps straySteps;
 
     /** Since the anchor. Null if there are none, as a new map is in the cache and a kept one is not. */
     private @Nullable Map<EncodedOperation, Read> reads;
@@ -29,12 +26,15 @@ final class Positions {
     /** Since the last change. Null if there are none. */
     private @Nullable StepSums steps;
 
+    /** Stands for the last checkpoint and change. */
+    private int stretch;
+
     private long sequence;
     private long anchor;
     private long branch;
 
-    /** The last of some equal reads, with the number of the latest step that could have altered it. */
-    record Read(long repeat, PriorSteps steps, int latestStep) {
+    /** The last of some equal reads, with how many steps had been made before it. */
+    record Read(long repeat, PriorSteps steps, int stepsMade) {
         static final Read NONE = new Read(0, PriorSteps.NONE, 0);
     }
 
@@ -42,13 +42,16 @@ final class Positions {
     record Before(
             Request<?> request,
             long anchor,
+            int stretch,
             @Nullable Map<EncodedOperation, Read> reads,
             Read lastEqual,
             @Nullable StepSums steps) {}
 
-    Positions(long floor) {
+    Positions(long floor, StraySteps straySteps) {
+        this.straySteps = straySteps;
         this.floor = floor;
         sequence = floor;
+        beginStretch();
     }
 
     /** The number of the next change. */
@@ -90,18 +93,19 @@ final class Positions {
 
     void passChange(String object, long count) {
         sequence++;
-        steps = null;
         anchorAt(hashOf(object.getBytes(StandardCharsets.UTF_8)) + count + branch);
+        beginStretch();
     }
 
     Before before(Request<?> request) {
-        return new Before(request, anchor, reads, isChange(request) ? Read.NONE : lastEqual(request), steps);
+        return new Before(request, anchor, stretch, reads, isChange(request) ? Read.NONE : lastEqual(request), steps);
     }
 
     /** Undoes the latest {@link #take} that has not been undone. */
     void giveBack(Before before) {
         EncodedOperation operation = before.request.payload.current();
         anchor = before.anchor;
+        stretch = before.stretch;
         reads = before.reads;
         steps = before.steps;
         if (isChange(before.request)) {
@@ -112,11 +116,20 @@ final class Positions {
         }
     }
 
-    /** Its caller's later reads are not taken for those before it. Another's may come on either side of it in a rerun. */
-    void stepped(long hash, String object, Object caller) {
-        if (hashesOfSteps.add(hash)) {
-            steps = steps == null ? new StepSums() : steps;
-            steps.add(hash, object, caller);
+    /** The stretch, and the last wait in it. The first resume may come back here, but forgets the steps before it. */
+    long place(boolean hasResumed) {
+        long wait = (anchor + floor * FNV_OFFSET) >>> Integer.SIZE;
+        return (long) stretch << Integer.SIZE | (wait & ~3) | (hasResumed ? 2 : 1);
+    }
+
+    void begun(Step step) {
+        steps = steps == null ? new StepSums() : steps;
+        steps.begun.add(step.object, step.id());
+    }
+
+    void ended(Step step, boolean hasOutcome) {
+        if (steps != null) {
+            steps.ended(step, hasOutcome);
         }
     }
 
@@ -152,19 +165,24 @@ final class Positions {
 
     private Read nextRead(Request<?> request) {
         Read last = lastEqual(request);
-        if (steps == null) {
+        String object = request.payload.current().object;
+        int strays = straySteps.bearingOn(object, stretch);
+        if (steps == null && strays == 0) {
             return new Read(last.repeat + 1, PriorSteps.NONE, 0);
         }
-        String object = request.payload.current().object;
-        StepSums.Sum all = steps.bearingOn(object);
-        StepSums.Sum own = steps.bearingOn(object, request.caller);
+        StepSums sums = steps == null ? new StepSums() : steps;
+        int begun = sums.begun.bearingOn(object) + strays;
+        StepSums.Sum own = sums.madeBy(request.caller, object);
         // Only the first read after a step starts a count, which then means the same whichever threads make the reads.
-        boolean isFirst = own.latest() > last.latestStep;
-        long sum = isFirst ? own.hashes() : last.steps.sum();
-        long sinceStep = isFirst ? 1 : last.steps.repeat() == 0 ? 0 : last.steps.repeat() + 1;
-        boolean isShared = request.caller.equals(CallingThread.SHARED);
-        return new Read(
-                last.repeat + 1, new PriorSteps(all.count(), own.count(), isShared, sum, sinceStep), all.latest());
+        PriorSteps prior = own.latest() > last.stepsMade
+                ? new PriorSteps(begun, own.count(), request.caller.equals(CallingThread.SHARED), own.hashes(), 1)
+                : last.steps.ofNextRead(begun);
+        return new Read(last.repeat + 1, prior, sums.madeCount());
+    }
+
+    private void beginStretch() {
+        stretch = (int) (anchor + floor * FNV_OFFSET);
+        steps = null;
     }
 
     private void anchorAt(long newAnchor) {

@@ -27,8 +27,9 @@ final class ProgramOrder {
     /** Calls that ended without a recorded outcome, in order. Only repeating them lets the program go on. */
     private final NavigableMap<Long, Call> unsettled = new TreeMap<>();
 
+    final StraySteps straySteps = new StraySteps();
     private CarriedChains carried = new CarriedChains();
-    private Numbering numbering = new Numbering(1, 1);
+    private Numbering numbering = new Numbering(1, 1, straySteps);
 
     /** The objects that were changed before the first resume, if that found no checkpoint. Null until then. */
     private @Nullable Set<String> changedBeforeResume;
@@ -101,20 +102,24 @@ final class ProgramOrder {
         return numbering.goesOnPastLimit(call);
     }
 
-    /** Takes note of a call that has a step key or a number. How it ends may differ between runs, so that moves nothing. */
-    void stepped(Request<?> request) {
-        if (Positions.movesAnchor(request) && !isForTask(request)) {
-            long hash = hashOfStep(request);
-            String object = StepSums.objectOf(request);
-            Object caller = request.caller;
-            inTurn(positions -> positions.stepped(hash, object, caller));
+    /** Takes note of a call that has a step key or a number. Returns null if it can alter no read. */
+    @Nullable
+    Step beginStep(Request<?> request) {
+        if (!Positions.movesAnchor(request) || isForTask(request)) {
+            return null;
         }
+        Step step = new Step(request, placeOfStep());
+        inTurn(positions -> positions.begun(step));
+        return step;
     }
 
-    private static long hashOfStep(Request<?> request) {
-        byte[] step = request.options.step();
-        return Positions.hashOf(
-                step != null ? step : Long.toString(request.options.sequence()).getBytes(StandardCharsets.UTF_8));
+    void endStep(Step step, boolean hasOutcome) {
+        straySteps.ended(step, hasOutcome);
+        inTurn(positions -> positions.ended(step, hasOutcome));
+    }
+
+    private long placeOfStep() {
+        return numbering.hasOpenChain() ? Step.NO_PLACE : numbering.positions.place(changedBeforeResume != null);
     }
 
     /** Whether a call on a lease must go without a position, as others may be waiting for what it frees. */
@@ -197,7 +202,7 @@ final class ProgramOrder {
         request.payload = saving(request, sequence + 1, more); // It throws, if it must, while nothing has changed.
         carried = more;
         unsettled.clear();
-        numbering = new Numbering(numbering.positions.floor, sequence);
+        numbering = new Numbering(numbering.positions.floor, sequence, straySteps);
         Call save = number(request);
         save.beginAttempt(fence.ballot());
         return beginFloor(save, sequence + 1);
@@ -224,7 +229,7 @@ final class ProgramOrder {
     }
 
     private Call beginFloor(Call save, long floor) {
-        numbering = new Numbering(floor, floor);
+        numbering = new Numbering(floor, floor, straySteps);
         numbering.follow(save);
         return save;
     }
@@ -248,7 +253,7 @@ final class ProgramOrder {
                 firstChange = number == 1 ? numbering.nextSequence() : 1;
             }
             long floor = number == 1 ? 1 : Math.max(0, number - POSITIONAL);
-            numbering = new Numbering(floor, number == 1 ? firstChange : floor);
+            numbering = new Numbering(floor, number == 1 ? firstChange : floor, straySteps);
             carried.restore(saved == null ? null : saved.get(1));
             unsettled.clear();
         }

@@ -65,7 +65,11 @@ final class RequestTracker {
     }
 
     void answered(Call call, Result result, long now) {
-        if (call.withdrawing) {
+        if (result.status() == Status.ELSEWHERE && call.asStep != null) {
+            program.straySteps.wasFirstBegunAt(call.asStep, Long.parseUnsignedLong(result.message()));
+            calls.hold(call);
+            calls.release(call);
+        } else if (call.withdrawing) {
             withdrawalAnswered(call, result);
         } else if (call.resumed && result.status() == Status.WITHDRAWN) { // Its old limit had passed.
             call.extendsLimit = false;
@@ -351,6 +355,8 @@ final class RequestTracker {
             program.resumed(result);
         } else if (call.fence != null) {
             program.fenceFailed();
+        } else if (call.asStep != null) {
+            program.endStep(call.asStep, result != null && result.settles(call));
         } else if (call.identity == Identity.PROGRAM_ORDER) {
             boolean settled = result != null && result.settles(call);
             call.foundNoRoom = result != null && result.status() == Status.NO_ROOM;
@@ -491,12 +497,12 @@ final class RequestTracker {
     }
 
     private Call unplaced(Request<?> request, Identity identity) {
-        if (identity == Identity.EXPLICIT) {
-            program.stepped(request);
-        } else if (identity == Identity.GENERATED && request.payload.current().effect == MethodEffect.RELEASE) {
+        if (identity == Identity.GENERATED && request.payload.current().effect == MethodEffect.RELEASE) {
             request.payload = new SingleOperation(program.signed(request.payload.current()));
         }
-        return new Call(identity, request);
+        Call call = new Call(identity, request);
+        call.asStep = identity == Identity.EXPLICIT ? program.beginStep(request) : null;
+        return call;
     }
 
     private Call launch(Call call, Request<?> request) {

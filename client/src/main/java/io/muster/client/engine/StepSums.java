@@ -1,19 +1,21 @@
 package io.muster.client.engine;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 
 /** The steps that have been begun since a change, summed up for the reads that they could alter. */
 final class StepSums {
-    /** A wait orders its caller behind changes to any object. No object has this name. */
-    private static final String ANY_OBJECT = "";
+    final StepSet begun = new StepSet();
 
-    private final Map<String, Sum> byObject = new HashMap<>(0);
+    /** Those that have had an outcome at the place where they were first begun. */
+    private final Set<Long> made = new HashSet<>(2);
+
     private final Map<Object, Map<String, Sum>> byCaller = new WeakHashMap<>(1);
-    private int begun;
 
-    /** The last of these steps was the {@code latest}-th of all. */
+    /** The last of these steps was the {@code latest}-th of all that were made. */
     record Sum(long hashes, int count, int latest) {
         static final Sum NONE = new Sum(0, 0, 0);
 
@@ -22,28 +24,28 @@ final class StepSums {
         }
     }
 
-    static String objectOf(Request<?> step) {
-        return step.kind.waits() ? ANY_OBJECT : step.payload.current().object;
+    void ended(Step step, boolean hasOutcome) {
+        if (!begun.contains(step.object, step.id()) || made.contains(step.id())) {
+            return;
+        }
+        if (!hasOutcome || step.isFromElsewhere) {
+            begun.remove(step.object, step.id());
+        } else if (step.givesPlace()) {
+            made.add(step.id());
+            // The plain hashes of keys that differ in their last digits often have equal sums.
+            long folded = step.hash ^ (step.hash >>> Integer.SIZE);
+            byCaller.computeIfAbsent(step.caller, key -> new HashMap<>(2))
+                    .merge(step.object, new Sum(folded * folded, 1, made.size()), Sum::plus);
+        }
     }
 
-    void add(long hash, String object, Object caller) {
-        // The plain hashes of keys that differ in their last digits often have equal sums.
-        long folded = hash ^ (hash >>> Integer.SIZE);
-        Sum step = new Sum(folded * folded, 1, ++begun);
-        byObject.merge(object, step, Sum::plus);
-        byCaller.computeIfAbsent(caller, key -> new HashMap<>(2)).merge(object, step, Sum::plus);
+    int madeCount() {
+        return made.size();
     }
 
     /** Of those that could alter a read of this object. */
-    Sum bearingOn(String object) {
-        return sumIn(byObject, object);
-    }
-
-    Sum bearingOn(String object, Object caller) {
-        return sumIn(byCaller.getOrDefault(caller, Map.of()), object);
-    }
-
-    private static Sum sumIn(Map<String, Sum> sums, String object) {
-        return sums.getOrDefault(object, Sum.NONE).plus(sums.getOrDefault(ANY_OBJECT, Sum.NONE));
+    Sum madeBy(Object caller, String object) {
+        Map<String, Sum> sums = byCaller.getOrDefault(caller, Map.of());
+        return sums.getOrDefault(object, Sum.NONE).plus(sums.getOrDefault(Step.ANY_OBJECT, Sum.NONE));
     }
 }

@@ -221,11 +221,11 @@ final class CallRunner {
             if (!(pending.find(tag) instanceof ClientCall held)) {
                 return;
             }
-            onClaimed(held, Status.of(result[0]));
+            onClaimed(held, result);
         });
     }
 
-    private void onClaimed(ClientCall call, Status claim) {
+    private void onClaimed(ClientCall call, byte[] claim) {
         byte[] refusal = NumberClaims.refusalOf(view.wrap(call.bytes, call.offset, call.length), claim);
         if (refusal == null) {
             begin(call, true);
@@ -243,6 +243,11 @@ final class CallRunner {
      * does nothing. It needs only the fingerprint of the arguments.
      */
     private void askForRecord(ClientCall call, byte[] refusal) {
+        if (view.place() != 0) { // Only a claim can vouch for it.
+            byte[] unchecked = NumberClaims.elsewhere(view.place());
+            end(call, unchecked, 0, unchecked.length);
+            return;
+        }
         call.isRead = false;
         call.headerLength = view.operationOffset() - call.offset;
         call.setMayBeRepeat(true);

@@ -116,6 +116,8 @@ final class ExactlyOnce {
             }
             dispatcher.reportRefusal(space, call, envelope.objectKey(), full || space.overQuota, refusal, replies);
             host.complete(refusal);
+        } else if (Client.claimsPlace(call)) {
+            host.complete(call.place());
         }
         finish(space, client == null ? clients.create(call) : client, envelope, replies);
         host.releaseResult();

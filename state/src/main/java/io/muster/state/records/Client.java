@@ -28,6 +28,7 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
     };
 
     public static final String CHECKPOINT_TYPE = "checkpoint";
+    public static final String CLAIMANT_PREFIX = "$claims/";
 
     private static final byte[] CHECKPOINT_TYPE_BYTES = CHECKPOINT_TYPE.getBytes(UTF_8);
     private static final byte[] CHECKPOINT_PREFIX = "$checkpoint/".getBytes(UTF_8);
@@ -205,7 +206,7 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
 
     /** About what recording the call adds, apart from a long result. */
     public static long bytesOfRecord(CallView call, boolean isFirstOfClient) {
-        return (call.hasPriorSteps() ? 2L : 1L) * BYTES_PER_RECORD
+        return (1L + EqualReads.linksOf(call)) * BYTES_PER_RECORD
                 + (isFirstOfClient ? (long) OVERHEAD_BYTES + call.client().length() : 0);
     }
 
@@ -247,6 +248,13 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
     /** Whether this is a copy of the checkpoint whose floor {@code Floors} passed on, perhaps before its client heard. */
     public boolean hasFloorOnlyFrom(CallView call) {
         return isPositional() && recordCount() == 0 && isCheckpoint(call) && call.sequence() + 1 == floor();
+    }
+
+    /** Whether a node made the call to claim a step's identity, and with it the place where the step is first begun. */
+    public static boolean claimsPlace(CallView call) {
+        return call.place() != 0
+                && call.client().toString().startsWith(CLAIMANT_PREFIX)
+                && call.name().toString().startsWith("{" + call.client() + "}");
     }
 
     /** The name of the object that holds this client's checkpoint. */

@@ -2,6 +2,7 @@ package io.muster.state.records;
 
 import static io.muster.state.records.PositionNumbers.aboveFloors;
 
+import io.muster.protocol.CallView;
 import io.muster.protocol.Position;
 import io.muster.protocol.PriorSteps;
 import io.muster.state.core.Hashes;
@@ -10,13 +11,12 @@ import io.muster.state.core.Slots;
 /**
  * Finds a positional read among the equal ones that other runs made at its anchor.
  *
- * <p>A read's record is numbered from its caller's last step, so a rerun may skip the reads before that. But a program may
- * make the same calls on other threads in its next run. So a read that follows any step also leaves a link to its record,
- * numbered from the anchor alone. Another read follows that link unless its own caller has begun more steps than all
- * callers had then, which shows that it is a later read.
+ * <p>They are counted from the anchor, so a rerun that repeats its reads finds them whatever its steps do. There is one
+ * exception. If that count leads the first read after a step to a record from before the step was begun, the run has
+ * skipped reads, and they are counted from the step. A read that follows steps leaves a link to its record under each count.
  */
 public final class EqualReads {
-    private static final long LINKS = 1;
+    private static final long LINKS = -1;
 
     private final Client client;
     private final Envelope envelope;
@@ -24,10 +24,13 @@ public final class EqualReads {
     private final PriorSteps steps;
     private final CallRecord found;
 
-    /** The numbers before those of the first records that are counted from the anchor, and from the last step. */
+    /** What the numbers are made from that are counted from the anchor, and from the last step. */
     private final long fromAnchor;
 
     private final long fromStep;
+
+    private final long readsBeforeStep;
+    private final boolean hasSkipped;
 
     private EqualReads(Client client, Envelope envelope, CallRecord found) {
         this.client = client;
@@ -37,10 +40,15 @@ public final class EqualReads {
         steps = position.steps();
         fromAnchor = origin(position, envelope.fingerprint(), 0);
         fromStep = origin(position, envelope.fingerprint(), steps.sum());
+        readsBeforeStep = steps.repeat() == 0 ? 0 : position.repeat() - steps.repeat();
+        hasSkipped = steps.repeat() > 0 && precedesStep(readsBeforeStep + 1) && !mayBeAnotherJobsStep();
     }
 
+    /** Runs share a number only if both counts agree. */
     static long numberOf(Position read, long fingerprint) {
-        return aboveFloors(origin(read, fingerprint, read.steps().sum()) + read.repeat() - readsBeforeStep(read));
+        PriorSteps steps = read.steps();
+        long origin = origin(read, fingerprint, steps.sum());
+        return aboveFloors((steps.repeat() == 0 ? origin : Hashes.chain(origin, steps.repeat())) + read.repeat());
     }
 
     /** For a positional call that has no record of its own: copies out that of a read whose result it must get. */
@@ -49,20 +57,33 @@ public final class EqualReads {
             return false;
         }
         EqualReads reads = new EqualReads(client, envelope, found);
-        return reads.findFromAnchor(reads.position.repeat()) || reads.findLast();
+        return reads.find(reads.position.repeat()) || reads.findLast();
     }
 
-    /** For a read with prior steps, which has just been recorded. A link's fingerprint says how many they were. */
+    static int linksOf(CallView call) {
+        return !call.hasPriorSteps() ? 0 : call.position().steps().repeat() == 0 ? 1 : 2;
+    }
+
+    /**
+     * For a read with prior steps, which has just been recorded. In place of a fingerprint, the link from the anchor says how
+     * many they were, and that from the step whether its run had skipped reads.
+     */
     public static void link(Client client, Envelope envelope, CallRecord scratch) {
         EqualReads reads = new EqualReads(client, envelope, scratch);
-        long number = reads.numberOfLink(reads.position.repeat());
-        if (!client.findRecord(number, scratch)) {
-            scratch.sequence = number;
-            scratch.fingerprint = reads.steps.begun();
-            scratch.slot = Slots.ofKey(envelope.objectKey());
-            scratch.mark = CallRecord.READ;
-            scratch.set(CallRecord.LONG, envelope.sequence());
-            client.addRecord(scratch);
+        reads.addLink(numberOfLink(reads.fromAnchor, reads.position.repeat()), reads.steps.begun());
+        if (reads.steps.repeat() > 0) {
+            reads.addLink(numberOfLink(reads.fromStep, reads.steps.repeat()), reads.hasSkipped ? 1 : 0);
+        }
+    }
+
+    private void addLink(long number, long note) {
+        if (!client.findRecord(number, found)) {
+            found.sequence = number;
+            found.fingerprint = note;
+            found.slot = Slots.ofKey(envelope.objectKey());
+            found.mark = CallRecord.READ;
+            found.set(CallRecord.LONG, envelope.sequence());
+            client.addRecord(found);
         }
     }
 
@@ -71,45 +92,46 @@ public final class EqualReads {
      * show it that change before it has made it.
      */
     private boolean findLast() {
-        long before = readsBeforeStep(position);
-        if (position.repeat() - before < 2 || !isChangedLater()) {
+        if (position.repeat() - readsBeforeStep < 2 || !isChangedLater()) {
             return false;
         }
-        long made = before;
+        long made = readsBeforeStep;
         for (long notMade = position.repeat(); notMade - made > 1; ) {
             long middle = (made + notMade) >>> 1;
-            if (findEitherWay(middle)) {
+            if (find(middle)) {
                 made = middle;
             } else {
                 notMade = middle;
             }
         }
-        return made > before && findEitherWay(made);
+        return made > readsBeforeStep && find(made);
     }
 
-    private boolean findEitherWay(long repeat) {
-        return wasMade(aboveFloors(fromStep + repeat - readsBeforeStep(position))) || findFromAnchor(repeat);
-    }
-
-    private boolean findFromAnchor(long repeat) {
-        if (hasOtherReadsBeforeStep()) {
-            return false;
-        }
-        // A shared caller's step may be another job's, which is no reason to show a worker its own later change.
-        int own = steps.isCallerShared() && isChangedLater() ? 0 : steps.own();
-        if (client.findRecord(numberOfLink(repeat), found) && own <= found.fingerprint) {
+    private boolean find(long repeat) {
+        if (steps.repeat() > 0
+                && findLink(fromStep, repeat - readsBeforeStep)
+                && (hasSkipped || found.fingerprint != 0)) {
             return wasMade(found.value);
         }
-        // Release 0.3.0 counted every read from the anchor, whatever steps it followed.
-        return steps.repeat() > 0 && wasMade(aboveFloors(fromAnchor + repeat)) && (own == 0 || found.isOld());
+        return !hasSkipped
+                && (wasMade(aboveFloors(fromAnchor + repeat))
+                        || (findLink(fromAnchor, repeat) && wasMade(found.value)));
     }
 
-    /** Whether another run is known to have made more or fewer of them, so that counting from the anchor would mislead. */
-    private boolean hasOtherReadsBeforeStep() {
-        long first = aboveFloors(fromStep + 1);
-        return steps.repeat() > 0
-                && wasMade(first)
-                && !(client.findRecord(numberOfLink(readsBeforeStep(position) + 1), found) && found.value == first);
+    /** Whether that read was made before one of the caller's steps was begun. Release 0.3.0 left no word of that. */
+    private boolean precedesStep(long repeat) {
+        long plain = aboveFloors(fromAnchor + repeat);
+        boolean isPlain = wasMade(plain);
+        if (isPlain && found.isOld()) {
+            return false;
+        }
+        boolean followsSteps = findLink(fromAnchor, repeat) && (!isPlain || found.value == plain);
+        return followsSteps ? found.fingerprint < steps.own() : isPlain;
+    }
+
+    /** Such a step is no reason to show a worker its own later change. */
+    private boolean mayBeAnotherJobsStep() {
+        return steps.isCallerShared() && !findLink(fromStep, 1) && isChangedLater();
     }
 
     private boolean isChangedLater() {
@@ -120,12 +142,12 @@ public final class EqualReads {
         return client.findRecord(number, found) && !found.isVacated();
     }
 
-    private long numberOfLink(long repeat) {
-        return aboveFloors(Hashes.chain(fromAnchor, LINKS) + repeat);
+    private boolean findLink(long origin, long count) {
+        return client.findRecord(numberOfLink(origin, count), found);
     }
 
-    private static long readsBeforeStep(Position read) {
-        return read.steps().repeat() == 0 ? 0 : read.repeat() - read.steps().repeat();
+    private static long numberOfLink(long origin, long count) {
+        return aboveFloors(Hashes.chain(origin, LINKS) + count);
     }
 
     private static long origin(Position read, long fingerprint, long sumOfSteps) {

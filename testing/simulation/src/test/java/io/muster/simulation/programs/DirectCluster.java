@@ -4,6 +4,7 @@ import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.client.engine.Environment;
 import io.muster.client.engine.Link;
+import io.muster.node.relay.NumberClaims;
 import io.muster.objects.BuiltInTypes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -125,6 +126,22 @@ final class DirectCluster implements Replies {
         Envelope envelope = new Envelope(call, 0, ++numbers);
         unanswered.put(envelope.tag(), answer);
         groups.get(Slots.of(call) / SLOTS_PER_GROUP).apply(envelope, false, this);
+    }
+
+    private void claimAndApply(CallView call, Consumer<byte[]> answer) {
+        if (!NumberClaims.areNeededFor(call)) {
+            apply(call, answer);
+            return;
+        }
+        ByteWriter claim = NumberClaims.claimOf(call);
+        apply(new CallView().wrap(claim.toArray(), 0, claim.size()), result -> {
+            byte[] refusal = NumberClaims.refusalOf(call, result);
+            if (refusal == null) {
+                apply(call, answer);
+            } else {
+                answer.accept(refusal);
+            }
+        });
     }
 
     /** One client's process. */
@@ -282,7 +299,7 @@ final class DirectCluster implements Replies {
                 if (process.findsNoRoom.test(call)) {
                     answer.accept(Status.NO_ROOM.result("there is no room"));
                 } else {
-                    apply(call, result -> relay(call, result, answer));
+                    claimAndApply(call, result -> relay(call, result, answer));
                     process.onCall.run();
                 }
             });

@@ -6,8 +6,11 @@ import io.muster.client.Muster;
 import io.muster.protocol.CallHeader;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -22,7 +25,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  *
  * <p>A run is written as its calls. {@code r1} reads the counter, {@code s1} adds to it under that step key, {@code w1} is
  * a step that waits for another object, and {@code c} and {@code o} change the counter and another object. After a call,
- * {@code '} puts it on a new thread, {@code ~} puts it on a pool's, and {@code !} has it refused.
+ * {@code '} puts it on a new thread, {@code ~} puts it on a pool's, {@code !} has it refused, and {@code &}
+ * does not wait for it. {@code v} is a wait with no key, {@code k} saves a checkpoint, and {@code u} resumes.
  */
 class ReadsAroundStepsTest {
     private final DirectCluster cluster = new DirectCluster(1, 1);
@@ -54,6 +58,25 @@ class ReadsAroundStepsTest {
     }
 
     @Test
+    void aStepThatWasFirstBegunElsewhereMovesNoRead() {
+        check("u w1 k r1 o", "u w1 r1 o");
+        check("u s1 k r1 c", "u s1 r1 c");
+        check("u s1 k r1 s1 r2", "u s1 r1 s1 r2");
+        check("u w1! k r1 o", "u w1 r1 o");
+        check("w1 u r1 o", "w1! u w1 r1 o");
+        check("s1 o r1", "o s1 r1");
+        check("r1 v s1", "s1 r1 v");
+        check("r1~ o~ w0~", "w0~ r1~ o~");
+    }
+
+    @Test
+    void aRerunThatRepeatsItsReadsGetsTheirResultsWhateverItsStepsDo() {
+        for (int seed = 0; seed < 1000; seed++) {
+            check(randomRuns(new Random(seed)));
+        }
+    }
+
+    @Test
     void readsBeforeAnOwnStepMayBeSkipped() {
         check("r1", "s1 r2 r3", "r1 s1 r2 r3 r4");
         check("r1", "w1 r2");
@@ -63,6 +86,10 @@ class ReadsAroundStepsTest {
         check("r1 s1 c", "s1 r2 c");
         check("r1 s1 w0' r2 c", "w0' s1 r2 c", "s1 r2 w0' c");
         check("r1 s1 s2 r2", "s2 s1 r2");
+        check("u w0 k r1", "u w0 s1 r2", "u s1 r2");
+        check("u w0 k", "u w0 r1 w1 r2", "u w0 w1 r2");
+        check("r1", "w1", "w1 r2");
+        check("r1 s1 r2 r3'", "s1 r2 r3'");
         check("r1~", "s1~ r2~");
         check("r1~ s1~ r2~ c~", "s1~ r2~ c~");
     }
@@ -84,7 +111,19 @@ class ReadsAroundStepsTest {
     @Test
     @ExpectedToFail("nothing tells the jobs of a pool apart")
     void aPoolsStepMayOvertakeAnotherJobsRead() {
-        check("r1~ o~ w0~", "w0~ r1~ o~");
+        check("r1~ o~", "w0~ r1~ o~");
+    }
+
+    @Test
+    @ExpectedToFail("the groups hold the same as if the first two runs had come in the other order")
+    void aRunMayLeaveOutAStepThatTheRunsAroundItMake() {
+        check("w1", "r1 o", "w1 r1 o");
+    }
+
+    @Test
+    @ExpectedToFail("a record tells only how many steps had been begun")
+    void aReadThatFollowsAnotherThreadsStepMayBeSkipped() {
+        check("w0' r1", "w0' s1 r2");
     }
 
     @Test
@@ -97,6 +136,60 @@ class ReadsAroundStepsTest {
     @ExpectedToFail("the rerun begins like one whose other thread is early")
     void aReadBeforeAnotherThreadsStepMayBeSkipped() {
         check("r1 s1' r2", "s1' r2");
+    }
+
+    /**
+     * Three runs of one program, each with steps of its own and killed anywhere. A step is always refused, or put on a new
+     * thread, where its run would otherwise pass for one that has skipped a read.
+     */
+    private static String[] randomRuns(Random random) {
+        List<String> program = IntStream.range(0, 10)
+                .mapToObj(at -> oneOf(random, "r|r|r|r|r|c|o|v|k") + at)
+                .toList();
+        Map<String, Set<String>> begunBeforeRead = new HashMap<>();
+        Map<String, Integer> firstPlaces = new HashMap<>();
+        String[] runs = new String[3];
+        for (int run = 0, saved = 0; run < runs.length; run++) {
+            StringBuilder calls = new StringBuilder("u");
+            Set<String> begun = new HashSet<>();
+            for (int at = saved, place = at, end = random.nextInt(at, program.size() + 1); at < end; at++) {
+                while (random.nextBoolean()) {
+                    String step = oneOf(random, "s1|s2|s3|w1|w2");
+                    boolean isInDoubt = firstPlaces.getOrDefault(step, place) == place
+                            && overtakesRead(step, program.subList(at, program.size()), begunBeforeRead);
+                    String how = oneOf(random, isInDoubt ? "'|!" : "||||'|~|!|&");
+                    begun.add(step);
+                    if (!how.equals("!")) {
+                        firstPlaces.putIfAbsent(step, place);
+                    }
+                    // An add that is not waited for would leave the present value open.
+                    calls.append(' ').append(step).append(step.startsWith("s") ? how.replace("&", "") : how);
+                }
+                String call = program.get(at);
+                calls.append(' ').append(call);
+                if (call.startsWith("r")) {
+                    begunBeforeRead.putIfAbsent(call, Set.copyOf(begun));
+                } else {
+                    place = at + 1;
+                    saved = call.startsWith("k") ? place : saved;
+                }
+            }
+            runs[run] = calls.toString();
+        }
+        return runs;
+    }
+
+    /** Whether a read before the next change was recorded by a run that had not begun the step. */
+    private static boolean overtakesRead(String step, List<String> rest, Map<String, Set<String>> begunBeforeRead) {
+        return rest.stream()
+                .takeWhile(call -> call.startsWith("r") || call.startsWith("v"))
+                .anyMatch(call ->
+                        !begunBeforeRead.getOrDefault(call, Set.of(step)).contains(step));
+    }
+
+    private static String oneOf(Random random, String choices) {
+        String[] each = choices.split("\\|", -1);
+        return each[random.nextInt(each.length)];
     }
 
     private static List<String> inserted(String call, String run) {
@@ -150,6 +243,9 @@ class ReadsAroundStepsTest {
                 CompletableFuture<?> made = CompletableFuture.supplyAsync(
                                 () -> make(process.muster, label), threadOf(call))
                         .join();
+                if (call.contains("&")) {
+                    continue;
+                }
                 cluster.runUntil(made::isDone);
                 assertThat(made.isCompletedExceptionally()).isEqualTo(call.contains("!"));
                 if (label.startsWith("r")) {
@@ -175,6 +271,9 @@ class ReadsAroundStepsTest {
             case 's' -> worker.step(label).counter("total").incrementAndGetAsync();
             case 'w' -> worker.step(label).value("ready").awaitAsync();
             case 'c' -> worker.counter("total").incrementAndGetAsync();
+            case 'v' -> worker.value("ready").awaitAsync();
+            case 'k' -> worker.checkpointAsync(new byte[0]);
+            case 'u' -> worker.resumeAsync();
             default -> worker.counter("other").incrementAndGetAsync();
         };
     }
