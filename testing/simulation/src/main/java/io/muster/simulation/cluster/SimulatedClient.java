@@ -106,6 +106,7 @@ public final class SimulatedClient {
         world.note(process, request);
         Exchange attempt = cluster.history().sent(process.toString(), namespace, identity, request);
         Answer answer = new Answer(attempt);
+        long sentAt = world.now();
         CompletableFuture<?> call = identity == null && request.type().equals("barrier")
                 ? barriers.computeIfAbsent(
                                 request.name(),
@@ -116,7 +117,9 @@ public final class SimulatedClient {
         follow(call, request.isNamedArrival()).then(result -> {
             world.note(process, world.isTracing() ? request + " -> " + result : "");
             resumed.remove(request);
-            if (resumedLate.remove(request)) {
+            // A node's word that the limit has passed is not enough, though its clock may run fast.
+            if (resumedLate.remove(request)
+                    && (world.now() - sentAt) * 5 / 4 / Nanos.MILLISECOND >= request.waitLimitMillis()) {
                 world.count(process, "wait resumed after its limit");
                 cluster.history().resumedAfterItsLimit(namespace, attempt);
             }

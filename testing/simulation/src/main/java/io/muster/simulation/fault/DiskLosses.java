@@ -92,7 +92,6 @@ final class DiskLosses {
         noticeStartOver();
         boolean granted = harmed.isEmpty()
                 && !reserved
-                && isFounded()
                 && (cluster.haveFoundersMet() || wanted.stream().noneMatch(machine -> machine.id() == 0))
                 && wanted.stream().allMatch(machine -> machine.id() >= 0)
                 && mayHarm(wanted);

@@ -208,6 +208,7 @@ final class FolderSlips {
     private boolean canBeCopied(Machine machine) {
         return machine.isMember()
                 && cluster.haveFoundersMet()
+                && losses.isFounded()
                 && cluster.machines().size() < MOST_MACHINES;
     }
 }

@@ -6,10 +6,15 @@ import io.muster.node.salvage.SalvageFindings;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.ClusterHealth.StuckGroup;
 import io.muster.placement.map.ReplicaReport;
+import io.muster.protocol.CallHeader;
+import io.muster.simulation.check.History;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.RunningNode;
+import io.muster.simulation.cluster.StateReads;
 import io.muster.simulation.kernel.Violation;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.state.api.GroupState;
 import io.muster.state.core.Slots;
 import io.muster.storage.disk.Disk;
 import java.io.IOException;
@@ -18,8 +23,10 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Holds what {@code status} advises after harmed disks to the facts, and follows it to the end. */
 public final class StatusAdvice {
@@ -82,7 +89,9 @@ public final class StatusAdvice {
 
     /** Stops the nodes, and requires a copy of every slot, unless {@code status} knew of none and no unharmed node held one. */
     public void salvage() {
-        BitSet excused = slotsLostWithTheDisks();
+        boolean mayLoseCalls = nemesis.areTwoDisksHarmed();
+        BitSet excused = mayLoseCalls ? slotsLostWithTheDisks() : new BitSet();
+        NavigableMap<Integer, GroupState> states = new TreeMap<>();
         Map<String, Disk> folders = new LinkedHashMap<>();
         cluster.members().forEach(Machine::crash);
         cluster.members()
@@ -91,8 +100,9 @@ public final class StatusAdvice {
         BitSet missing = new BitSet();
         missing.set(0, Slots.DIRECTORY + 1);
         try {
-            SalvageFindings findings = new Salvage(folders, cluster.statesForReading())
-                    .writeTo(state -> missing.clear(state.start(), state.end()));
+            SalvageFindings findings =
+                    new Salvage(folders, cluster.statesForReading()).writeTo(state -> states.put(state.start(), state));
+            states.values().forEach(state -> missing.clear(state.start(), state.end()));
             findings.ranges().stream()
                     .filter(range -> range.verdict() == SalvageFindings.Verdict.NO_COPY)
                     .forEach(range -> missing.set(range.start(), range.end()));
@@ -104,6 +114,23 @@ public final class StatusAdvice {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        if (!mayLoseCalls) {
+            requireAcknowledgedCalls(states);
+        }
+    }
+
+    /** What was salvaged of each counter and map must pass for a last read of it. */
+    private void requireAcknowledgedCalls(NavigableMap<Integer, GroupState> states) {
+        History history = cluster.history();
+        for (ModelRequest look : history.looksAtEveryObject(CallHeader.DEFAULT_NAMESPACE)) {
+            if (Set.of("counter", "map").contains(look.type())) {
+                StateReads.read(states, look).ifPresent(result -> {
+                    cluster.world().count(look, "salvaged object read");
+                    history.answered(history.sent("salvage", CallHeader.DEFAULT_NAMESPACE, null, look), result);
+                });
+            }
+        }
+        history.check();
     }
 
     private BitSet slotsLostWithTheDisks() {

@@ -20,6 +20,7 @@ import java.util.function.IntFunction;
 /** Restores a backup into a new cluster by the calls that {@code muster restore} makes, and then reads every object. */
 public final class Restoration implements Workload {
     private static final long ATTEMPT = 1;
+    private static final int FEW_PARTS = 4;
 
     private final Cluster cluster;
     private final SimulatedBackup backup;
@@ -66,7 +67,9 @@ public final class Restoration implements Workload {
         if (sent < lane.batches.size()) {
             Set<Integer> reached = new HashSet<>();
             IntFunction<List<Object>> arguments = slot -> {
-                advancedAt = reached.add(slot) ? cluster.world().now() : advancedAt;
+                if (reached.add(slot) && reached.size() > FEW_PARTS) {
+                    advancedAt = cluster.world().now();
+                }
                 return List.of(ATTEMPT, sent + 1, lane.batches.get(sent).toArray(), true);
             };
             cluster.world()
@@ -91,7 +94,7 @@ public final class Restoration implements Workload {
         cluster.operator().changeGroups(0, Slots.DIRECTORY + 1, method, _ -> arguments, then);
     }
 
-    /** Many parts on a tiny queue take minutes. A call that is made again is no advance. */
+    /** Only many parts on a tiny queue take minutes, so a few earn no time. A call that is made again is no advance. */
     @Override
     public long advancedAt() {
         return advancedAt;

@@ -2,24 +2,19 @@ package io.muster.simulation.workload;
 
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
-import static java.util.Objects.requireNonNull;
 
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
-import io.muster.protocol.CallView;
-import io.muster.protocol.Operation;
 import io.muster.protocol.SparseDoubles;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.StateReads;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import io.muster.state.api.GroupState;
-import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
-import io.muster.state.records.Envelope;
 import io.muster.state.snapshot.Unpacker;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,21 +67,7 @@ public final class SimulatedBackup {
     }
 
     private void read(ModelRequest look) {
-        ByteWriter out = new ByteWriter();
-        CallHeader.unrecorded(out, 0, CallHeader.DEFAULT_NAMESPACE);
-        Operation.begin(out, look.type(), look.name(), look.method());
-        CallView call = new CallView().wrap(out.array(), 0, out.size());
-        requireNonNull(states.floorEntry(Slots.of(call))).getValue().read(new Envelope(call, 0, 0), new Replies() {
-            @Override
-            public void send(int origin, long tag, byte[] result) {
-                reads.put(look, ModelResult.decode(result));
-            }
-
-            @Override
-            public void send(int origin, long tag, long value) {
-                reads.put(look, ModelResult.ok(value));
-            }
-        });
+        StateReads.read(states, look).ifPresent(result -> reads.put(look, result));
     }
 
     void unpackTo(Unpacker.Sink sink) {

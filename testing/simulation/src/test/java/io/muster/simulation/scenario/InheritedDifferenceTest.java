@@ -35,6 +35,7 @@ class InheritedDifferenceTest extends TaskStory {
         upgradeWithDifference();
         mergeInTask();
         untilOutvotedAndRefilled();
+        assertThat(a.running().status().outvotedCopies()).isNotEmpty();
         assertThat(sum()).isEqualTo(7L);
     }
 
