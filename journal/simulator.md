@@ -181,7 +181,7 @@ semaphores, odd ones only random calls and chains, and twice as many were short 
 | 113004816 | Two copies of a folder started over at once, and a bystander recorded the one that lost, since it held nothing. It then became a learner beside two voters, and its refusal left only a salvage. Such a process is [no longer recorded](bugs/wrong-folder-condemns-current-one.md). |
 | 114008382, 122001131 | The simulator's. One of two voters lost its disk while their group had a learner. That [rightly takes a salvage](#small-clusters), but the run demanded progress. |
 | 112001190, 114005603, 114009958 | The simulator's. A sole founder was [rolled back to before its first start](#small-clusters), and made a new cluster. We read the traces of the last two. |
-| 111013599, 111014671 | A replica refused a snapshot for want of heap, again and again, and its group had no primary. That is how [stale pieces](bugs/stale-pieces-keep-snapshot-out.md) showed, and both pass on 65a76fc7 with only that fix. |
+| 111013599, 111014671 | A replica refused a snapshot for want of heap, again and again, and its group had no primary. That is how [stale pieces](bugs/stale-pieces-keep-snapshot-out.md) showed, and both pass on 65a76fc7 with only that fix. It changes their stories within the first three seconds, so that is likely and not proven. |
 | 114010228 | Not fully traced, but it passes with [the fix for a late `NO_ROOM`](bugs/named-call-never-hears-no-room.md). Under unequal heaps and a queue of 1,621 bytes, a crowd's large merges were logged for three minutes and never ran. Each node held 53 KB, and the limit was 436 KB or more. |
 | 113004820, unfinished | The work stalled after a disk was harmed in a small group. It was [traced later](#earlier-seeds-traced). |
 
