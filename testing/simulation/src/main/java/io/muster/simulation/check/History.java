@@ -95,11 +95,18 @@ public final class History {
 
     /** An attempt that is never answered has an unknown outcome. */
     public void answered(Exchange attempt, ModelResult result) {
+        answered(attempt, attempt.sent(), result);
+    }
+
+    /** For a wait that may have taken over an arrival which was sent at that instant. */
+    public void answered(Exchange attempt, long sent, ModelResult result) {
         List<Exchange> attempts = unanswered.remove(attempt);
         if (attempts == null) {
             throw new Violation("answered again, with " + result + ": " + attempt);
         }
-        attempts.set(attempts.lastIndexOf(attempt), attempt.answeredAt(++clock, result));
+        attempts.set(
+                attempts.lastIndexOf(attempt),
+                attempt.answeredAt(++clock, result).during(sent, clock));
     }
 
     /** The wait missed its deadline, and its limit passed before its group could hear that it had been resumed. */

@@ -2,8 +2,10 @@ package io.muster.simulation.cluster;
 
 import io.muster.client.OutcomeUnknownException;
 import io.muster.protocol.Status;
+import io.muster.simulation.check.Exchange;
 import io.muster.simulation.model.ModelRequest;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class SharedBarrier {
     private final Runnable onRefusal;
     private final List<LeftOver> leftOver = new ArrayList<>();
+    private final IdentityHashMap<Exchange, Long> firstSent = new IdentityHashMap<>();
     private long time;
     private long passedAt;
     private @Nullable Object lastRound;
@@ -25,14 +28,14 @@ final class SharedBarrier {
     /** When an {@code arrive} last ended, until a later arrival has been released. */
     private long arrivedAt;
 
-    private record LeftOver(List<?> arguments, long refusedAt) {}
+    private record LeftOver(List<?> arguments, long refusedAt, long firstSent) {}
 
     SharedBarrier(Runnable onRefusal) {
         this.onRefusal = onRefusal;
     }
 
-    CompletableFuture<@Nullable Object> follow(
-            ModelRequest request, Supplier<CompletableFuture<@Nullable Object>> call) {
+    CompletableFuture<@Nullable Object> follow(Exchange attempt, Supplier<CompletableFuture<@Nullable Object>> call) {
+        ModelRequest request = attempt.request();
         long began = ++time;
         arrivesUnderWay += request.method().equals("arrive") ? 1 : 0;
         CompletableFuture<@Nullable Object> answer =
@@ -41,8 +44,10 @@ final class SharedBarrier {
             return answer;
         }
         boolean wasLetThrough = !answer.isCompletedExceptionally();
-        if (wasLetThrough) {
-            leftOver.remove(leftOverLike(request));
+        LeftOver resumed = wasLetThrough ? leftOverLike(request) : null;
+        if (resumed != null) {
+            leftOver.remove(resumed);
+            firstSent.put(attempt, resumed.firstSent);
         }
         return answer.exceptionallyCompose(failure -> {
             boolean mayBePassed = wasLetThrough && (passedAt > began || arrivesUnderWay > 0 || arrivedAt > 0);
@@ -51,12 +56,17 @@ final class SharedBarrier {
                 return CompletableFuture.failedFuture(failure);
             }
             if (wasLetThrough) {
-                leftOver.add(new LeftOver(request.arguments(), ++time));
+                leftOver.add(new LeftOver(request.arguments(), ++time, firstSent(attempt)));
             }
             onRefusal.run();
             return CompletableFuture.failedFuture(
                     new OutcomeUnknownException(Status.NO_ANSWER, "an earlier arrival still counts"));
         });
+    }
+
+    /** A wait that is let through takes over an arrival that was left, and may get a release from before its own sending. */
+    long firstSent(Exchange attempt) {
+        return firstSent.getOrDefault(attempt, attempt.sent());
     }
 
     private void ended(ModelRequest request, long began, @Nullable Object value) {

@@ -112,7 +112,7 @@ public final class SimulatedClient {
                                 request.name(),
                                 _ -> new SharedBarrier(
                                         () -> world.count(process, "arrival of an unknown party refused")))
-                        .follow(request, () -> submit(request, view, false))
+                        .follow(attempt, () -> submit(request, view, false))
                 : submit(request, view, identity != null);
         follow(call, request.isNamedArrival()).then(result -> {
             world.note(process, world.isTracing() ? request + " -> " + result : "");
@@ -123,7 +123,8 @@ public final class SimulatedClient {
                 world.count(process, "wait resumed after its limit");
                 cluster.history().resumedAfterItsLimit(namespace, attempt);
             }
-            cluster.history().answered(attempt, result);
+            SharedBarrier barrier = barriers.get(request.name());
+            cluster.history().answered(attempt, barrier == null ? attempt.sent() : barrier.firstSent(attempt), result);
             answer.give(result);
         });
         return answer;
