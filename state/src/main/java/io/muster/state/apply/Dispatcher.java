@@ -6,6 +6,7 @@ import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.ObjectType.Effect;
 import io.muster.objects.values.Refusal;
+import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -31,6 +32,8 @@ public final class Dispatcher {
     /** Beside its name. */
     public static final int NEW_OBJECT_BYTES = 200;
 
+    private static final byte[] WAITS_QUESTION = BuiltInMethods.WAITS_QUESTION.getBytes(UTF_8);
+
     public final TypeTable types;
     public final GroupNamespaces namespaces;
     public final ObjectHost host;
@@ -54,11 +57,20 @@ public final class Dispatcher {
         NamespaceState space = namespaces.find(call.namespace());
         if (hook.claims(call)) {
             hook.read(space, envelope, replies);
+        } else if (asksWhetherUnlistedTypeWaits(call)) {
+            envelope.answer(Values.result(false), replies);
         } else {
             readMethod(space, call, envelope.objectKey());
             host.answer(envelope, replies);
         }
         host.releaseResult();
+    }
+
+    /** Clients take any type that {@link BuiltInMethods} lacks for a deployed one, though a node may have been built with it. */
+    private boolean asksWhetherUnlistedTypeWaits(CallView call) {
+        return call.method().is(WAITS_QUESTION)
+                && BuiltInMethods.isDeployed(call)
+                && types.named(call.bytes(), call.type().offset(), call.type().length()) != null;
     }
 
     boolean apply(NamespaceState space, CallView call, long key, boolean full, Replies replies) {
