@@ -198,10 +198,10 @@ class NamedClientTest {
 
     @Test
     void aReadAfterAStepIsANewOneWhateverTheOrderOfTheSteps() {
-        assertThat(positionAfter("a", "b"))
-                .isEqualTo(positionAfter("b", "a", "b"))
-                .isNotEqualTo(positionAfter("a"));
-        assertThat(positionAfter("a")).isNotEqualTo(positionAfter());
+        assertThat(positionAfter("a", "b")).isEqualTo(positionAfter("b", "a", "b"));
+        assertThat(List.of(positionAfter(), positionAfter("a"), positionAfter("a", "b")))
+                .extracting(position -> position.steps().sum())
+                .doesNotHaveDuplicates();
     }
 
     @Test

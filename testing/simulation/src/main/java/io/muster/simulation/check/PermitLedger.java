@@ -162,7 +162,8 @@ public final class PermitLedger {
     /** Whether another worker's rerun got in while the holder's own rerun was waiting, and so was using nothing. */
     private boolean wasLent(Entry holder, Entry borrower) {
         List<Entry> asked = calls(borrower.claim, Kind.ACQUIRE).toList();
-        if (asked.getFirst().client.equals(borrower.client)
+        if (!holder.claim.lasting
+                || asked.getFirst().client.equals(borrower.client)
                 || workerOf(holder.client).equals(workerOf(borrower.client))) {
             return false;
         }
