@@ -118,8 +118,8 @@ final class MissedEntries {
         }
         boolean committed = previous.index() < commit;
         Growth growth = Growth.of(group, entries);
-        if ((committed || growth.beyondOffer == 0) && !refusedSince.isEmpty()) {
-            refusedSince.remove(group.id);
+        if (committed || growth.beyondOffer == 0) {
+            endRefusal(group, previous);
         }
         if (!committed && growth.beyondOffer == 0) {
             return Verdict.TAKE;
@@ -135,7 +135,7 @@ final class MissedEntries {
             others += each.group == group ? 0 : each.bytes;
         }
         if (growth.most() + others <= bearable) {
-            refusedSince.remove(group.id);
+            endRefusal(group, previous);
         } else if (committed) {
             return growth.most() > bearable && group.unappliedBytes() == 0 ? Verdict.ASK_FOR_SNAPSHOT : Verdict.WAIT;
         } else if (now - refusedSince.computeIfAbsent(group.id, _ -> now) < NEEDED_AFTER_MILLIS) {
@@ -146,6 +146,13 @@ final class MissedEntries {
             taken.add(new Taken(group, growth.most(), previous.index() + entries.size(), now));
         }
         return Verdict.TAKE;
+    }
+
+    /** Entries that come after refused ones are rejected whatever their size, so they say nothing of those. */
+    private void endRefusal(GroupReplica group, LogPosition previous) {
+        if (!refusedSince.isEmpty() && group.replica.holds(previous)) {
+            refusedSince.remove(group.id);
+        }
     }
 
     /**

@@ -159,6 +159,23 @@ class FollowerRoomTest {
         }
 
         @Test
+        void soItDoesWhileThePrimaryKeepsProposingASplit() {
+            startSmall();
+            untilHealthy();
+            SimulatedNetwork.Cut pause = network.hold(SimulatedNetwork.around(c));
+            world.runFor(600 * MILLISECOND);
+            b.crash();
+            Answer add = writer.call(ADD);
+            world.runFor(50 * MILLISECOND);
+            pause.heal();
+            for (int i = 0; i < 200 && !add.isGiven(); i++) {
+                a.running().execute(() -> a.running().node().replicas().forEach(one -> one.split(Slots.COUNT - 1)));
+                world.runFor(37 * MILLISECOND);
+            }
+            assertThat(add.isGiven()).isTrue();
+        }
+
+        @Test
         void refusedEntriesAreNotSentAgainAsFastAsTheLinkAllows() {
             startSmall();
             untilHealthy();
