@@ -8,6 +8,8 @@
 
 **Fix.** After 2.5 s with no call, that thread ends the connection, so the cluster withdraws the wait at once and holds up nobody. The client's next call makes it again.
 
+The first version ended it as after an interrupt, which made a named worker in a task lose its place. The independent test of the fixes to waits found that.
+
 **Cost.** A program that pauses for that long between two tries loses its place in line, and connects again.
 
-**Test.** `test_an_idle_client_does_not_keep_its_given_up_take`.
+**Tests.** `test_idle_takers.py`.

@@ -21,3 +21,15 @@ def test_an_idle_client_does_not_keep_its_given_up_take(run, client, calls_meanw
         assert client.queue("jobs").poll() == "first"
         client.queue("jobs").put("second")
         assert idle.queue("jobs").take() == "second"
+
+
+def test_a_named_worker_that_is_idle_in_a_task_keeps_its_place(run):
+    def body(task):
+        with pytest.raises(muster.OutcomeUnknownError):
+            worker.with_deadline(0.5).queue("hints").take()
+        time.sleep(4)
+
+    with muster.Client(namespace=run, name="worker") as worker:
+        worker.resume()
+        worker.tasks("t", 1, lease=600).run(body)
+        assert worker.counter("after").add() == 1

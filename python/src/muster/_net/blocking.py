@@ -177,10 +177,18 @@ class BlockingDriver(Driver):
             else:
                 self._act(self._catch_up, ())
             if monotonic() - stand_in.alone_since > PATIENCE and self.engine.has_given_up_wait_that_lapses():
-                self._start_over()  # The cluster withdraws the waits of a connection that has ended.
+                self._hang_up()  # The cluster withdraws the waits of a connection that has ended.
                 return
             stand_in.watched, stand_in.watched_at = Watched(self._links), self._last_turn_at
         self._stand_in = stand_in
+
+    def _hang_up(self) -> None:
+        """Only the next turn connects again."""
+        home = self.engine.home
+        if home.current is not None:
+            home.failed(home.current, "the client was idle", monotonic())
+        while home.changed:
+            self._open_or_close(home.changed.pop(0))
 
     def _submit(self, waiter: _Waiter) -> None:
         now = monotonic()
