@@ -19,7 +19,7 @@ A field that a method gives another order keeps that one. A reversed map inside 
 
 The first version walked the JDK's objects by serialization, and took any that it could not see into to refer to everything. The independent test of the clients' newest fixes showed that
 `Function.identity()` in a comparator then changed an unrelated map's order. The second JVM now opens those packages to reflection. That test also added containers inside records, and
-showed that a transient default must not be filled.
+showed that a transient default must not be filled. The independent test of the fixes to waits showed the same for a default inside a record or a map, so transient data is now left alone.
 
 **What is left.** A second instance of a lambda comparator cannot be told from another comparator, so assigning one fails its call with a clear message.
 

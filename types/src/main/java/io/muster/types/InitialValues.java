@@ -7,6 +7,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -39,9 +40,7 @@ final class InitialValues {
                     unstoredPartOf(field, constructed),
                     object -> containers.containsKey(object)
                             || constructed.getClass().isInstance(object));
-            // A transient field that is the container itself may be a default, which must stay as it is.
-            if (!reached.isEmpty()
-                    && (inOrderOfNeed.contains(field) || !containers.containsKey(field.get(constructed)))) {
+            if (!reached.isEmpty()) {
                 reached.stream()
                         .filter(containers::containsKey)
                         .map(containers::get)
@@ -55,7 +54,17 @@ final class InitialValues {
     private static @Nullable Object unstoredPartOf(Field field, Object constructed) throws IllegalAccessException {
         Object value = field.get(constructed);
         Order order = Order.of(value);
-        return Modifier.isTransient(field.getModifiers()) ? value : order == null ? null : order.comparator();
+        if (Modifier.isTransient(field.getModifiers())) {
+            return value != null && isCodeOrView(value) ? value : null; // Other data may be a default, and must stay.
+        }
+        return order == null ? null : order.comparator();
+    }
+
+    private static boolean isCodeOrView(Object value) {
+        Class<?> outer = value.getClass().getEnclosingClass();
+        return value instanceof Comparator
+                || value.getClass().isHidden()
+                || (outer != null && Map.class.isAssignableFrom(outer));
     }
 
     /** The stored fields as they are declared, except that those whose comparators read others come last. */
@@ -80,6 +89,10 @@ final class InitialValues {
             } else if (initial instanceof Map<?, ?> map && stored instanceof Map<?, ?> entries) {
                 map.clear();
                 ((Map<Object, @Nullable Object>) map).putAll(entries);
+            } else if (initial instanceof List<?> items
+                    && stored instanceof List<?> contents
+                    && items.size() == contents.size()) {
+                Collections.copy((List<@Nullable Object>) items, contents); // Its size may be fixed.
             } else if (initial instanceof Collection<?> items
                     && stored instanceof Collection<?> contents
                     && initial instanceof Set == stored instanceof Set) {

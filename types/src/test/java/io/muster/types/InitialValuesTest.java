@@ -38,6 +38,9 @@ class InitialValuesTest {
     transient List<Long> none = new ArrayList<>(); List<Long> f = none; | f = new ArrayList<>(n == 3 ? none : f); f.add(n); | 32
     record Box(List<Long> came) {} Box b = new Box(new ArrayList<>()); Set<Long> f = new TreeSet<>(Comparator.comparing(b.came()::indexOf)); | b.came().add(n); f.add(n); | 5132
     Deque<Long> d = new ArrayDeque<>(); List<Long> f = new ArrayList<>(); | d.add(n); if (d instanceof ArrayDeque) f.add(n); | 5132
+    record Box(List<Long> all) {} transient Box none = new Box(new ArrayList<>()); Box b = none; List<Long> f; | b = new Box(new ArrayList<>((n == 3 ? none : b).all())); b.all().add(n); f = b.all(); | 32
+    transient Map<String, List<Long>> presets = Map.of("a", new ArrayList<>()); List<Long> f = presets.get("a"); | f = new ArrayList<>(n == 3 ? presets.get("a") : f); f.add(n); | 32
+    List<Long> cost = Arrays.asList(new Long[6]); Set<Long> f = new TreeSet<>(Comparator.comparing(Long::intValue, Comparator.comparing(cost::get))); | cost.set((int) n, -n); f.add(n); | 5321
     Set<Long> f = new TreeSet<>(); | f = new LinkedHashSet<>(f); f.add(n); | 5132
     Set<Long> f = new TreeSet<>(Comparator.reverseOrder()); | f = n == 1 ? new TreeSet<>(List.copyOf(f)) : f; f.add(n); | 1235
     """)
