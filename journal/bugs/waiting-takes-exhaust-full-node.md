@@ -14,7 +14,7 @@ only a client's 128 oldest unacknowledged calls are refused. The others are put 
 **What else was considered.** Putting off a `take` that must wait would spare its caller the error, but each would pass through the log again and again, and no wait limit would run.
 
 **Cost.** A consumer that finds its queue empty gets `FULL` on a node that is 9% over its limit. On an overfull node, a call that is far behind a
-long wait of its own client hears nothing until there is room or its deadline passes. The bound is for each client, and does not cover
-the records of calls that free room or are withdrawn.
+long wait of its own client hears nothing until there is room or its deadline passes. The bound is for each client. The records of calls that free room or are withdrawn have
+[one of their own](freeing-records-exhaust-full-node.md).
 
 **Tests.** In `RoomTest`, `aTakeThatMustWaitNeedsRoomExceptInOldEntries` and `anOverfullNodeRecordsOnlyTheOldestRefusalsOfEachClient`.

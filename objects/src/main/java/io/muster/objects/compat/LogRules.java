@@ -159,6 +159,11 @@ public enum LogRules {
         return isSince(4);
     }
 
+    /** Before, an unnamed client's freeing calls and withdrawals were recorded however full a node was. */
+    public boolean boundsEveryRecord() {
+        return isSince(4);
+    }
+
     /** Before, an unnamed client's {@code take} could begin to wait however full a node was. */
     public boolean needsRoomToWait() {
         return isSince(4);

@@ -237,6 +237,9 @@ final class ExactlyOnce {
         CallView call = envelope.call();
         host.account.begin(call, space.overQuota, Client.bytesOfRecord(call, client == null));
         if (call.isWithdrawal()) {
+            if (!host.account.admitWithdrawal()) {
+                return false;
+            }
             host.complete(Withdrawals.resultOf(call)); // Recorded, in case an earlier copy is still on its way.
             return true;
         }

@@ -172,6 +172,12 @@ final class RoomAccount {
         }
     }
 
+    /** Returns whether the withdrawal that was begun may be recorded. If not, it has been put off. */
+    boolean admitWithdrawal() {
+        wasPutOff = mustWaitForFloor();
+        return !wasPutOff;
+    }
+
     /** As {@link ObjectHost#admitWork}. */
     RoomVerdict admitWork(Purpose purpose, long growthFootprint, long resultLength) {
         wasShort = wasPutOff = false;
@@ -369,11 +375,16 @@ final class RoomAccount {
         if (freeing) {
             // An unnamed client's records go by themselves, so its calls can always empty a node.
             return total <= room.forRecords() + (allData == 0 ? reserve / 2 : 0)
-                    || (!named && !waiting && allData == 0);
+                    || (!named && !waiting && allData == 0 && !mustWaitForFloor());
         }
         return total <= room.forRecords() - reserve / RESERVE_SHARES
                 && (allData == 0 || allData <= room.forData())
                 && !(overQuota && (named || allData > 0));
+    }
+
+    /** Such records go by themselves, but idle clients keep those of their last burst for minutes. */
+    private boolean mustWaitForFloor() {
+        return farAboveFloor && room.isPastBearing() && rules().boundsEveryRecord();
     }
 
     private long reserveBytes() {

@@ -53,6 +53,11 @@ public record Room(
         return excess > capacity / 4;
     }
 
+    /** Whether it holds more than a node ever takes from its peers, as only the records that are never refused can cause. */
+    public boolean isPastBearing() {
+        return excess > capacity / 8 * 3;
+    }
+
     /** Whether a call could get so much beside what must stay, were all else deleted. A quarter is never offered to one call. */
     public boolean couldEverGrant(long wanted, long staying) {
         return wanted <= (capacity - staying) / 4 * 3;

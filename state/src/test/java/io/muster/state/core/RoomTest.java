@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -468,6 +470,30 @@ class RoomTest {
         assertThat(group.state.view().bytes()).isLessThan(before + 20_000);
         assertThat(group.call(generated(1, 10_000).floor(9_999).call("counter", "c", "add", 1)))
                 .isEqualTo(Status.FULL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, CallHeader.WITHDRAW})
+    void theRecordsOfFreeingCallsAndWithdrawalsHaveABound(int flags) {
+        group.call(generated(2, 1).call("queue", "q", "put", 7));
+        Room overfull = new Room(0, -47 * MIB, -40 * MIB, false).withCapacity(110 * MIB);
+        allow(overfull.withExcess(42 * MIB));
+        IntFunction<Object> poll = sequence -> {
+            byte[] call =
+                    generated(1, sequence).floor(1).call("queue", "q", "poll").bytes();
+            call[0] |= (byte) flags;
+            return group.call(new CallView().wrap(call, 0, call.length));
+        };
+        long before = group.state.view().bytes();
+        List<Object> ends = IntStream.rangeClosed(1, 10_000).mapToObj(poll).toList();
+
+        assertThat(ends.indexOf(Status.LATER)).isEqualTo(128);
+        assertThat(group.state.view().bytes()).isLessThan(before + 20_000);
+        allow(overfull.withExcess(36 * MIB));
+        assertThat(poll.apply(10_000)).isEqualTo(flags == 0 ? null : Status.WITHDRAWN);
+        allow(overfull.withExcess(42 * MIB));
+        assertThat(group.call(generated(1, 10_001).floor(1).call("queue", "q", "delete")))
+                .isEqualTo(true);
     }
 
     private static float[] ones(int length) {
