@@ -1,6 +1,4 @@
-# Buffers that are each within their bound can together kill a small node
-
-This bug is still open.
+# Buffers that are each within their bound could together kill a small node
 
 **Found by** adding up the bounds for a heap of 256 MiB. Data and its reserves take 124 MiB, which leaves 132.
 
@@ -23,7 +21,7 @@ of up to 1 MiB. Send queues lie in direct memory, which [has one total](send-que
 **How it showed.** The nodes held 90 MiB. Values of 8 MB were set and read through both ports of one, beside merges, by 16 clients of each kind. That node
 died in both runs. Its heap held about twenty copies in a dozen places. Either port's writers alone left it alive.
 
-**What was tried.** Half of the copies were Redis commands, which are now [held within a total](redis-writers-kill-small-node.md). A primary also kept its last eight results
+**What was tried first.** Half of the copies were Redis commands, which are now [held within a total](redis-writers-kill-small-node.md). A primary also kept its last eight results
 whatever their size, and now keeps only what fits in two [units](../../docs/architecture.md#overload). The nodes then outlived one run of that load, and in a second, another node died.
 We added waiting contributions, small writes and a disk that hangs, for one run each:
 
@@ -35,8 +33,22 @@ We added waiting contributions, small writes and a disk that hangs, for one run 
 | 256 | 80 | 11 | 2 |
 | 512 | 215 | 11 | 0 |
 
-**What is left.** In those deaths the copies were spread over a dozen places. Every bound must let one item of any size through, or that item would wait for ever, and a
-call passes many places. One total would have to be reserved for all of a call's copies on all its replicas before it starts, and likewise for results, or calls that
-each hold a part would wait for each other. That was not built.
+**Cause.** Six heap dumps at such deaths held 204 to 229 MiB, and no two had the same mix. The largest shares beside the data were log entries (up to 31 MiB),
+results on their way to relays (42), Redis contributions (21), chunks of snapshots behind the hanging disk (19), and the working copies of each thread. Every bound
+lets one item of any size through, so smaller bounds would not have helped. A call's pieces were also one byte over 1 MiB, so each took two of the collector's regions.
 
-**Test.** `HeapBoundsTest`, which is expected to fail. It checks the sum, and not the death.
+**Fix.** `HeapMemory` is one total for a heap of under 512 MiB. It asks the collector what is in use, so that no copy is left out, and adds three times what it
+has let in during the last 0.1 s. It is asked at the five `Inflow`s by which something long enters a heap, each of which could already wait or be asked for again.
+Past five eighths of the heap, each inflow slows to a trickle, the more so the fuller the heap is. There is nothing to hold or give back, so there can be no cycle of waits. Pieces are now 1,023 KiB.
+
+With values of 11 MB beside 80 MiB, or of 8 MB beside 100 MiB through all three nodes, nodes died in three runs of three before, and in none of four afterwards.
+The margin is thin: in one of those, 223 MiB were in use after a full collection. The collections that the nodes asked for took 26 to 196 ms on a busy machine.
+
+**What else was considered.** Reserving all of a call's copies on all its replicas would be exact, but calls that each held a part would wait for each other. Stopping
+altogether at the total would deadlock an allreduce whose waiting contributions fill the heap. Holding back peers' packets would hold up the entries behind them.
+
+**Cost.** A small heap that is past the total runs full collections, for up to a tenth of its time. Long calls can then wait for seconds, in no order. This is feedback, and no
+proof that the sum holds: entries and snapshots that a follower receives are measured but not held back, nor is a client that sends bulk without asking for room.
+
+**Tests.** `BuffersIT.longWritesAndReadsOfEveryKindFitBesideTheDataOfNearlyFullNodes`, in which a node dies without the fix, and `HeapMemoryTest`. They replace
+`HeapBoundsTest`, which only added up bounds.

@@ -40,6 +40,9 @@ public record NodeSettings(
 
     private static final long ALWAYS_TAKEN_BYTES = 2 << 20;
 
+    /** With its headers, a whole mebibyte would take two of a small heap's regions. */
+    private static final int LONGEST_PIECE_BYTES = 1023 << 10;
+
     public static NodeSettings defaults(long memoryBytes) {
         return new NodeSettings(
                 Timing.DEFAULT,
@@ -61,7 +64,7 @@ public record NodeSettings(
 
     /** An entry of this size is applied off the node thread, and calls of over twice this are logged in such pieces. */
     public int pieceBytes() {
-        return Math.clamp(queuedBytes / 8, 1 << 10, 1 << 20);
+        return Math.clamp(queuedBytes / 8, 1 << 10, LONGEST_PIECE_BYTES);
     }
 
     public long halfHeapBytes() {

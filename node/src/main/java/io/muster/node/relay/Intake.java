@@ -28,6 +28,7 @@ final class Intake {
 
     private final Map<Session, Queue<Incoming>> held = new LinkedHashMap<>();
     private final Set<Session> bulkLine = new LinkedHashSet<>();
+    private final Queue<PutOff> shortOfHeap = new ArrayDeque<>();
     private final Relay relay;
     private final RelayBudget budget;
     private final Loans grants;
@@ -35,6 +36,8 @@ final class Intake {
     private final Executor relayThread;
     private long nextReassuranceAt;
     private boolean holdsCalls;
+
+    private record PutOff(Session session, int length, long until) {}
 
     private record Incoming(long requestId, boolean chained, byte[] bytes, int offset, int length) {
         static Incoming keep(long requestId, boolean chained, byte[] bytes, int offset, int length, boolean owned) {
@@ -52,7 +55,7 @@ final class Intake {
     }
 
     boolean isIdle() {
-        return held.isEmpty() && grants.isEmpty() && arrivals.isEmpty() && !holdsCalls;
+        return held.isEmpty() && grants.isEmpty() && arrivals.isEmpty() && shortOfHeap.isEmpty() && !holdsCalls;
     }
 
     boolean needsTurnAtOnce() {
@@ -89,12 +92,14 @@ final class Intake {
     /** The client has a frame of this length to send, and waits for the word. */
     void onRoomWanted(Session session, int length) {
         session.endGrant();
-        if (tryGrant(session, Math.min(length, Limits.MAX_FRAME_BYTES))) {
+        int wanted = Math.min(length, Limits.MAX_FRAME_BYTES);
+        if (tryGrant(session, wanted) && session.tryAdmit(wanted)) {
             session.grantRoom();
         } else {
+            session.endGrant();
             budget.countHeldBack();
             session.wantsRoom = true;
-            joinBulkLine(session, Math.min(length, Limits.MAX_FRAME_BYTES));
+            joinBulkLine(session, wanted);
         }
     }
 
@@ -116,6 +121,10 @@ final class Intake {
         }
         grants.collectDue(now);
         arrivals.endTurn();
+        while (!shortOfHeap.isEmpty() && shortOfHeap.element().until <= now) {
+            PutOff next = shortOfHeap.remove();
+            requestBulk(next.session, next.length);
+        }
         if (held.isEmpty()) {
             nextReassuranceAt = now + Session.REASSURE_EVERY_MILLIS / 2;
         } else if (now >= nextReassuranceAt) {
@@ -153,16 +162,25 @@ final class Intake {
 
     private void joinBulkLine(Session session, int length) {
         if (bulkLine.add(session)) {
-            long bytes = Footprint.ofArray(length);
-            request(budget.bulk, bytes, () -> onBulkGranted(session, bytes));
+            requestBulk(session, length);
         }
+    }
+
+    private void requestBulk(Session session, int length) {
+        request(budget.bulk, Footprint.ofArray(length), () -> onBulkGranted(session, length));
     }
 
     private void request(Credits credits, long bytes, Runnable granted) {
         credits.request(bytes, Fill.ALL, () -> relayThread.execute(granted));
     }
 
-    private void onBulkGranted(Session session, long bytes) {
+    private void onBulkGranted(Session session, int wanted) {
+        long bytes = Footprint.ofArray(wanted);
+        if (bulkLine.contains(session) && session.wantsRoom && !isPaused(session) && !session.tryAdmit(wanted)) {
+            budget.bulk.giveBack(bytes); // Calls that are on the heap already need it to get out.
+            shortOfHeap.add(new PutOff(session, wanted, relay.home.nowMillis() + Relay.TICK_MILLIS));
+            return;
+        }
         if (!bulkLine.remove(session)) {
             budget.bulk.giveBack(bytes);
             return;

@@ -215,6 +215,10 @@ public final class Session {
         return !closed && connection.hasRoomFor(bytes);
     }
 
+    boolean tryAdmit(int bytes) {
+        return connection.tryAdmit(bytes);
+    }
+
     boolean isClosed() {
         return closed;
     }

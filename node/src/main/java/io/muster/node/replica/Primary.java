@@ -2,6 +2,7 @@ package io.muster.node.replica;
 
 import io.muster.node.entry.CallRuns;
 import io.muster.node.entry.Commands;
+import io.muster.node.env.Inflow;
 import io.muster.node.flow.FollowerOffers;
 import io.muster.node.status.PathEvent;
 import io.muster.node.tasks.OfferedPieces;
@@ -116,8 +117,9 @@ final class Primary {
             return;
         }
         leases.catchUp();
-        boolean busy =
-                isOverloaded(length) || (kind == Envelopes.Kind.WRITES && leases.putsOffAny(bytes, offset, length));
+        boolean busy = isOverloaded(length)
+                || (kind == Envelopes.Kind.WRITES && leases.putsOffAny(bytes, offset, length))
+                || (from != services.self() && !tryAdmitToHeap(bytes, offset, length));
         long queuedBefore = queuedBytes();
         if (kind.isRead() && !busy) {
             reads.add(new Reads(leader.nextRound(), leader.readIndex(), bytes, offset, length));
@@ -274,6 +276,15 @@ final class Primary {
                 || !held.hasRoomFor(length)
                 || (length >= BULK_BYTES && !services.memory().hasRoomForBulk())
                 || (services.store().unsyncedBytes() > 4 * limit && !takesKeptRoom(length));
+    }
+
+    /** A long call travels alone, and a long run of small ones is not held back. */
+    private boolean tryAdmitToHeap(byte[] bytes, int offset, int length) {
+        if (length < BULK_BYTES) {
+            return true;
+        }
+        Envelopes run = new Envelopes().wrap(bytes, offset, length);
+        return !run.next() || services.peers().tryAdmit(Inflow.PEERS_CALL, run.end() - run.start());
     }
 
     /** Bulk of any group can keep the disk behind for ever, so a few small calls get in each time that it has worked off a backlog. */

@@ -1,5 +1,6 @@
 package io.muster.node.route;
 
+import io.muster.node.env.Inflow;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.Peers;
 import io.muster.node.wire.Envelopes;
@@ -80,7 +81,9 @@ public final class ReplyBatcher implements Replies {
         }
         SharedResults.Shared shared = sharedResults.find(result);
         if (shared == null || !shared.isKnownTo(origin)) {
-            if (sentThisTurn + backlogTo(origin) > maxBytesUnderWay || !linksHaveRoomFor(origin, result)) {
+            if (sentThisTurn + backlogTo(origin) > maxBytesUnderWay
+                    || !linksHaveRoomFor(origin, result)
+                    || (shared == null && !peers.tryAdmit(Inflow.OWN_RESULT, result.length))) {
                 batchFor(origin).add(tag, CONGESTED);
                 refusedThisTurn += result == lastRefused ? 0 : result.length; // A shared one cost nothing to make.
                 lastRefused = result;

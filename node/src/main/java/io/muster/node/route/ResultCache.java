@@ -1,5 +1,6 @@
 package io.muster.node.route;
 
+import io.muster.node.env.Inflow;
 import io.muster.node.env.NodeClock;
 import io.muster.node.link.ForwardingHeader;
 import io.muster.node.link.Junctions;
@@ -94,7 +95,8 @@ public final class ResultCache {
 
     private @Nullable Cached find(int sender, SharedReplies replies) {
         Key key = new Key(sender, replies.id());
-        if (replies.carried().hasMore()) {
+        if (replies.carried().hasMore()
+                && peers.tryAdmit(Inflow.PEERS_RESULT, replies.carried().remaining())) {
             add(key, new Cached(replies.carried(), clock.now(), new IntOpenHashSet(0)));
         }
         return leastUsedFirst.get(key);

@@ -1,5 +1,6 @@
 package io.muster.server.client;
 
+import io.muster.node.env.Inflow;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Session;
@@ -9,6 +10,7 @@ import io.muster.server.net.DirectMemory;
 import io.muster.server.net.DirectMemory.Use;
 import io.muster.server.net.FrameCredit;
 import io.muster.server.net.FrameReader;
+import io.muster.server.net.HeapMemory;
 import io.muster.server.net.SendBuffer;
 import io.muster.server.net.SharedReadBuffer;
 import io.muster.server.net.SocketWriter;
@@ -178,6 +180,11 @@ final class ClientConnection extends FrameReader implements Connection {
                 && channel().bytesBeforeWritable() <= MOST_BYTES_BEHIND
                 && memory.unsent.hasRoomFor(bytes, fill)
                 && DirectMemory.OF_NODE.hasRoomFor(bytes, Use.PUT_OFF);
+    }
+
+    @Override
+    public boolean tryAdmit(int bytes) {
+        return HeapMemory.OF_NODE.tryAdmit(Inflow.CLIENTS_CALL, bytes);
     }
 
     @Override

@@ -7,10 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
+import io.muster.client.MusterException;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Operation;
+import io.muster.protocol.Status;
 import io.muster.server.net.Address;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -47,10 +50,11 @@ class BuffersIT {
     private LocalCluster cluster;
     private Muster muster;
     private String redis;
+    private int nodes = 1;
 
     @AfterEach
     void theNodeLives() throws Exception {
-        boolean lives = cluster.node(0).isRunning();
+        boolean lives = allNodesRun();
         for (Socket socket : sockets) {
             socket.close();
         }
@@ -214,11 +218,78 @@ class BuffersIT {
         assertThat(muster.counter("calls").addAndGet(1)).isEqualTo(1);
     }
 
+    /** Each kind of client stays within the bounds of its own buffers. */
+    @Test
+    void longWritesAndReadsOfEveryKindFitBesideTheDataOfNearlyFullNodes() throws Exception {
+        nodes = 3;
+        start("");
+        byte[] value = bytesOf(11_000_000);
+        long[] vector = new long[value.length / 16];
+        Arrays.fill(vector, 1L << 40);
+        List<Callable<Object>> clients = new ArrayList<>();
+        for (String name : List.of("big0", "big1")) {
+            muster.value(name).set(value);
+            muster.call("map", "sums" + name, "merge", "k", vector);
+            byte[] set = commandThenQuit(List.of("SET", name, "x".repeat(value.length)));
+            for (int i = 0; i < 6; i++) {
+                Socket writer = connect(redis);
+                Socket reader = connect(redis);
+                clients.add(() -> {
+                    writer.getOutputStream().write(set);
+                    return assertThat(line(writer.getInputStream())).matches("\\+OK|-OOM .*");
+                });
+                clients.add(() -> {
+                    reader.getOutputStream().write(("GET " + name + "\r\n").getBytes(UTF_8));
+                    return assertThat(bulkLength(reader.getInputStream())).isEqualTo(value.length);
+                });
+                clients.add(ownClient(own -> own.value(name).set(value)));
+                clients.add(ownClient(own -> own.call("map", "sums" + name, "merge", "k", vector)));
+                clients.add(ownClient(own -> assertThat(own.value(name).get()).isNotNull()));
+            }
+        }
+        fill(44);
+        String share = "x".repeat(2_750_000);
+        for (int party = 0; party < 6; party++) {
+            List<String> words = List.of("MUSTER.CALL", "allreduce", "a", "allgather", "99", "" + party, "0", share);
+            connect(redis).getOutputStream().write(commandThenQuit(words));
+        }
+
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            List<Future<Object>> ends = clients.stream().map(threads::submit).toList();
+            while (allNodesRun() && !ends.stream().allMatch(Future::isDone)) {
+                Thread.sleep(100);
+            }
+            threads.shutdownNow();
+            assertThat(allNodesRun()).as("all nodes live").isTrue();
+            for (Future<Object> end : ends) {
+                end.get();
+            }
+        }
+    }
+
+    /** The pieces of other calls count as data, so a node may be full for a moment. */
+    private Callable<Object> ownClient(Consumer<Muster> call) {
+        return Executors.callable(() -> {
+            try (Muster own = Muster.builder()
+                    .addresses(cluster.node(0).address())
+                    .deadline(Duration.ofMinutes(2))
+                    .connect()) {
+                IntStream.range(0, 2).forEach(_ -> call.accept(own));
+            } catch (MusterException e) {
+                assertThat(e.status()).isEqualTo(Status.FULL);
+            }
+        });
+    }
+
+    private boolean allNodesRun() {
+        return IntStream.range(0, nodes).allMatch(node -> cluster.node(node).isRunning());
+    }
+
     private void start(String flags) throws Exception {
         Path folder = scratch.resolve("cluster");
         new Shell(scratch)
                 .with("MUSTER_JAVA_OPTS", "-Xms64m -Xmx256m " + flags)
-                .run("local start --nodes 1 --port", SparePorts.reserve(), "--dir", folder)
+                .run("local start --nodes", nodes, "--port", SparePorts.reserve(), "--dir", folder)
                 .succeeds();
         cluster = LocalCluster.open(folder);
         muster = cluster.client().connect();
