@@ -41,8 +41,8 @@ lets one item of any size through, so smaller bounds would not have helped. A ca
 has let in during the last 0.1 s. It is asked at the five `Inflow`s by which something long enters a heap, each of which could already wait or be asked for again.
 Past five eighths of the heap, each inflow slows to a trickle, the more so the fuller the heap is. There is nothing to hold or give back, so there can be no cycle of waits. Pieces are now 1,023 KiB.
 
-With values of 11 MB beside 80 MiB, or of 8 MB beside 100 MiB through all three nodes, nodes died in three runs of three before, and in none of four afterwards.
-The margin is thin: in one of those, 223 MiB were in use after a full collection. The collections that the nodes asked for took 26 to 196 ms on a busy machine.
+With values of 11 MB beside 80 MiB, or of 8 MB beside 100 MiB through all three nodes, nodes died in three runs of three before, and in none of five afterwards.
+The margin is thin: with the whole fix, up to 223 MiB were in use after a full collection in the one run whose log was read. The collections that the nodes asked for took 26 to 196 ms on a busy machine.
 
 **What else was considered.** Reserving all of a call's copies on all its replicas would be exact, but calls that each held a part would wait for each other. Stopping
 altogether at the total would deadlock an allreduce whose waiting contributions fill the heap. Holding back peers' packets would hold up the entries behind them.
