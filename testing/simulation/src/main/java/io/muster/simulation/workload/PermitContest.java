@@ -79,7 +79,7 @@ public final class PermitContest {
         insist(() -> auditor.muster().semaphore(name).initAsync(permits), _ -> {
             users = dice.between(2, 4);
             for (int user = 0; user < users; user++) {
-                new Run(name + "/" + user, playedOut || dice.nextBoolean()).start();
+                new Run(name + "/" + user, playedOut || dice.nextBoolean(), !playedOut || user == 0).start();
             }
         });
     }
@@ -127,14 +127,16 @@ public final class PermitContest {
         });
     }
 
-    private Round drawRound(String label, boolean named) {
+    /** Two reruns that need each other's leases rightly wait a day if both have that time to live, as a renewal gives. */
+    private Round drawRound(String label, boolean named, boolean mayLastADay) {
         long ttlMillis = dice.chance(0.3) ? dice.spread(5, 500) : dice.chance(0.3) ? LASTING.toMillis() : 0;
         boolean lasting = ttlMillis == 0 || ttlMillis == LASTING.toMillis();
+        boolean isEndless = lasting && !mayLastADay;
         return new Round(
                 new Claim(label, dice.between(1, permits), lasting, named),
-                ttlMillis,
+                isEndless ? 0 : ttlMillis,
                 dice.nextBoolean() ? dice.spread(1, 500) : 0,
-                dice.oneOf(0, 1, 2));
+                isEndless ? 0 : dice.oneOf(0, 1, 2));
     }
 
     /** One life of a user. A named one's reruns go through the same rounds from the start. */
@@ -147,12 +149,12 @@ public final class PermitContest {
         private final Client client;
         private boolean ended;
 
-        Run(String user, boolean named) {
+        Run(String user, boolean named, boolean mayLastADay) {
             this(
                     user,
                     named,
                     IntStream.range(0, dice.between(1, 4))
-                            .mapToObj(round -> drawRound(user + "/" + round, named))
+                            .mapToObj(round -> drawRound(user + "/" + round, named, mayLastADay))
                             .toList(),
                     1);
         }
