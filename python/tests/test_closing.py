@@ -31,6 +31,7 @@ def test_closing_withdraws_another_threads_take(client, run, name):
         with taker:
             eventually(lambda: has_waiter(client, queue))
         assert take.exception().status is Status.WITHDRAWN
+        assert "took the call back" in str(take.exception())
         assert isinstance(take.exception(), DidNotHappenError) == (name is None)
     assert client.queue(queue).put("job") == 1
     with muster.Client(namespace=run, name=name) as rerun:

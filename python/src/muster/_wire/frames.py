@@ -23,6 +23,8 @@ BULK_BYTES = 192 << 10
 UNRECORDED, GENERATED, STEP, POSITIONAL, AFTER_STEPS, NAMED = 0, 1, 3, 34, 35, 33
 RETRY, EXTEND, WITHDRAW, NONCE, PLACE = 4, 8, 16, 64, 128
 
+#: A named call's withdrawal has its attempt's number in place of a message.
+_ATTEMPT_BYTES = 4
 _STATUSES = {status.value: status for status in Status}
 
 
@@ -165,7 +167,10 @@ def read_result(reader: Reader, numpy: Any) -> Result:
         return Result(Status.OK, value, values.read(reader, None) if reader.has_more() else None)
     if code not in _STATUSES:
         raise MalformedError(f"unknown status {code}")
-    return Result(_STATUSES[code], reader.rest_as_text())
+    message = reader.rest_as_text()
+    if _STATUSES[code] is Status.WITHDRAWN and len(message) <= _ATTEMPT_BYTES:
+        message = "its client took the call back"
+    return Result(_STATUSES[code], message)
 
 
 @lru_cache(maxsize=1024)

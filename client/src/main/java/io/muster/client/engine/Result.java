@@ -21,6 +21,9 @@ record Result(
         this(status, value, message, null, 0);
     }
 
+    /** A named call's withdrawal has its attempt's number in place of a message. */
+    private static final int ATTEMPT_BYTES = 4;
+
     static final Result OVER_HEAP = new Result(
             Status.NO_ANSWER, null, "its result does not fit in this process's heap, which needs room for two copies");
 
@@ -35,9 +38,14 @@ record Result(
     private static Result decode(ByteReader in) {
         Status status = Status.of(in.u8());
         int bytes = in.remaining();
-        return status == Status.OK
-                ? new Result(status, Values.read(in), "", in.hasMore() ? Values.read(in) : null, bytes)
-                : new Result(status, null, new String(in.raw(in.remaining()), StandardCharsets.UTF_8));
+        if (status == Status.OK) {
+            return new Result(status, Values.read(in), "", in.hasMore() ? Values.read(in) : null, bytes);
+        }
+        String text = new String(in.raw(bytes), StandardCharsets.UTF_8);
+        return new Result(
+                status,
+                null,
+                status == Status.WITHDRAWN && bytes <= ATTEMPT_BYTES ? "its client took the call back" : text);
     }
 
     /** Whether a relay can have refused this copy and passed on another. Its limits of size are the same for all. */

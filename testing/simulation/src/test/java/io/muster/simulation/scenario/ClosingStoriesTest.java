@@ -1,6 +1,7 @@
 package io.muster.simulation.scenario;
 
 import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.CallHeader;
 import io.muster.simulation.cluster.SimulatedClient;
@@ -9,6 +10,17 @@ import org.junit.jupiter.api.Test;
 
 class ClosingStoriesTest extends Story {
     private static final String JOBS = TAG + "jobs";
+
+    @Test
+    void aNamedTakeThatClosingWithdrawsSaysSo() {
+        SimulatedClient ada = cluster.connectAs("ada", null);
+        var take = ada.muster().queue(JOBS).takeAsync();
+        world.runFor(SECOND);
+        ada.muster().close();
+        world.runFor(SECOND);
+
+        assertThat(take.exceptionNow()).hasMessageContaining("took the call back");
+    }
 
     @Test
     void anItemThatNobodyCollectedGoesToTheBackOfItsQueueThroughAFailover() {
