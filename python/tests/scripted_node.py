@@ -27,6 +27,9 @@ class Node:
         self.calls: list[tuple[int, bytes]] = []
         self.pings = 0
 
+    def keep_in_touch(self) -> None:
+        """A test takes every turn itself."""
+
     def run(self, request: Request[Any]) -> Request[Any]:
         self.engine.submit(request, self.now)
         self.turn()
