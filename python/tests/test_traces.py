@@ -23,6 +23,9 @@ class ScriptedNode:
     def __init__(self, engine, _tls):
         self.engine, self.connections, self.calls = engine, [], deque()
 
+    def keep_in_touch(self):
+        """A trace takes every turn itself."""
+
     def run(self, request):
         self.engine.submit(request, 0)
         return request
