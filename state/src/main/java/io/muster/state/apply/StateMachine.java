@@ -73,7 +73,14 @@ public final class StateMachine implements GroupState {
         staging = new Staging(types, namespaces, host, dispatcher);
         once = new ExactlyOnce(dispatcher, withdrawals, sampler);
         view = new StateReport(
-                namespaces, gate, host.account, floors, staging, sampler, new WholeReads(namespaces, extension));
+                namespaces,
+                gate,
+                host.account,
+                floors,
+                staging,
+                sampler,
+                new WholeReads(namespaces, extension),
+                new KnownCalls(namespaces, host));
     }
 
     @Override

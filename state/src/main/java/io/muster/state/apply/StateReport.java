@@ -26,7 +26,8 @@ record StateReport(
         Floors floors,
         Staging staging,
         HotSampler sampler,
-        WholeReads wholeReads)
+        WholeReads wholeReads,
+        KnownCalls known)
         implements StateView {
     @Override
     public long millisUntilDue() {
@@ -66,7 +67,7 @@ record StateReport(
 
     @Override
     public @Nullable List<List<?>> lapsesBefore(Envelope call, long callsAhead) {
-        return WaitLeases.lapsesBefore(namespaces, call, callsAhead);
+        return WaitLeases.lapsesBefore(namespaces, known, call, callsAhead);
     }
 
     @Override

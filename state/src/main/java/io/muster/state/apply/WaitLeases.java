@@ -91,7 +91,8 @@ public final class WaitLeases {
     }
 
     /** As {@code StateView.lapsesBefore}. */
-    static @Nullable List<List<?>> lapsesBefore(GroupNamespaces namespaces, Envelope envelope, long callsAhead) {
+    static @Nullable List<List<?>> lapsesBefore(
+            GroupNamespaces namespaces, KnownCalls known, Envelope envelope, long callsAhead) {
         CallView call = envelope.call();
         NamespaceState space = namespaces.find(call.namespace());
         StoredObject object = space == null ? null : space.objectOf(call, envelope.objectKey());
@@ -101,6 +102,10 @@ public final class WaitLeases {
                 || call.isWithdrawal()
                 || !(object.live instanceof LiveObject.Deferring
                         || SERVING_METHODS.contains(call.method().toString()))) {
+            return List.of();
+        }
+        // A copy of a wait serves nobody, and may be the very word that ends a doubt.
+        if (known.waiterOf(space.clients.find(envelope), envelope) != null) {
             return List.of();
         }
         // A put serves one taker, and a release may serve any number.

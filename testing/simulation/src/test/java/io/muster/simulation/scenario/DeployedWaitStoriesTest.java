@@ -4,10 +4,12 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 
+import io.muster.client.Muster;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,7 +27,8 @@ class DeployedWaitStoriesTest extends Story {
 
     @BeforeEach
     void deploy() {
-        Map<String, ?> methods = Map.of("turn", Map.of("add", "changes", "get", "reads", "take", "waits"));
+        Map<String, ?> methods =
+                Map.of("turn", Map.of("add", "changes", "get", "reads", "take", "waits"));
         cluster.operator().changeEveryGroup("deploy", List.of(1, new byte[1], methods), () -> {});
         within(MINUTE, cluster.operator()::isIdle);
         assertReturns(send(TURN), 1);
@@ -109,6 +112,27 @@ class DeployedWaitStoriesTest extends Story {
         assertReturns(client.follow(client.muster().callAsync("turn", TAG + "t", "take")), 3);
         assertReturns(client.follow(client.muster().readAsync("turn", TAG + "t", "$waits", "take")), true);
         assertReturns(client.follow(client.muster().readAsync("turn", TAG + "t", "$waits", "add")), false);
+    }
+
+    @Test
+    void aResumedWaitKeepsItsPlaceThroughAFailover() {
+        SimulatedClient client = clientOf(a);
+        Muster limited = client.muster().withWaitLimit(Duration.ofMinutes(2));
+        giveUp(limited, "take");
+        Answer first = client.follow(limited.awaitAsync("turn", TAG + "t", "take"));
+        world.runFor(SECOND);
+        waiter(c, TAKE);
+        a.crash();
+        world.runFor(2 * SECOND);
+
+        assertReturns(clientOf(c).call(TURN), 2);
+        assertReturns(first, 3);
+    }
+
+    private void giveUp(Muster view, String method) {
+        var wait = view.awaitAsync("turn", TAG + "t", method);
+        world.runFor(SECOND);
+        wait.cancel(false);
     }
 
     private SimulatedClient waiter(Machine home, ModelRequest request) {
