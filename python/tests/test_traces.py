@@ -177,3 +177,17 @@ def test_the_client_follows(trace, monkeypatch):
         else:
             named[first] = request(client, second, rest)
         node.turn()
+
+
+@pytest.mark.parametrize("type_name", ["queue", "purse"])
+def test_a_wait_that_can_lapse_is_ended_by_its_client_after_its_limit(type_name, monkeypatch):
+    """No time passes in a trace."""
+    monkeypatch.setattr("muster._session.Session.driver", lambda session: session._driver)
+    client = ScriptedClient("a:1", nodes="only-given")
+    node = client._session.driver()
+    request = client.with_wait_limit(0.05).object(type_name, "jobs").wait("take")
+    node.turn()
+    node.engine.calls.review(0.3)
+    node.turn()
+    assert [call[2] for call in node.calls] == [f"id1#1 {type_name} jobs take", f"id1#1* {type_name} jobs take"]
+    assert request.call.is_ending

@@ -157,6 +157,10 @@ class Call:
         """Whether it is an unnamed one."""
         return self.is_judged_by_result() and self.effect != "poll"
 
+    def may_lapse(self) -> bool:
+        """For a wait under a generated id."""
+        return self.is_deployed_wait() or takes(self.operation)
+
     def has_taken(self) -> bool:
         if self.progress is not None and any(takes(self.links[place].operation) for place in self.progress.results):
             return True

@@ -215,7 +215,8 @@ class RequestTracker:
         request.progress = call.progress
         call.had_longer_limit |= call.retry and call.wait_limit_at > request.wait_limit_at
         call.wait_limit_at, call.is_ending, call.ends_at = request.wait_limit_at, False, NEVER
-        if request.kind in WAITS and (call.resumed or call.is_named()) and not call.links:
+        # A wait that lapses is made again by its node, with the whole of its limit.
+        if request.kind in WAITS and (call.resumed or call.is_named() or call.may_lapse()) and not call.links:
             call.ends_at = request.wait_limit_at + _LIMIT_GRACE
         elif call.links and call.had_longer_limit and request.options.wait_limit is not None:
             further_waits = sum(link.kind in WAITS for link in call.links) - 1
@@ -323,6 +324,7 @@ class RequestTracker:
         """A named client's call keeps its recorded outcome, so the rest of the request moves on to new positions."""
         if call.identity == "generated":
             self._calls.restart(call)
+            self._tie(request, call)
             return
         call.result = result
         request.call = call.request = None

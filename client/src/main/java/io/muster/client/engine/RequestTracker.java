@@ -416,7 +416,8 @@ final class RequestTracker {
         Call call = resumed == null ? start(request, identity) : resumed;
         join(request, call);
         if (call.payload instanceof SingleOperation && request.kind.waits()) {
-            if (limit != null && (call.resumed || call.isNamed())) {
+            // A wait that lapses is made again by its node, with the whole of its limit.
+            if (limit != null && (call.resumed || call.isNamed() || call.takes())) {
                 calls.enforceLimit(call, request.waitLimitAt);
             }
         } else if (limit != null && call.hadLongerLimit && call.payload instanceof Chain) {

@@ -3,8 +3,10 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Muster;
+import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
@@ -27,8 +29,7 @@ class DeployedWaitStoriesTest extends Story {
 
     @BeforeEach
     void deploy() {
-        Map<String, ?> methods =
-                Map.of("turn", Map.of("add", "changes", "get", "reads", "take", "waits"));
+        Map<String, ?> methods = Map.of("turn", Map.of("add", "changes", "get", "reads", "take", "waits"));
         cluster.operator().changeEveryGroup("deploy", List.of(1, new byte[1], methods), () -> {});
         within(MINUTE, cluster.operator()::isIdle);
         assertReturns(send(TURN), 1);
@@ -127,6 +128,20 @@ class DeployedWaitStoriesTest extends Story {
 
         assertReturns(clientOf(c).call(TURN), 2);
         assertReturns(first, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"turn", "queue"})
+    void aWaitThatLapsedWhileItsClientWasFrozenDoesNotStartItsLimitAgain(String type) {
+        SimulatedClient client = clientOf(b);
+        Muster limited = client.muster().withWaitLimit(Duration.ofSeconds(15));
+        Answer take = client.follow(limited.awaitAsync(type, TAG + type.charAt(0), "take"));
+        assertNoAnswerFor(SECOND, take);
+        client.process().pause();
+        world.runFor(17 * SECOND);
+        client.process().resume();
+        within(2 * SECOND, take::isGiven);
+        assertThat(take.result().status()).isEqualTo(Status.WAIT_LIMIT);
     }
 
     private void giveUp(Muster view, String method) {
