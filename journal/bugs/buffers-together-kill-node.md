@@ -47,7 +47,8 @@ The margin is thin: with the whole fix, up to 223 MiB were in use after a full c
 **What else was considered.** Reserving all of a call's copies on all its replicas would be exact, but calls that each held a part would wait for each other. Stopping
 altogether at the total would deadlock an allreduce whose waiting contributions fill the heap. Holding back peers' packets would hold up the entries behind them.
 
-**Cost.** A small heap that is past the total runs full collections, for up to a tenth of its time. Long calls can then wait for seconds, in no order. This is feedback, and no
+**Cost.** A small heap that is past the total runs full collections, for up to a tenth of its time. Long calls can then wait for seconds, in no order.
+In one pair of runs on a busy machine, with values of 4 MB beside 85 MiB, 10 s took 62 writes and 746 reads, against 96 and 1,080 in an earlier build. This is feedback, and no
 proof that the sum holds: entries and snapshots that a follower receives are measured but not held back, nor is a client that sends bulk without asking for room.
 
 **Tests.** `BuffersIT.longWritesAndReadsOfEveryKindFitBesideTheDataOfNearlyFullNodes`, in which a node dies without the fix, and `HeapMemoryTest`. They replace
