@@ -410,3 +410,18 @@ def test_a_chain_is_not_answered_from_before_its_callers_step(run):
         with rerun.chain() as chain:
             seen = chain.counter("c").get()
     assert seen.result() == 5
+
+
+def test_a_step_still_counts_as_begun_after_its_run_has_resumed_again(run, client):
+    def work(resumes_again):
+        with worker(run) as me:
+            me.resume()
+            me.step("start").value("config").wait()
+            if resumes_again:
+                me.resume()
+            seen = me.counter("c").get()
+        client.counter("c").add(10)
+        return seen
+
+    client.value("config").set(1)
+    assert work(True) == work(False)

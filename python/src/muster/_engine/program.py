@@ -201,6 +201,7 @@ class ProgramOrder:
                 self._first_change = self._numbering.next_sequence() if number == 1 else 1
                 self._changed_before_resume = self._numbering.changed_objects() if number == 1 else set()
             floor = 1 if number == 1 else max(0, number - _POSITIONAL)
+            self.stray_steps.resumed()
             self._numbering = Numbering(floor, self._first_change if number == 1 else floor, self.stray_steps)
             self._carried = carried.parts_of(saved)[1]
             self._unsettled.clear()
@@ -226,6 +227,7 @@ class ProgramOrder:
         return self._numbering.positions.place(self._changed_before_resume is not None)
 
     def _follow(self, checkpoint: Call, floor: int) -> None:
+        self.stray_steps.checkpoint_begun()
         self._numbering = Numbering(floor, floor, self.stray_steps)
         self._numbering.prerequisites.add(checkpoint, [])
 

@@ -60,13 +60,31 @@ class StraySteps:
         #: The cluster may not have heard of these, and would then take any later try for the first.
         self._given_up = StepSet()
         self._by_first_stretch: dict[int, StepSet] = {}
+        #: Those since the checkpoint before the last, to which a resume goes back if the last was not saved.
+        self._recent: list[tuple[int, str, int]] = []
+        self._before_last_checkpoint = 0
+
+    def checkpoint_begun(self) -> None:
+        del self._recent[: self._before_last_checkpoint]
+        self._before_last_checkpoint = len(self._recent)
+
+    def resumed(self) -> None:
+        """The run goes back to places where it has made steps, and may pass them without making those again."""
+        for step in self._recent:
+            self._add_to_its_stretch(*step)
+        self._recent, self._before_last_checkpoint = [], 0
 
     def ended(self, step: Step, has_outcome: bool) -> None:
+        if has_outcome and step.gives_place():
+            self._recent.append((step.place, step.object_name, step.hashed))
         (self._given_up.remove if has_outcome else self._given_up.add)(step.object_name, step.hashed)
 
     def was_first_begun_at(self, step: Step, place: int) -> None:
-        self._by_first_stretch.setdefault(place >> 32, StepSet()).add(step.object_name, step.hashed)
+        self._add_to_its_stretch(place, step.object_name, step.hashed)
         step.is_from_elsewhere = True
+
+    def _add_to_its_stretch(self, place: int, name: str, hashed: int) -> None:
+        self._by_first_stretch.setdefault(place >> 32, StepSet()).add(name, hashed)
 
     def bearing_on(self, name: str, stretch: int) -> int:
         here = self._by_first_stretch.get(stretch)

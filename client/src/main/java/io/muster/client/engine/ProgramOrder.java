@@ -229,6 +229,7 @@ final class ProgramOrder {
     }
 
     private Call beginFloor(Call save, long floor) {
+        straySteps.checkpointBegun();
         numbering = new Numbering(floor, floor, straySteps);
         numbering.follow(save);
         return save;
@@ -253,6 +254,7 @@ final class ProgramOrder {
                 firstChange = number == 1 ? numbering.nextSequence() : 1;
             }
             long floor = number == 1 ? 1 : Math.max(0, number - POSITIONAL);
+            straySteps.resumed();
             numbering = new Numbering(floor, number == 1 ? firstChange : floor, straySteps);
             carried.restore(saved == null ? null : saved.get(1));
             unsettled.clear();

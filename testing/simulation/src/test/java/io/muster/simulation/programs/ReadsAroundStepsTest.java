@@ -70,6 +70,13 @@ class ReadsAroundStepsTest {
     }
 
     @Test
+    void aStepStillCountsAsBegunAfterItsRunHasResumedAgain() {
+        check("u w1 u r1 o", "u w1 r1 o");
+        check("u o w1 u o r1", "u o w1 r1");
+        check("u k s1 u r1", "u s1 r1");
+    }
+
+    @Test
     void aRerunThatRepeatsItsReadsGetsTheirResultsWhateverItsStepsDo() {
         for (int seed = 0; seed < 1000; seed++) {
             check(randomRuns(new Random(seed)));
