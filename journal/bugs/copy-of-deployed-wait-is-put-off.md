@@ -13,4 +13,4 @@ deployed wait is taken back by a copy with a limit of 0, which goes through the 
 
 **Cost.** While a group has a wait in doubt, a call that could serve a waiter costs one more look-up.
 
-**Tests.** `DeployedWaitStoriesTest.aResumedWaitKeepsItsPlaceThroughAFailover`.
+**Tests.** `DeployedWaitStoriesTest.aResumedWaitKeepsItsPlaceThroughAFailover` and `aCopyEndsItsWaitWhileAnotherIsInDoubt`.

@@ -100,6 +100,10 @@ class Call:
     had_longer_limit = False
     #: Whether its copies ask for more time than an earlier request's did.
     extends_limit = False
+    #: Whether a node has said that it was still waiting after it was last resumed, so that its answer is no older.
+    rejoined = False
+    #: Copies up to this one were sent before that.
+    resumed_after_request_id = 0
     #: Set if it is an anonymous wait at a barrier, or an `arrive`, under a generated id.
     arrival: Arrival | None = None
     #: Set while it is held as it may repeat another caller's arrival: when it is refused.
@@ -341,7 +345,7 @@ class Calls:
 
     def extend_wait(self, call: Call) -> None:
         call.extends_limit = True
-        if call.stage == "sent":
+        if call.stage == "sent" or (call.stage != "held" and call.is_deployed_wait()):
             self._send_anew(call)
 
     def end_wait(self, call: Call) -> None:

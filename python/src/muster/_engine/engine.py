@@ -177,7 +177,9 @@ class Engine:
         call = self.calls.by_request_id.get(request_id)
         if call is None or call.stage != "sent":
             return
-        if result.status >= FIRST_SEND_AGAIN:
+        if result.status is Status.PARKED:  # Its answer is still to come.
+            call.rejoined = request_id > call.resumed_after_request_id
+        elif result.status >= FIRST_SEND_AGAIN:
             call.retry |= result.status is not Status.NOT_SENT
             call.times_turned_back += 1
             self.calls.send_again_at(call, now + backoff(call.times_turned_back), now)

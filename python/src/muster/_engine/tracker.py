@@ -208,7 +208,7 @@ class RequestTracker:
             call.extends_limit = self.left_in_doubt  # A step's repeat is a new call to this client.
         elif call.resumed and (call.is_ending or now >= call.wait_limit_at):
             call.extends_limit = False  # A copy that ends the wait may be on its way.
-        elif call.may_have_happened() and request.wait_limit_at > call.wait_limit_at:
+        elif call.may_have_happened() and (request.wait_limit_at > call.wait_limit_at or call.is_deployed_wait()):
             self._calls.extend_wait(call)
 
     def _tie(self, request: Request[Any], call: Call) -> None:
@@ -406,6 +406,7 @@ class RequestTracker:
                 self._release(call.deleted_by)
             return None
         if call is not None:
+            call.rejoined, call.resumed_after_request_id = False, call.request_id
             call.resumed = True
         return call
 
@@ -467,7 +468,7 @@ class RequestTracker:
 def _came_to_nothing_for_another(call: Call, request: Request[Any], result: Result) -> bool:
     """Whether it ended at an earlier request's or run's limit, or found nothing for one, so that this one goes on."""
     if result.status is not Status.WAIT_LIMIT:
-        return call.resumed and call.is_judged_by_result() and call.took_nothing(result)
+        return call.resumed and not call.rejoined and call.is_judged_by_result() and call.took_nothing(result)
     if call.identity == "generated":
         had_own_limit = call.is_ending or (call.extends_limit and request.wait_limit_at != NEVER)
         return call.resumed and not had_own_limit

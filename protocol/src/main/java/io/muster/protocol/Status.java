@@ -47,7 +47,7 @@ public enum Status {
     LATER(65, Outcome.SEND_AGAIN),
     /** Between nodes only: the group does not own the object. */
     WRONG_GROUP(66, Outcome.SEND_AGAIN),
-    /** Between nodes only, and not the call's answer: it now waits in its object. */
+    /** Not the call's answer: it now waits in its object. A client hears it only of a deployed wait that it has resumed. */
     PARKED(67, Outcome.SEND_AGAIN),
     /** Between nodes only: a member of a combined call has not run, and its client must send it again. */
     RESEND(68, Outcome.SEND_AGAIN),

@@ -132,6 +132,12 @@ final class Call {
     /** Whether a later request than the one that began it has taken it over. */
     boolean resumed;
 
+    /** Whether a node has said that it was still waiting after it was last resumed, so that its answer is no older. */
+    boolean rejoined;
+
+    /** Copies up to this one were sent before that. */
+    long resumedAfterRequestId;
+
     boolean restarted;
 
     /** Whether its copies now take it back. */

@@ -259,6 +259,10 @@ public final class Engine {
         if (call == null || call.stage != Call.Stage.SENT) {
             return;
         }
+        if (result.status() == Status.PARKED) { // Its answer is still to come.
+            call.rejoined = requestId > call.resumedAfterRequestId;
+            return;
+        }
         shortcuts.onReply(call, now);
         boolean mayFitLater = result.equals(Result.OVER_HEAP) && ++call.timesOverHeap % FETCHES != 0;
         if (mayFitLater || result.status().outcome() == Status.Outcome.SEND_AGAIN) {

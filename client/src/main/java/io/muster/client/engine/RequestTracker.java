@@ -88,7 +88,7 @@ final class RequestTracker {
             confirmed(call.confirmation, result);
         } else if (result.status() == Status.CONFLICT && call.identity == Identity.GENERATED && !call.restarted) {
             restart(call); // A clone of this process has used the number.
-        } else if (call.resumed && call.request != null && call.tookNothing(result)) {
+        } else if (call.resumed && !call.rejoined && call.request != null && call.tookNothing(result)) {
             restart(call); // The answer may be from before this request.
         } else if (result.status() == Status.WAIT_LIMIT && call.request != null && waitsOn(call, call.request, now)) {
             waitAgain(call, call.request, result);
@@ -471,17 +471,22 @@ final class RequestTracker {
             return null;
         }
         call.resumed = true;
+        call.rejoined = false;
+        call.resumedAfterRequestId = call.requestId;
         if (call.followers.isEmpty()) { // Or a delete is ending it.
             changeLimit(call, request.waitLimitAt, now);
         }
         return call;
     }
 
-    /** If the old limit has passed, a copy that ends the wait may be on its way. */
+    /**
+     * If the old limit has passed, a copy that ends the wait may be on its way. A deployed wait is extended under any limit,
+     * to hear whether it still waits.
+     */
     private void changeLimit(Call call, long limitAt, long now) {
         if (now >= call.waitLimitAt) {
             call.extendsLimit = false;
-        } else if (limitAt > call.waitLimitAt && call.kind.waits() && call.result == null) {
+        } else if ((limitAt > call.waitLimitAt || call.isDeployedWait()) && call.kind.waits() && call.result == null) {
             call.extendsLimit = true;
             calls.sendAfresh(call);
         }

@@ -243,6 +243,11 @@ public final class Session {
         send(writeReply(out, call.requestId, bytes, offset, length));
     }
 
+    /** The call's answer is still to come. */
+    void tellMeanwhile(ClientCall call, byte[] news) {
+        send(writeReply(buffer(), call.requestId, news, 0, news.length));
+    }
+
     private void becomeShortcut() {
         if (connection.isAffordable()) {
             sendFrame(Frames.OFFER, this::writeOffer);

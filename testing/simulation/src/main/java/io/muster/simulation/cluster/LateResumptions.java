@@ -31,10 +31,15 @@ final class LateResumptions {
     void answered(byte[] frames) {
         for (ByteReader all = new ByteReader(frames); all.hasMore() && !objectsByRequestId.isEmpty(); ) {
             ByteReader in = new ByteReader(all.raw(all.i32()));
-            String object = in.u8() == Frames.REPLY ? objectsByRequestId.remove(in.varint()) : null;
+            long requestId = in.u8() == Frames.REPLY ? in.varint() : -1;
+            String object = objectsByRequestId.get(requestId);
             if (object != null) {
                 in.varint(); // The cluster time.
-                if (Status.of(in.u8()) == Status.WITHDRAWN) {
+                Status status = Status.of(in.u8());
+                if (status != Status.PARKED) {
+                    objectsByRequestId.remove(requestId);
+                }
+                if (status == Status.WITHDRAWN) {
                     onObject.accept(object);
                 }
             }

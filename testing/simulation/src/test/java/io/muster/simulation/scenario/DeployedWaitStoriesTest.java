@@ -29,7 +29,8 @@ class DeployedWaitStoriesTest extends Story {
 
     @BeforeEach
     void deploy() {
-        Map<String, ?> methods = Map.of("turn", Map.of("add", "changes", "get", "reads", "take", "waits"));
+        Map<String, ?> methods =
+                Map.of("turn", Map.of("add", "changes", "get", "reads", "take", "waits", "watch", "waits"));
         cluster.operator().changeEveryGroup("deploy", List.of(1, new byte[1], methods), () -> {});
         within(MINUTE, cluster.operator()::isIdle);
         assertReturns(send(TURN), 1);
@@ -128,6 +129,33 @@ class DeployedWaitStoriesTest extends Story {
 
         assertReturns(clientOf(c).call(TURN), 2);
         assertReturns(first, 3);
+    }
+
+    @Test
+    void aCopyEndsItsWaitWhileAnotherIsInDoubt() {
+        SimulatedClient client = clientOf(c);
+        giveUp(client.muster(), "take");
+        waiter(b, TAKE).process().pause();
+        world.runFor(3500 * MILLISECOND);
+
+        Answer take = client.follow(
+                client.muster().withWaitLimit(Duration.ofMillis(200)).awaitAsync("turn", TAG + "t", "take"));
+        within(SECOND, take::isGiven);
+        assertThat(take.result().status()).isEqualTo(Status.WAIT_LIMIT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20})
+    void aRepeatedWatchSeesAConditionThatTheNextWaiterEnds(int timesGivenUp) {
+        SimulatedClient client = clientOf(b);
+        for (int tries = 0; tries < timesGivenUp; tries++) {
+            giveUp(client.muster(), "watch");
+        }
+        Answer watch = client.follow(client.muster().awaitAsync("turn", TAG + "t", "watch"));
+        world.runFor(SECOND);
+        waiter(c, TAKE);
+        assertReturns(send(TURN), 2);
+        assertReturns(watch, 2);
     }
 
     @ParameterizedTest
