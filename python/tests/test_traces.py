@@ -191,3 +191,17 @@ def test_a_wait_that_can_lapse_is_ended_by_its_client_after_its_limit(type_name,
     node.turn()
     assert [call[2] for call in node.calls] == [f"id1#1 {type_name} jobs take", f"id1#1* {type_name} jobs take"]
     assert request.call.is_ending
+
+
+def test_a_named_clients_repeated_generic_call_has_its_own_limit(monkeypatch):
+    monkeypatch.setattr("muster._session.Session.driver", lambda session: session._driver)
+    client = ScriptedClient("a:1", name="ada", nodes="only-given")
+    node = client._session.driver()
+    first = client.with_wait_limit(0.01).object("purse", "p").call("draw", 10)
+    node.turn()
+    node.engine.tracker.give_up(first)
+    repeat = client.with_wait_limit(0.05).object("purse", "p").call("draw", 10)
+    node.turn()
+    assert repeat.call.extends_limit
+    node.engine.calls.review(0.3)
+    assert repeat.call.is_ending

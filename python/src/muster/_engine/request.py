@@ -90,6 +90,12 @@ class Request(Generic[T]):
             self._at_wait_limit = (result,)
         return self
 
+    def may_wait(self) -> bool:
+        """Whether its wait limit can matter. A named client never asks which deployed methods wait."""
+        if self.links:
+            return any(link.may_wait() for link in self.links)
+        return self.kind in WAITS or self.guessed_for is not None
+
     def as_part(self) -> Part:
         return Part(self.object_name, self.effect, self.operation, self.caller)
 

@@ -57,7 +57,7 @@ class RequestTracker:
             return
         request.deadline = self._deadline_of(request, now)
         self._calls.due_by(request.deadline)
-        if request.kind in WAITS and call.result is None:
+        if request.may_wait() and call.result is None:
             self._extend_limit(call, request, now)
         self._hand_over(request, call)
 
@@ -216,10 +216,10 @@ class RequestTracker:
         call.had_longer_limit |= call.retry and call.wait_limit_at > request.wait_limit_at
         call.wait_limit_at, call.is_ending, call.ends_at = request.wait_limit_at, False, NEVER
         # A wait that lapses is made again by its node, with the whole of its limit.
-        if request.kind in WAITS and (call.resumed or call.is_named() or call.may_lapse()) and not call.links:
+        if request.may_wait() and (call.resumed or call.is_named() or call.may_lapse()) and not call.links:
             call.ends_at = request.wait_limit_at + _LIMIT_GRACE
         elif call.links and call.had_longer_limit and request.options.wait_limit is not None:
-            further_waits = sum(link.kind in WAITS for link in call.links) - 1
+            further_waits = sum(link.may_wait() for link in call.links) - 1
             call.ends_at = request.wait_limit_at + further_waits * request.options.wait_limit + _LIMIT_GRACE
         self._calls.due_by(call.ends_at)
         call.request = request

@@ -34,6 +34,11 @@ final class ChainRequest<T> extends Request<T> {
         return links;
     }
 
+    @Override
+    boolean mayWait() {
+        return links.stream().anyMatch(Request::mayWait);
+    }
+
     /** The results are the call's, which may have been begun by an earlier request. */
     @Override
     void detachFrom(Call ended) {

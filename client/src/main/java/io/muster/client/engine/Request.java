@@ -160,6 +160,11 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
         return this;
     }
 
+    /** Whether its wait limit can matter. A named client never asks which deployed methods wait. */
+    boolean mayWait() {
+        return kind.waits() || kindIsGuessed;
+    }
+
     /** Goes under a generated id even from a named client, whose rerun must not be told the same. */
     public Request<T> outsideProgramOrder() {
         identity = Call.Identity.GENERATED;

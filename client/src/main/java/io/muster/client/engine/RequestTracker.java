@@ -415,14 +415,13 @@ final class RequestTracker {
         Call resumed = identity == Identity.GENERATED && request.isResumable() ? resume(request, now) : null;
         Call call = resumed == null ? start(request, identity) : resumed;
         join(request, call);
-        if (call.payload instanceof SingleOperation && request.kind.waits()) {
+        if (call.payload instanceof SingleOperation && request.mayWait()) {
             // A wait that lapses is made again by its node, with the whole of its limit.
             if (limit != null && (call.resumed || call.isNamed() || call.takes())) {
                 calls.enforceLimit(call, request.waitLimitAt);
             }
         } else if (limit != null && call.hadLongerLimit && call.payload instanceof Chain) {
-            double waits =
-                    request.parts().stream().filter(part -> part.kind.waits()).count();
+            double waits = request.parts().stream().filter(Request::mayWait).count();
             calls.enforceLimit(call, now + (long) Math.min(waits * Time.nanos(limit), NEVER / 2.0));
         } else if (call.payload instanceof SingleOperation && call.effect() == MethodEffect.DELETE) {
             endAbandonedWaitsBefore(call, now);
@@ -513,8 +512,8 @@ final class RequestTracker {
 
     private Call launch(Call call, Request<?> request) {
         call.extendsLimit = call.identity == Identity.EXPLICIT
-                ? leftInDoubt && call.kind.waits() // A step's repeat is a new call to this client.
-                : call.retry && call.kind.waits() && (call.extendsLimit || call.waitLimitAt < request.waitLimitAt);
+                ? leftInDoubt && request.mayWait() // A step's repeat is a new call to this client.
+                : call.retry && request.mayWait() && (call.extendsLimit || call.waitLimitAt < request.waitLimitAt);
         call.hadLongerLimit |= call.retry && call.waitLimitAt > request.waitLimitAt;
         call.waitLimitAt = request.waitLimitAt;
         call.inDoubt = false;

@@ -20,7 +20,7 @@ record TurnProgram(BooleanSupplier canRun) implements Program {
         if (method.equals("watch")) {
             return new Run(count % 2 == 0 ? Values.result(count) : null, state, true, 0);
         }
-        if (method.equals("take") && count % 2 != 0) {
+        if (method.startsWith("take") && count % 2 != 0) {
             return new Run(null, state, true, 0);
         }
         return new Run(

@@ -29,8 +29,9 @@ class DeployedWaitStoriesTest extends Story {
 
     @BeforeEach
     void deploy() {
-        Map<String, ?> methods =
-                Map.of("turn", Map.of("add", "changes", "get", "reads", "take", "waits", "watch", "waits"));
+        Map<String, ?> methods = Map.of(
+                "turn",
+                Map.of("add", "changes", "get", "reads", "take", "waits", "take-turn", "waits", "watch", "waits"));
         cluster.operator().changeEveryGroup("deploy", List.of(1, new byte[1], methods), () -> {});
         within(MINUTE, cluster.operator()::isIdle);
         assertReturns(send(TURN), 1);
@@ -170,6 +171,22 @@ class DeployedWaitStoriesTest extends Story {
         client.process().resume();
         within(2 * SECOND, take::isGiven);
         assertThat(take.result().status()).isEqualTo(Status.WAIT_LIMIT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 60})
+    void aNamedClientsRepeatedGenericCallEndsAtItsOwnLimit(int oldSeconds) {
+        SimulatedClient ada = cluster.connectAs("ada", null);
+        var first =
+                ada.muster().withWaitLimit(Duration.ofSeconds(oldSeconds)).callAsync("turn", TAG + "t", "take-turn");
+        world.runFor(SECOND);
+        first.cancel(false);
+
+        Answer repeat =
+                ada.follow(ada.muster().withWaitLimit(Duration.ofSeconds(5)).callAsync("turn", TAG + "t", "take-turn"));
+        assertNoAnswerFor(4 * SECOND, repeat);
+        within(2 * SECOND, repeat::isGiven);
+        assertThat(repeat.result().status()).isEqualTo(Status.WAIT_LIMIT);
     }
 
     private void giveUp(Muster view, String method) {
