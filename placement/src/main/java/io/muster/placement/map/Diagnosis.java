@@ -87,6 +87,12 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                     "Most of its replicas run on copied folders, which cannot vouch for each other. If you moved the nodes"
                             + " and copied their folders after they had stopped, delete the originals and run `muster trust-disk"
                             + " --all`. If the copies may be old, start the originals instead, or " + SALVAGE + ".";
+        } else if (voters.size() == 2 && copied.size() >= tooMany) {
+            disksToTrust = copied;
+            advice = addresses(copied)
+                    + " runs on a copied folder, for which one other voter cannot vouch while a third is being added. If you moved the node"
+                    + " and copied its folder after it had stopped, delete the original and run `muster trust-disk "
+                    + addresses(copied) + "`. If the copy may be old, start the original instead, or " + SALVAGE + ".";
         } else if (2 * missing == voters.size()) {
             advice = addresses(lost)
                     + " lost data, and can be refilled only while all the nodes in this group run and the"

@@ -48,6 +48,7 @@ final class DiskLosses {
     private boolean hasHarmedDiskLostData;
 
     private boolean isFounded;
+    private boolean isCalm;
     private boolean keepsRepairable;
     private boolean reserved;
     private boolean watching = true;
@@ -197,6 +198,28 @@ final class DiskLosses {
                 .forEach(cluster.operator()::trustDisk);
     }
 
+    /** By now, any node that knows of a later folder has said so. */
+    void noteLongCalm() {
+        isCalm = true;
+    }
+
+    /** One of two voters needs that if it was moved beside a learner. It is true of a node's only folder, if that lost nothing. */
+    private void vouchForMovedFolder() {
+        List<Machine> folders = cluster.machinesOf(harmed.getFirst()).stream()
+                .filter(Machine::isMember)
+                .toList();
+        if (isCalm
+                && isSmallGroupHarmed
+                && !hasHarmedDiskLostData
+                && !isSoleVoterHarmed
+                && folders.size() == 1
+                && folders.getFirst().replicas().stream()
+                        .anyMatch(
+                                replica -> replica.copied() && replica.voters().size() == 2)) {
+            cluster.operator().trustDisk(folders.getFirst());
+        }
+    }
+
     /** One that has rebooted waits for that. */
     private void vouchForSoleVoters() {
         cluster.members().stream()
@@ -266,6 +289,7 @@ final class DiskLosses {
             } else {
                 if (dice.chance(0.1)) {
                     vouchForSoundDisks(); // A node that has lost its data cannot speak for one that has rebooted.
+                    vouchForMovedFolder();
                 }
                 watchRecovery();
             }

@@ -124,6 +124,7 @@ final class Injector {
 
     void undoAll() {
         diskLosses.onceNoneIsHarmed(null);
+        world.after(10 * SECOND, diskLosses::noteLongCalm);
         while (!undos.isEmpty()) {
             undo(undos.iterator().next());
         }

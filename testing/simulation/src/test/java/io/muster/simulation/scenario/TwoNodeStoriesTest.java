@@ -53,6 +53,30 @@ class TwoNodeStoriesTest extends Story {
         assertThat(salvaged.counter(GET.name())).isEqualTo(5);
     }
 
+    /** Seed 308000452. */
+    @Test
+    void aFolderThatIsMovedBesideALearnerCountsOnTheOperatorsWord() {
+        add(5);
+        Machine newcomer = cluster.operator().join();
+        assertThat(world.runUntil(() -> !replicaOn(a).learners().isEmpty(), MINUTE))
+                .isTrue();
+        Runnable wake = newcomer.pause();
+        world.runFor(SECOND / 10);
+        b.abandon();
+        Machine moved = cluster.copyToNewMachine(b);
+        world.runFor(2 * SECOND);
+        wake.run();
+        moved.start();
+        world.runFor(10 * SECOND);
+
+        assertThat(cluster.health().stuckGroups())
+                .isNotEmpty()
+                .allMatch(stuck -> stuck.advice().contains("muster trust-disk"));
+        assertThat(cluster.operator().trustDisk(moved)).isTrue();
+        assertReturns(send(GET), 5);
+        untilHealthy();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anEmptiedFolderIsRefilledOnTheOperatorsWord(boolean preparedAgain) {
