@@ -3,6 +3,7 @@ package io.muster.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Role;
@@ -188,6 +189,31 @@ class RedisConnectionTest {
         answer(next(), Values.result("job"));
         port.waiting().incrementAndGet();
         assertThat(rest()).startsWith("$3\r\njob\r\n-OOM");
+    }
+
+    @Test
+    void aConnectionThatAwaitsItsTurnEndsOnlyOneThatStallsInIt() throws Exception {
+        send(START_OF_LONG_SET);
+        while (port.commands().hasRoomFor(44 << 20, Fill.ALL)) {
+            Thread.sleep(10);
+        }
+        try (Socket second = new Socket(client.getInetAddress(), client.getPort())) {
+            second.getOutputStream().write(START_OF_LONG_SET.getBytes(UTF_8));
+            while (channel.isActive()) {
+                assertThat(port.waiting()).hasValue(0);
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    @Test
+    void aLongCommandPassesThoseThatLieBehindWaits() throws Exception {
+        port.commands().take(24 << 20);
+        CompletableFuture<Void> sent = CompletableFuture.runAsync(() -> assertThatCode(
+                        () -> send("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$2000000\r\n" + "x".repeat(2_000_000) + "\r\n"))
+                .doesNotThrowAnyException());
+        assertThat(next().call.argumentsLength()).isGreaterThan(2_000_000);
+        sent.join();
     }
 
     @Test

@@ -58,6 +58,15 @@ final class InputCredit {
         return room;
     }
 
+    /** Between two commands, as in an open transaction, the next {@link #hold} ends the turn unless much is held. */
+    void onPause() {
+        lastHeldBytes = Long.MAX_VALUE;
+    }
+
+    boolean keepsOthersFromTurn() {
+        return hasTurn && shared.turn.hasLine();
+    }
+
     boolean hasTurn() {
         return hasTurn;
     }

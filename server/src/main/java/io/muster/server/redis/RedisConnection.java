@@ -267,7 +267,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
             port.commands().giveBack(unused);
             reservedBytes -= unused;
             input.askForTurn();
-            awaitMemory();
+            awaitMemory(false);
         }
         return room;
     }
@@ -279,7 +279,10 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
     private boolean reserveAwaitedWord() {
         long more = reservedBytes > FIRST_READS_BYTES ? 0 : countedBytes(decoder.awaitedBytes()) - reservedBytes;
         if (more > 0 && !tryAdmit(more)) {
-            awaitMemory();
+            if (conversation.isIdle() && !input.hasTurn()) {
+                input.askForTurn();
+            }
+            awaitMemory(true);
             return false;
         }
         reservedBytes += Math.max(0, more);
@@ -304,14 +307,16 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         return admitted;
     }
 
-    private void awaitMemory() {
+    /** The turn comes by itself, so only a connection that lacks more than that makes others give way. */
+    private void awaitMemory(boolean othersMustGiveWay) {
         if (!awaitsMemory) {
             awaitsMemory = true;
-            port.waiting().incrementAndGet();
+            int counted = othersMustGiveWay ? 1 : 0;
+            port.waiting().addAndGet(counted);
             thread.after(Relay.TICK_MILLIS, () -> {
                 awaitsMemory = false;
                 advance();
-                port.waiting().decrementAndGet();
+                port.waiting().addAndGet(-counted);
             });
         }
     }
@@ -377,7 +382,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         if (ending) {
             return;
         }
-        boolean inOthersWay = reservedBytes > 0 && port.waiting().get() > 0;
+        boolean inOthersWay = reservedBytes > 0 && areOthersWaiting();
         String reason = waitWatch.check(
                 channel.config().isAutoRead() && !inOthersWay, inOthersWay && reservedBytes > READ_AHEAD_BYTES);
         if (reason != null) {
@@ -386,6 +391,10 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
             watch();
         }
         advance();
+    }
+
+    private boolean areOthersWaiting() {
+        return port.waiting().get() > 0 || input.keepsOthersFromTurn();
     }
 
     /** An idle connection is not counted, so it must hold next to nothing. */
@@ -410,6 +419,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
 
     /** Covers what is held now, and keeps what has been reserved for the rest of a word. */
     private boolean reserve() {
+        if (decoder.heldBytes() + decoder.awaitedBytes() == 0 && conversation.isIdle()) {
+            input.onPause();
+        }
         input.hold(countedBytes(0), countedBytes(decoder.awaitedBytes()));
         long wanted = Math.clamp(reservedBytes, countedBytes(0), countedBytes(decoder.awaitedBytes()));
         long unsent = unsentBytes();
@@ -472,9 +484,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         boolean holdsUpReplies =
                 slowOutput.hasStalled(progress(), unsentBytes() > READ_AHEAD_BYTES) && putOff != repliesPutOffBefore;
         repliesPutOffBefore = putOff;
-        if (silence.hasStalled(progress(), true)
-                || holdsUpReplies
-                || (stalledInput && port.waiting().get() > 0)) {
+        if (silence.hasStalled(progress(), true) || holdsUpReplies || (stalledInput && areOthersWaiting())) {
             channel.close();
         } else {
             nextCheck = thread.after(CHECK_MILLIS, this::checkProgress);
