@@ -9,6 +9,7 @@
 **Fix.** After 2.5 s with no call, that thread ends the connection, so the cluster withdraws the wait at once and holds up nobody. The client's next call makes it again.
 
 The first version ended it as after an interrupt, which made a named worker in a task lose its place. The independent test of the fixes to waits found that.
+It also found that a barrier's release, which would have waited in the socket, was then lost after two minutes. So a client with any other unanswered wait only falls silent, as in 0.3.0, and can hold up a `put` for some seconds.
 
 **Cost.** A program that pauses for that long between two tries loses its place in line, and connects again.
 

@@ -33,3 +33,13 @@ def test_a_named_worker_that_is_idle_in_a_task_keeps_its_place(run):
         worker.resume()
         worker.tasks("t", 1, lease=600).run(body)
         assert worker.counter("after").add() == 1
+
+
+def test_an_idle_client_keeps_the_connection_that_will_bring_another_waits_result(run):
+    with muster.Client(namespace=run) as idle:
+        idle.queue("jobs").poll()
+        for wait in (idle.with_deadline(0.5).barrier("b", 2).wait, idle.with_deadline(0.5).queue("jobs").take):
+            with pytest.raises(muster.OutcomeUnknownError):
+                wait()
+        time.sleep(4)
+        assert idle._session.driver().engine.home.current is not None

@@ -176,8 +176,12 @@ class BlockingDriver(Driver):
                 self._act(watched.serve, (stand_in.events,))
             else:
                 self._act(self._catch_up, ())
-            if monotonic() - stand_in.alone_since > PATIENCE and self.engine.has_given_up_wait_that_lapses():
-                self._hang_up()  # The cluster withdraws the waits of a connection that has ended.
+            home = self.engine.home.current
+            is_receiving = home is not None and home.gap is not None
+            if monotonic() - stand_in.alone_since > PATIENCE and not is_receiving:
+                # The cluster withdraws such waits of a connection that has ended. Any other's result needs the socket.
+                if self.engine.awaits_only_what_lapses():
+                    self._hang_up()
                 return
             stand_in.watched, stand_in.watched_at = Watched(self._links), self._last_turn_at
         self._stand_in = stand_in
