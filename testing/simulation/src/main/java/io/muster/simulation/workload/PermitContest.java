@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class PermitContest {
     private static final String TYPE = "semaphore";
     private static final Duration LASTING = Duration.ofDays(1);
+    private static final long OUTWAITED_MILLIS = 5000;
     private static final int MOST_RUNS = 3;
     private static final Set<Status> NEVER_DESERVED =
             Set.of(Status.FAILED, Status.CONFLICT, Status.BAD_ARGUMENT, Status.DELETED, Status.SUPERSEDED);
@@ -127,16 +128,19 @@ public final class PermitContest {
         });
     }
 
-    /** Two reruns that need each other's leases rightly wait a day if both have that time to live, as a renewal gives. */
+    /** Two reruns that need each other's expiring leases rightly wait for one to expire, which must come within the run. */
     private Round drawRound(String label, boolean named, boolean mayLastADay) {
         long ttlMillis = dice.chance(0.3) ? dice.spread(5, 500) : dice.chance(0.3) ? LASTING.toMillis() : 0;
         boolean lasting = ttlMillis == 0 || ttlMillis == LASTING.toMillis();
-        boolean isEndless = lasting && !mayLastADay;
-        return new Round(
-                new Claim(label, dice.between(1, permits), lasting, named),
-                isEndless ? 0 : ttlMillis,
-                dice.nextBoolean() ? dice.spread(1, 500) : 0,
-                isEndless ? 0 : dice.oneOf(0, 1, 2));
+        int wanted = dice.between(1, permits);
+        long limitMillis = dice.nextBoolean() ? dice.spread(1, 500) : 0;
+        int renewals = dice.oneOf(0, 1, 2);
+        if (lasting && !mayLastADay && (ttlMillis > 0 || renewals > 0)) {
+            lasting = dice.nextBoolean();
+            ttlMillis = lasting ? 0 : OUTWAITED_MILLIS;
+            renewals = lasting ? 0 : renewals;
+        }
+        return new Round(new Claim(label, wanted, lasting, named), ttlMillis, limitMillis, renewals);
     }
 
     /** One life of a user. A named one's reruns go through the same rounds from the start. */
