@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The group has only A and B for voters, so each is the sole witness of the other's disk. */
 class TwoNodeStoriesTest extends Story {
@@ -51,6 +52,24 @@ class TwoNodeStoriesTest extends Story {
                 .map(machine -> machine.drive().disk().copy())
                 .toList());
         assertThat(salvaged.counter(GET.name())).isEqualTo(5);
+    }
+
+    /** Seed 114008382. */
+    @Test
+    @ExpectedToFail("the lost voter may have promoted the learner, and gone on without the survivor")
+    void aDiskThatIsLostBesideALearnerIsRefilledOnTheOperatorsWord() {
+        add(5);
+        Machine newcomer = cluster.operator().join();
+        world.runUntil(() -> !replicaOn(a).learners().isEmpty(), MINUTE);
+        Runnable wake = newcomer.pause();
+        world.runFor(SECOND / 10);
+        wipe(b);
+        wake.run();
+        b.start();
+        world.runFor(10 * SECOND);
+
+        var _ = cluster.operator().trustDisk(a);
+        assertReturns(send(GET), 5);
     }
 
     /** Seed 308000452. */
