@@ -98,7 +98,7 @@ record was made with fewer steps begun.** Only then are reads counted from the s
   answers `ELSEWHERE` to any other, and the client sends the step again with none. Such a step moves nothing.
 - That answer names the first place, and the step counts as begun when the run gets there. A first draft lacked this, and an existing test caught it: after `S! C S`, the
   run `S C R` left a record that `S! C S R` refused.
-- A step that is under way or was given up is no evidence. But it counts as begun, and one that was given up goes on counting past changes and checkpoints,
+- A step that is under way or was given up is no evidence. But it counts as begun, past changes, checkpoints and resumes, until a try has an outcome with its place checked,
   since its claim may never have arrived.
 - The two counts can now differ with timing, so a record's number holds both, and each count has a link to it.
 
@@ -118,6 +118,7 @@ record was made with fewer steps begun.** Only then are reads counted from the s
 | `R`, then `S R` with a step that is new or has overtaken the read | The present | It is the first bug's pair, call for call. |
 | `S`, then `R`, then `S R` | The present | The groups hold the same after `R1`, then `S`, then `S R2`, which is the first bug with one more kill. They share no order of events. |
 | `S' R1`, then `S' S R2`; or the same with a step that was given up in place of `S'` | The record, as in 0.3.0 | A link holds a count of steps, not their keys. |
+| `Sa R1`, then `Sb R2` | The record, as in 0.3.0 | A rerun that repeats its read after another step makes the same calls. |
 
 A rerun whose step has no outcome yet now gets a skipped read's result, as in 0.3.0. So does the third row's when the first run also made `S R2`. The second design had both right.
 

@@ -425,3 +425,28 @@ def test_a_step_still_counts_as_begun_after_its_run_has_resumed_again(run, clien
 
     client.value("config").set(1)
     assert work(True) == work(False)
+
+
+@pytest.mark.parametrize("trouble", ["overlaps", "resumes"])
+def test_a_slow_step_counts_as_begun_whatever_its_run_does_meanwhile(run, client, trouble):
+    async def work(meanwhile):
+        async def ask():
+            asked = asyncio.ensure_future(me.step("start").value("config").wait())
+            await me.counter("other").get()  # By its end the step has been sent.
+            return asked
+
+        async with muster.AsyncClient(namespace=run, name="worker") as me:
+            await me.resume()
+            config = await ask()
+            if meanwhile == "overlaps":
+                first, config = config, await ask()
+                first.cancel()
+                await asyncio.wait([first])
+            elif meanwhile == "resumes":
+                await me.resume()
+            client.value("config").set(1)
+            await config
+            client.counter("c").add(10)
+            return await me.counter("c").get()
+
+    assert asyncio.run(work(trouble)) == asyncio.run(work(None))

@@ -85,11 +85,12 @@ class Positions:
 
     def begun(self, step: Step) -> None:
         self._steps = self._steps or StepSums()
-        self._steps.begun.add(step.object_name, step.id)
+        self._steps.under_way.add(step)
 
     def ended(self, step: Step, has_outcome: bool) -> None:
         if self._steps is not None:
             self._steps.ended(step, has_outcome)
+        self._stray_steps.ended(step, has_outcome)
 
     def diverged(self, wait: bytes) -> None:
         """Runs that ended this wait in different ways share no later reads, even after equal changes."""
@@ -101,14 +102,14 @@ class Positions:
         if self._steps is None and not strays:
             return _Read(last.repeat + 1)
         sums = self._steps or StepSums()
-        begun = sums.begun.bearing_on(read.object_name) + strays
+        begun = sums.made.bearing_on(read.object_name) + strays
         own = sums.made_by(read.caller, read.object_name)
         # Only the first read after a step starts a count, which then means the same whichever threads make the reads.
         if own.latest > last.steps_made:
             prior = PriorSteps(begun, own.steps, own.hashes, 1)
         else:
             prior = last.steps._replace(begun=begun, repeat=last.steps.repeat and last.steps.repeat + 1)
-        return _Read(last.repeat + 1, prior, len(sums.made))
+        return _Read(last.repeat + 1, prior, sums.made_count)
 
     def _stretch(self) -> int:
         """Stands for the last checkpoint and change."""

@@ -102,11 +102,11 @@ class ProgramOrder:
         if request.effect in ("read", "renew") or self._task_loops & request.loops:
             return None
         step = Step(request, _hash_of_step(request), self._place_of_step())
+        self.stray_steps.begun(step)
         self._numbering.in_turn(lambda positions: positions.begun(step))
         return step
 
     def end_step(self, step: Step, has_outcome: bool) -> None:
-        self.stray_steps.ended(step, has_outcome)
         self._numbering.in_turn(lambda positions: positions.ended(step, has_outcome))
 
     def require_name(self, feature: str) -> None:
@@ -182,6 +182,7 @@ class ProgramOrder:
             self._replace_refused_checkpoint(request)
         call = self.number(request)
         if not repeated:
+            self.stray_steps.checkpoint_begun()
             self._follow(call, next_floor)
         return call
 
@@ -227,7 +228,6 @@ class ProgramOrder:
         return self._numbering.positions.place(self._changed_before_resume is not None)
 
     def _follow(self, checkpoint: Call, floor: int) -> None:
-        self.stray_steps.checkpoint_begun()
         self._numbering = Numbering(floor, floor, self.stray_steps)
         self._numbering.prerequisites.add(checkpoint, [])
 

@@ -16,6 +16,8 @@ class Step:
 
     #: Whether a node has refused to vouch that it was first begun at its place.
     is_from_elsewhere = False
+    #: Whether that node named another place.
+    has_other_place = False
 
     def __init__(self, request: Request[Any], hashed: int, place: int) -> None:
         self.hashed = hashed
@@ -57,8 +59,8 @@ class StraySteps:
     """The steps that this run has begun, and that another could take for new at a later place."""
 
     def __init__(self) -> None:
-        #: The cluster may not have heard of these, and would then take any later try for the first.
-        self._given_up = StepSet()
+        #: No try of these has had an outcome with its place checked, so a later try anywhere may pass for the first.
+        self._unplaced = StepSet()
         self._by_first_stretch: dict[int, StepSet] = {}
         #: Those since the checkpoint before the last, to which a resume goes back if the last was not saved.
         self._recent: list[tuple[int, str, int]] = []
@@ -74,13 +76,20 @@ class StraySteps:
             self._add_to_its_stretch(*step)
         self._recent, self._before_last_checkpoint = [], 0
 
-    def ended(self, step: Step, has_outcome: bool) -> None:
-        if has_outcome and step.gives_place():
+    def begun(self, step: Step) -> None:
+        self._unplaced.add(step.object_name, step.hashed)
+        if step.gives_place():
             self._recent.append((step.place, step.object_name, step.hashed))
-        (self._given_up.remove if has_outcome else self._given_up.add)(step.object_name, step.hashed)
+
+    def ended(self, step: Step, has_outcome: bool) -> None:
+        if has_outcome and (step.gives_place() or step.has_other_place):
+            self._unplaced.remove(step.object_name, step.hashed)
 
     def was_first_begun_at(self, step: Step, place: int) -> None:
-        self._add_to_its_stretch(place, step.object_name, step.hashed)
+        """A node that could not check answers with the step's own place."""
+        if place != step.place:
+            self._add_to_its_stretch(place, step.object_name, step.hashed)
+            step.has_other_place = True
         step.is_from_elsewhere = True
 
     def _add_to_its_stretch(self, place: int, name: str, hashed: int) -> None:
@@ -88,7 +97,7 @@ class StraySteps:
 
     def bearing_on(self, name: str, stretch: int) -> int:
         here = self._by_first_stretch.get(stretch)
-        return self._given_up.bearing_on(name) + (here.bearing_on(name) if here else 0)
+        return self._unplaced.bearing_on(name) + (here.bearing_on(name) if here else 0)
 
 
 class Sum(NamedTuple):
@@ -106,20 +115,21 @@ class StepSums:
     """The steps that have been begun since a change, summed up for the reads that they could alter."""
 
     def __init__(self) -> None:
-        self.begun = StepSet()
+        self.under_way: set[Step] = set()
         #: Those that have had an outcome at the place where they were first begun.
-        self.made: set[int] = set()
+        self.made = StepSet()
+        self.made_count = 0
         self._by_caller: WeakKeyDictionary[object, dict[str, Sum]] = WeakKeyDictionary()
 
     def ended(self, step: Step, has_outcome: bool) -> None:
-        if not self.begun.contains(step.object_name, step.id) or step.id in self.made:
+        if step not in self.under_way:
             return
-        if not has_outcome or step.is_from_elsewhere:
-            self.begun.remove(step.object_name, step.id)
-        elif step.gives_place():
-            self.made.add(step.id)
+        self.under_way.remove(step)
+        if has_outcome and step.gives_place() and not self.made.contains(step.object_name, step.id):
+            self.made.add(step.object_name, step.id)
+            self.made_count += 1
             # The plain hashes of keys that differ in their last digits often have equal sums.
-            one, sums = Sum((step.hashed ^ step.hashed >> 32) ** 2, 1, len(self.made)), self._of(step.caller)
+            one, sums = Sum((step.hashed ^ step.hashed >> 32) ** 2, 1, self.made_count), self._of(step.caller)
             sums[step.object_name] = sums.get(step.object_name, Sum()).plus(one)
 
     def made_by(self, caller: object, name: str) -> Sum:

@@ -124,10 +124,11 @@ final class Positions {
 
     void begun(Step step) {
         steps = steps == null ? new StepSums() : steps;
-        steps.begun.add(step.object, step.id());
+        steps.underWay.add(step);
     }
 
     void ended(Step step, boolean hasOutcome) {
+        straySteps.ended(step, hasOutcome);
         if (steps != null) {
             steps.ended(step, hasOutcome);
         }
@@ -171,7 +172,7 @@ final class Positions {
             return new Read(last.repeat + 1, PriorSteps.NONE, 0);
         }
         StepSums sums = steps == null ? new StepSums() : steps;
-        int begun = sums.begun.bearingOn(object) + strays;
+        int begun = sums.made.bearingOn(object) + strays;
         StepSums.Sum own = sums.madeBy(request.caller, object);
         // Only the first read after a step starts a count, which then means the same whichever threads make the reads.
         PriorSteps prior = own.latest() > last.stepsMade

@@ -109,12 +109,12 @@ final class ProgramOrder {
             return null;
         }
         Step step = new Step(request, placeOfStep());
+        straySteps.begun(step);
         inTurn(positions -> positions.begun(step));
         return step;
     }
 
     void endStep(Step step, boolean hasOutcome) {
-        straySteps.ended(step, hasOutcome);
         inTurn(positions -> positions.ended(step, hasOutcome));
     }
 

@@ -19,6 +19,9 @@ final class Step {
     /** Whether a node has refused to vouch that it was first begun there. */
     boolean isFromElsewhere;
 
+    /** Whether that node named another place. */
+    boolean hasOtherPlace;
+
     Step(Request<?> request, long place) {
         byte[] key = request.options.step();
         hash = Positions.hashOf(

@@ -8,10 +8,12 @@ import java.util.WeakHashMap;
 
 /** The steps that have been begun since a change, summed up for the reads that they could alter. */
 final class StepSums {
-    final StepSet begun = new StepSet();
+    final Set<Step> underWay = new HashSet<>(2);
 
     /** Those that have had an outcome at the place where they were first begun. */
-    private final Set<Long> made = new HashSet<>(2);
+    final StepSet made = new StepSet();
+
+    private int madeCount;
 
     private final Map<Object, Map<String, Sum>> byCaller = new WeakHashMap<>(1);
 
@@ -25,22 +27,17 @@ final class StepSums {
     }
 
     void ended(Step step, boolean hasOutcome) {
-        if (!begun.contains(step.object, step.id()) || made.contains(step.id())) {
-            return;
-        }
-        if (!hasOutcome || step.isFromElsewhere) {
-            begun.remove(step.object, step.id());
-        } else if (step.givesPlace()) {
-            made.add(step.id());
+        if (underWay.remove(step) && hasOutcome && step.givesPlace() && !made.contains(step.object, step.id())) {
+            made.add(step.object, step.id());
             // The plain hashes of keys that differ in their last digits often have equal sums.
             long folded = step.hash ^ (step.hash >>> Integer.SIZE);
             byCaller.computeIfAbsent(step.caller, key -> new HashMap<>(2))
-                    .merge(step.object, new Sum(folded * folded, 1, made.size()), Sum::plus);
+                    .merge(step.object, new Sum(folded * folded, 1, ++madeCount), Sum::plus);
         }
     }
 
     int madeCount() {
-        return made.size();
+        return madeCount;
     }
 
     /** Of those that could alter a read of this object. */

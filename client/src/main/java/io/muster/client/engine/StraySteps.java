@@ -7,8 +7,8 @@ import java.util.Map;
 
 /** The steps that this run has begun, and that another could take for new at a later place. A read there must count them. */
 final class StraySteps {
-    /** The cluster may not have heard of these, and would then take any later try for the first. */
-    private final StepSet givenUp = new StepSet();
+    /** No try of these has had an outcome with its place checked, so a later try anywhere may pass for the first. */
+    private final StepSet unplaced = new StepSet();
 
     private final Map<Integer, StepSet> byFirstStretch = new HashMap<>(0);
 
@@ -31,20 +31,26 @@ final class StraySteps {
         beforeLastCheckpoint = 0;
     }
 
-    void ended(Step step, boolean hasOutcome) {
-        if (hasOutcome && step.givesPlace()) {
+    void begun(Step step) {
+        unplaced.add(step.object, step.hash);
+        if (step.givesPlace()) {
             recent.add(new Placed(step.place, step.object, step.hash));
-        }
-        if (hasOutcome) {
-            givenUp.remove(step.object, step.hash);
-        } else {
-            givenUp.add(step.object, step.hash);
         }
     }
 
+    void ended(Step step, boolean hasOutcome) {
+        if (hasOutcome && (step.givesPlace() || step.hasOtherPlace)) {
+            unplaced.remove(step.object, step.hash);
+        }
+    }
+
+    /** A node that could not check answers with the step's own place. */
     void wasFirstBegunAt(Step step, long place) {
         step.isFromElsewhere = true;
-        addToItsStretch(new Placed(place, step.object, step.hash));
+        step.hasOtherPlace = place != step.place;
+        if (step.hasOtherPlace) {
+            addToItsStretch(new Placed(place, step.object, step.hash));
+        }
     }
 
     private void addToItsStretch(Placed step) {
@@ -55,6 +61,6 @@ final class StraySteps {
 
     int bearingOn(String object, int stretch) {
         StepSet here = byFirstStretch.isEmpty() ? null : byFirstStretch.get(stretch);
-        return givenUp.bearingOn(object) + (here == null ? 0 : here.bearingOn(object));
+        return unplaced.bearingOn(object) + (here == null ? 0 : here.bearingOn(object));
     }
 }

@@ -144,6 +144,14 @@ final class DirectCluster implements Replies {
         });
     }
 
+    private void applyUnclaimed(CallView call, Consumer<byte[]> answer) {
+        if (call.place() == 0) {
+            apply(call, answer);
+        } else {
+            answer.accept(Status.ELSEWHERE.result(Long.toUnsignedString(call.place())));
+        }
+    }
+
     /** One client's process. */
     final class ClientProcess implements Environment {
         final Muster muster;
@@ -154,6 +162,12 @@ final class DirectCluster implements Replies {
 
         /** The calls that are refused as a node refuses large ones, without a look at their records. */
         Predicate<CallView> findsNoRoom = _ -> false;
+
+        /** The steps that are answered as those of release 0.3.0 are when there is no room for their claims. */
+        Predicate<CallView> goesUnclaimed = _ -> false;
+
+        /** The calls that are kept from their groups for as long as this holds. */
+        Predicate<CallView> isDelayed = _ -> false;
 
         private final List<Connection> connections = new ArrayList<>();
         private boolean alive = true;
@@ -296,7 +310,13 @@ final class DirectCluster implements Replies {
 
         private void pass(CallView call, Consumer<byte[]> answer) {
             after(random.nextInt(longestDelayMillis + 1), () -> {
-                if (process.findsNoRoom.test(call)) {
+                if (process.isDelayed.test(call)) {
+                    if (process.alive) {
+                        after(1, () -> pass(call, answer));
+                    }
+                } else if (process.goesUnclaimed.test(call)) {
+                    applyUnclaimed(call, answer);
+                } else if (process.findsNoRoom.test(call)) {
                     answer.accept(Status.NO_ROOM.result("there is no room"));
                 } else {
                     claimAndApply(call, result -> relay(call, result, answer));

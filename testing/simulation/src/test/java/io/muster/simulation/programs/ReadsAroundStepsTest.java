@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Muster;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -27,6 +29,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * a step that waits for another object, and {@code c} and {@code o} change the counter and another object. After a call,
  * {@code '} puts it on a new thread, {@code ~} puts it on a pool's, {@code !} has it refused, and {@code &}
  * does not wait for it. {@code v} is a wait with no key, {@code k} saves a checkpoint, and {@code u} resumes.
+ * After a step, {@code +} gives up a first try once a second has begun, {@code ?} leaves it without a claim, and
+ * {@code -} keeps it on its way until its run is killed.
  */
 class ReadsAroundStepsTest {
     private final DirectCluster cluster = new DirectCluster(1, 1);
@@ -77,9 +81,34 @@ class ReadsAroundStepsTest {
     }
 
     @Test
+    void aStepCountsAsBegunWhileItIsUnderWay() {
+        check("u w1- u r1", "u w1 r1");
+        check("w1- o r1", "o w1 r1");
+    }
+
+    @Test
+    void theTriesOfAStepMayOverlap() {
+        checkAllPairs(List.of("w1+ r1 o", "w1 r1 o"));
+        check("r1", "s1+ r2");
+    }
+
+    @Test
+    void aStepWithoutAClaimGoesOnCountingAsBegun() {
+        check("u w1? k r1 o", "u w1 r1 o");
+        check("s1? o r1", "o s1 r1");
+    }
+
+    @Test
+    void aReadMayBeRepeatedAfterAnotherStepThanBefore() {
+        check("s1 r1", "s2 r1");
+        check("s2! r1", "s2! s1 r1");
+    }
+
+    @Test
     void aRerunThatRepeatsItsReadsGetsTheirResultsWhateverItsStepsDo() {
         for (int seed = 0; seed < 1000; seed++) {
-            check(randomRuns(new Random(seed)));
+            check(randomRuns(new Random(seed), false));
+            check(randomRuns(new Random(seed), true));
         }
     }
 
@@ -145,11 +174,25 @@ class ReadsAroundStepsTest {
         check("r1 s1' r2", "s1' r2");
     }
 
+    @Test
+    @ExpectedToFail("the rerun makes the same calls as one that repeats the read")
+    void aReadThatFollowsARefusedStepMayBeSkipped() {
+        check("s2! r1", "s2! s1 r2");
+    }
+
+    @Test
+    @ExpectedToFail("the rerun makes the same calls as one that repeats the read")
+    void aStepMayBeSkippedTogetherWithItsRead() {
+        check("s1 r1", "s2 r2");
+    }
+
     /**
      * Three runs of one program, each with steps of its own and killed anywhere. A step is always refused, or put on a new
-     * thread, where its run would otherwise pass for one that has skipped a read.
+     * thread, where its run would otherwise pass for one that has skipped a read. Troubled runs also resume again anywhere,
+     * and have steps that overlap, get no claim or never arrive.
      */
-    private static String[] randomRuns(Random random) {
+    private static String[] randomRuns(Random random, boolean isTroubled) {
+        String ways = "||||'|~|!|&" + (isTroubled ? "|+|+|?|-" : "");
         List<String> program = IntStream.range(0, 10)
                 .mapToObj(at -> oneOf(random, "r|r|r|r|r|c|o|v|k") + at)
                 .toList();
@@ -164,9 +207,9 @@ class ReadsAroundStepsTest {
                     String step = oneOf(random, "s1|s2|s3|w1|w2");
                     boolean isInDoubt = firstPlaces.getOrDefault(step, place) == place
                             && overtakesRead(step, program.subList(at, program.size()), begunBeforeRead);
-                    String how = oneOf(random, isInDoubt ? "'|!" : "||||'|~|!|&");
+                    String how = oneOf(random, isInDoubt ? "'|!" : ways);
                     begun.add(step);
-                    if (!how.equals("!")) {
+                    if (!how.matches("[!?-]")) {
                         firstPlaces.putIfAbsent(step, place);
                     }
                     // An add that is not waited for would leave the present value open.
@@ -179,6 +222,11 @@ class ReadsAroundStepsTest {
                 } else {
                     place = at + 1;
                     saved = call.startsWith("k") ? place : saved;
+                }
+                if (isTroubled && random.nextInt(8) == 0) {
+                    calls.append(" u");
+                    place = saved;
+                    at = saved - 1;
                 }
             }
             runs[run] = calls.toString();
@@ -243,14 +291,27 @@ class ReadsAroundStepsTest {
         cluster.resultOf(driver.value("ready").setAsync(1));
         for (String run : runs) {
             DirectCluster.ClientProcess process = cluster.start(name);
+            IdentityHashMap<CallView, Boolean> delayed = new IdentityHashMap<>();
             for (String call : List.of(run.split(" "))) {
                 String label = call.replaceAll("\\W", "");
                 long present = cluster.resultOf(driver.counter("total").incrementAndGetAsync());
                 process.findsNoRoom = sent -> call.contains("!") && sent.kind() == CallHeader.STEP;
-                CompletableFuture<?> made = CompletableFuture.supplyAsync(
-                                () -> make(process.muster, label), threadOf(call))
-                        .join();
-                if (call.contains("&")) {
+                process.goesUnclaimed = sent -> call.contains("?") && sent.kind() == CallHeader.STEP;
+                process.isDelayed = sent -> delayed.computeIfAbsent(
+                        sent,
+                        _ -> call.contains("-")
+                                && sent.kind() == CallHeader.STEP
+                                && sent.step().toString().equals(label));
+                CompletableFuture<?> made = begin(process, label, call);
+                if (call.contains("+")) {
+                    CompletableFuture<?> first = made;
+                    made = begin(process, label, call);
+                    assertThat(first.cancel(false)).isTrue();
+                }
+                if (call.contains("-")) {
+                    cluster.runFor(10);
+                }
+                if (call.contains("&") || call.contains("-")) {
                     continue;
                 }
                 cluster.runUntil(made::isDone);
@@ -263,6 +324,11 @@ class ReadsAroundStepsTest {
             }
             process.kill();
         }
+    }
+
+    private CompletableFuture<?> begin(DirectCluster.ClientProcess process, String label, String call) {
+        return CompletableFuture.supplyAsync(() -> make(process.muster, label), threadOf(call))
+                .join();
     }
 
     private Executor threadOf(String call) {
