@@ -169,7 +169,9 @@ final class Recovery {
     private static RecoveryResponse moreUseful(RecoveryResponse old, RecoveryResponse fresh) {
         int gain = fresh.standing().compareTo(old.standing());
         boolean isGone = fresh.standing() == Trust.LOST; // What it had can no longer be copied from it.
-        return isGone || gain > 0 || (gain == 0 && fresh.last().isBefore(old.last())) ? fresh : old;
+        // A witness that had yet to apply its group's split had nothing to copy from.
+        boolean isBetterTarget = fresh.last().isBefore(old.last()) || old.last().isBefore(LogPosition.BIRTH);
+        return isGone || gain > 0 || (gain == 0 && isBetterTarget) ? fresh : old;
     }
 
     private void copyFrom(int node) {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -94,6 +95,7 @@ final class FakeGroup {
         Membership removedBy;
         boolean superseded;
         Set<Integer> excused;
+        Consumer<RaftMessage> onSend = _ -> {};
         private HardState hardState = HardState.FOUNDED;
         private List<Entry> entries = new ArrayList<>();
         private long lineage;
@@ -198,6 +200,7 @@ final class FakeGroup {
         public void send(int node, RaftMessage message) {
             ByteWriter out = new ByteWriter();
             MessageCodec.write(out, message);
+            onSend.accept(message);
             inFlight.add(new Letter(id, node, out.toArray()));
         }
 
