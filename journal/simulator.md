@@ -211,3 +211,33 @@ The simulator drew three cases that no run could pass. One was [a bug](bugs/lone
 **One of two voters loses its disk beside a learner.** Half is no minority. The lost voter may have promoted the learner and gone on without the survivor, so the survivor's word is not enough.
 We weighed asking the learner too, and did not build it. A learner that is still being filled looks like one that was promoted and then lost its disk, so it could answer only in the moment before its promotion.
 The simulated operator now salvages, as `status` says, and the salvage must give every slot. That holds only if the disk really lost data. A folder that was merely refused must still recover, which is how 301010192 failed.
+
+## The campaigns from seed 300,000,000
+
+No build has yet passed 100,000 seeds. These ran at the lowest priority on a busy machine, and each range was stopped for newer code. All are plain seeds, with no gaps except in the second row.
+That took only the seeds of 14,697 which draw one or two nodes, little memory or a restore.
+
+| Commit | First seed | Seeds | Failed |
+|---|---|---|---|
+| 7c143c07 | 300,000,000 | 1,883 | 0 |
+| Just before f58421e6 | 301,000,000 | 4,509 | 2, and one unfinished |
+| 9627c447 | 302,000,000 | 5,632 | 0 |
+| ac101329 | 303,000,000 | 8,266 | 2 |
+| 803f67d0 | 304,000,000 | 18,242 | 0 |
+| 53503a6a | 305,000,000 | 18,837 | 1 |
+| b4c5cb00 | 306,000,000 | 6,017 | 1 |
+| 417945e5 | 307,000,000 | 8,623 | 0 |
+| 673be3c7 | 308,000,000 | 6,593 | 1 |
+| 2fb343b6 | 309,000,000 | 6,017 | 2 |
+
+| Seeds | Cause |
+|---|---|
+| 309003125 | Fixed: [a witness's answer from before a split was kept for ever](bugs/empty-witness-answer-kept-for-ever.md). |
+| 308000452 | Fixed: [a voter that was moved beside a learner could not be vouched for](bugs/moved-voter-beside-a-learner-gets-no-advice.md). |
+| 301010192 | Fixed: [a newcomer recorded a stray newcomer](bugs/newcomer-records-a-stray-newcomer.md). |
+| 303003688, 303004646 | Fixed. The first fix for 301010192 had caused them. |
+| 305009589 | The check's, mended: [a resumed arrival was taken for a new one](bugs/left-over-arrival-checked-as-new.md). |
+| 306001746 | Two reruns waited for each other's leases of a day, which is the cost of [lending none that will expire](bugs/loan-of-a-lease-in-use.md). It passes without that rule. Only one user of a contest that is played out now has such leases. |
+| 301012170 | The simulator's. A restore sent whole batches to 32 parts through a queue of 614 bytes, and ends at 241 s. Such a restore now has time for as long as it advances. |
+| 301008821, unfinished | The simulator's. Workers that were run twice multiplied while a full cluster waited for room. Mishaps now end after 1,000 runs, and it passes at 56 s. |
+| 309005333 | **Open, and not fully traced.** In a healthy cluster with slow disks and queues of 593 bytes, a run of tasks had not ended after three minutes. Writes were still being staged and applied, and workers kept reconnecting. |
