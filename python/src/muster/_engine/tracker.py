@@ -90,8 +90,7 @@ class RequestTracker:
     def answered(self, call: Call, result: Result) -> None:
         if call.as_step is not None and result.status is Status.ELSEWHERE:
             self.program.stray_steps.was_first_begun_at(call.as_step, int(result.value))
-            self._calls.hold(call)
-            self._calls.release(call)
+            self._calls.send_again_at(call, 0, 0)  # That copy never reached its group.
         elif call.withdrawing:
             self._withdrawal_answered(call, result)
         elif call.resumed and result.status is Status.WITHDRAWN:  # Its old limit had passed.

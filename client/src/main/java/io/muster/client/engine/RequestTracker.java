@@ -67,8 +67,7 @@ final class RequestTracker {
     void answered(Call call, Result result, long now) {
         if (result.status() == Status.ELSEWHERE && call.asStep != null) {
             program.straySteps.wasFirstBegunAt(call.asStep, Long.parseUnsignedLong(result.message()));
-            calls.hold(call);
-            calls.release(call);
+            calls.sendAgainAfter(call, 0, now); // That copy never reached its group.
         } else if (call.withdrawing) {
             withdrawalAnswered(call, result);
         } else if (call.resumed && result.status() == Status.WITHDRAWN) { // Its old limit had passed.
