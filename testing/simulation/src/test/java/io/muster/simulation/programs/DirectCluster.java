@@ -6,6 +6,7 @@ import io.muster.client.engine.Environment;
 import io.muster.client.engine.Link;
 import io.muster.node.relay.NumberClaims;
 import io.muster.objects.BuiltInTypes;
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -18,6 +19,7 @@ import io.muster.state.GroupStates;
 import io.muster.state.api.GroupState;
 import io.muster.state.apply.Fences;
 import io.muster.state.core.Replies;
+import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;
 import java.nio.charset.StandardCharsets;
@@ -74,6 +76,10 @@ final class DirectCluster implements Replies {
 
     ClientProcess start(@Nullable String clientName) {
         return new ClientProcess(clientName);
+    }
+
+    void applyUnder(LogRules rules) {
+        groups.forEach(group -> group.allow(Room.UNLIMITED.under(rules)));
     }
 
     void after(long millis, Runnable action) {

@@ -3,12 +3,17 @@ package io.muster.simulation.programs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Muster;
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Generated programs of chains, steps, limits, leases and refusals are killed at every call, and run again with each
@@ -51,6 +56,34 @@ class RerunsTest {
             }
         }
         assertThat(checkpointsAfterNoRoom).isGreaterThan(PROGRAMS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "release 0.3.0 let a call that never began move the anchor",
+            withExceptions = AssertionError.class)
+    void aReadThatFollowedABrokenChainSurvivesAnUpgrade() {
+        DirectCluster cluster = new DirectCluster(1, 1);
+        Duration limit = Duration.ofMillis(50);
+        cluster.applyUnder(LogRules.VERSION_3);
+        // These reach the groups as that release's chain did: the second call has a position, but never arrives.
+        DirectCluster.ClientProcess old = cluster.start("ada");
+        cluster.runUntil(old.muster.withWaitLimit(limit).value("go").awaitAsync()::isCompletedExceptionally);
+        old.isDelayed = CallView::isChange;
+        var _ = old.muster.counter("on-time").incrementAndGetAsync();
+        long first = cluster.resultOf(old.muster.counter("shard").getAsync());
+        old.kill();
+
+        cluster.applyUnder(LogRules.CURRENT);
+        cluster.resultOf(cluster.start(null).muster.counter("shard").incrementAndGetAsync());
+        Muster rerun = cluster.start("ada").muster;
+        CompletableFuture<Long> chain = rerun.withWaitLimit(limit).chainAsync(next -> {
+            var _ = next.value("go").awaitAsync();
+            return next.counter("on-time").incrementAndGetAsync();
+        });
+        cluster.runUntil(chain::isCompletedExceptionally);
+
+        assertThat(cluster.resultOf(rerun.counter("shard").getAsync())).isEqualTo(first);
     }
 
     private final class Trial {
