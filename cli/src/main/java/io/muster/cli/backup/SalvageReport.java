@@ -17,6 +17,7 @@ record SalvageReport(SalvageFindings findings) {
         List<Range> lost = groupsWith(Verdict.NO_COPY);
         List<Range> old = groupsWith(Verdict.PERHAPS_OLD);
         List<Range> disputed = groupsWith(Verdict.DISPUTED);
+        List<Range> unsure = groupsWith(Verdict.UNSURE);
         Range directory = findings.ranges().getLast();
         if (!lost.isEmpty()) {
             lines.add("Missing: no folder has a copy of " + describe(lost)
@@ -30,6 +31,11 @@ record SalvageReport(SalvageFindings findings) {
             lines.add(
                     "May be missing: acknowledged calls in " + describe(disputed) + ", whose replicas have differed.");
         }
+        if (!unsure.isEmpty()) {
+            lines.add(
+                    "May be missing: acknowledged calls in " + describe(unsure)
+                            + ", where an earlier release's log does not show which calls it means. Prefer a backup that it took.");
+        }
         if (directory.verdict() == Verdict.NO_COPY) {
             lines.add("Missing: the directory, which has the namespaces' names and times to live."
                     + whereElse(List.of(directory)));
@@ -42,7 +48,7 @@ record SalvageReport(SalvageFindings findings) {
                     + String.join(", ", findings.renamedNamespaces()) + ".");
         }
         lines.add(
-                lost.isEmpty() && old.isEmpty() && disputed.isEmpty()
+                lost.isEmpty() && old.isEmpty() && disputed.isEmpty() && unsure.isEmpty()
                         ? "No acknowledged call to an object is missing, if these are the folders that the nodes last ran on."
                         : "Start unfinished runs afresh: a missing call can run again, and a checkpoint can be ahead of the objects.");
         lines.add("A call that got no answer is either in the backup, with its record, or not at all.");

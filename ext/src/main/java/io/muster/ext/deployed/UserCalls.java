@@ -15,6 +15,7 @@ import io.muster.state.apply.CallHook;
 import io.muster.state.apply.Dispatcher;
 import io.muster.state.apply.ObjectHost;
 import io.muster.state.core.Bytes;
+import io.muster.state.core.OldNumbers;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
@@ -307,11 +308,15 @@ public class UserCalls implements CallHook {
                 continue;
             }
             Address address = new Address(generation, new Bytes(outcomes.blob()));
-            UserOutcome outcome = UserOutcome.read(outcomes);
+            UserOutcome logged = UserOutcome.read(outcomes);
             StoredObject stored = mayChange ? find(address) : null;
             if (stored != null && stored.live instanceof UserObject object) {
                 UserType code = deployments.named(object.typeName());
-                if (outcome.fits(object, code)) {
+                long id = OldNumbers.idOf(generation, address.key());
+                UserOutcome outcome = host.rules().alignsNumbers()
+                        ? (logged.fits(object, code) ? logged : null)
+                        : new OldOutcome(logged, object, code, namespaces.clocks.oldNumbers, id).translate();
+                if (outcome != null) {
                     if (host.rules().hasCheckableOutcomes()) {
                         check(outcome, object, code);
                     }

@@ -98,6 +98,10 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
         return calls == null ? List.of() : calls.alike.values();
     }
 
+    NavigableSet<Long> numbers() {
+        return calls().requests.navigableKeySet();
+    }
+
     boolean has(long number) {
         return calls != null && calls.requests.containsKey(number);
     }
@@ -151,7 +155,7 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
     }
 
     public void apply(UserOutcome outcome, Context context) {
-        revision++;
+        revision = outcome.revision() + 1;
         state = Objects.requireNonNullElse(outcome.state(), state);
         triedThrough = outcome.triedThrough();
         triedWith = outcome.stamp();

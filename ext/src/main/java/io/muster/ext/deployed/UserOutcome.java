@@ -50,8 +50,10 @@ public record UserOutcome(long revision, long stamp, List<Ending> endings, byte 
 
     /** False if a deploy, a withdrawal, a delete or another outcome got into the log first. */
     public boolean fits(UserObject object, UserType code) {
-        return revision == object.revision()
-                && stamp == code.stamp()
-                && endings.stream().allMatch(ending -> object.has(ending.call));
+        return revision == object.revision() && stamp == code.stamp() && endsOnlyCallsOf(object);
+    }
+
+    boolean endsOnlyCallsOf(UserObject object) {
+        return endings.stream().allMatch(ending -> object.has(ending.call));
     }
 }

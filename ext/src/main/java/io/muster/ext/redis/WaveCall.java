@@ -115,13 +115,17 @@ public final class WaveCall {
         if (places != steps.size() || places > Wave.MOST_COMMANDS || content.length > Wave.MOST_BYTES) {
             throw new MalformedException("bad commands");
         }
+        long id = GroupState.holdId(wave.id(), slot);
+        if (!group.host.rules().holdsByDataBytes() && group.foreseenHolds.containsKey(id)) {
+            group.namespaces.clocks.oldNumbers.noteHold(group.namespaces.clocks.nextNumber);
+        }
         if (full || space.room.isLocked(slot)) {
             return false;
         }
         if (group.host.rules().holdsByDataBytes()) {
             return haveShortReplies(steps, object -> object.live.dataBytes()) && reservesRoom(steps) && lock(content);
         }
-        HoldEvidence evidence = group.foreseenHolds.getOrDefault(GroupState.holdId(wave.id(), slot), HoldEvidence.NONE);
+        HoldEvidence evidence = group.foreseenHolds.getOrDefault(id, HoldEvidence.NONE);
         return (evidence == HoldEvidence.GRANTED || haveShortReplies(steps, object -> oldEstimate(object, evidence)))
                 && lock(content);
     }

@@ -104,7 +104,7 @@ public final class Salvage {
                 reconciliation.noteNamespacesOf(state);
             }
             sink.accept(state);
-            ranges.add(judge(start, end, best));
+            ranges.add(judge(start, end, best, Reconciliation.restsOnGuess(state)));
         }
         return new SalvageFindings(map, remarks, ranges, renamed);
     }
@@ -201,7 +201,7 @@ public final class Salvage {
     }
 
     /** A call that came after the best copy, or a change of members, would be on one of any majority of its voters. */
-    private Range judge(int start, int end, @Nullable Copy best) {
+    private Range judge(int start, int end, @Nullable Copy best, boolean restsOnGuess) {
         List<Integer> planned = start == Slots.DIRECTORY
                 ? map.nodesOf(start)
                 : map.groupOwning(start).nodes();
@@ -218,6 +218,9 @@ public final class Salvage {
                 || end != best.end()
                 || map.groups().stream().anyMatch(group -> start < group.id() && group.id() < end);
         boolean whole = !splitSince && 2 * witnesses > best.voters().size();
+        if (whole && restsOnGuess) {
+            return new Range(start, end, Verdict.UNSURE, List.of());
+        }
         NavigableSet<Integer> absent = new TreeSet<>(best.voters());
         absent.addAll(planned);
         absent.removeIf(node -> hasAllOf(node, best.group()));

@@ -16,6 +16,7 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.state.compat.LegacyEntryBudget;
 import io.muster.state.core.GroupClocks;
+import io.muster.state.core.OldNumbers;
 import io.muster.state.core.Replies;
 import io.muster.state.namespace.Alarm;
 import io.muster.state.namespace.NamespaceState;
@@ -258,6 +259,11 @@ public final class ObjectHost implements Invocation {
     }
 
     public void delete(NamespaceState in, long targetKey, StoredObject target, Replies to) {
+        if (target.live instanceof StagedWrites piece) {
+            clocks.oldNumbers.noteGone(OldNumbers.idOf(in.generation, targetKey), piece.ticket);
+        } else if (target.waits != null && target.live instanceof LiveObject.Deferring) {
+            clocks.oldNumbers.noteGone(OldNumbers.idOf(in.generation, targetKey), OldNumbers.NO_TICKET);
+        }
         enter(in, targetKey, target, to);
         wakeAll(Status.DELETED.result("the object was deleted"));
         wakeAt(-1);
@@ -522,6 +528,7 @@ public final class ObjectHost implements Invocation {
     }
 
     private void record(Waiter waiter, byte[] answer) {
+        clocks.oldNumbers.noteEndOfWait(OldNumbers.idOf(space().generation, key), clocks.now);
         if (waiter.client != null) {
             space().clients.released(waiter.client, waiter.sequence, answer, scratch);
         } else {

@@ -17,6 +17,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.AbandonedBatch;
 import io.muster.state.apply.StagedWrites.Write;
+import io.muster.state.core.OldNumbers;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.namespace.GroupNamespaces;
@@ -135,10 +136,14 @@ public final class Staging {
                 return staged == null ? Status.WRONG_TYPE.result("the name is taken") : tell(others, staged, replies);
             }
             if (found == null || staged == null) {
+                if (call.method().is(APPLY_BYTES) && !host.rules().alignsNumbers()) {
+                    namespaces.clocks.oldNumbers.noteAbsent(
+                            OldNumbers.idOf(space.generation, key), arguments.integer("TICKET"));
+                }
                 return CommonResults.NULL;
             }
             if (call.method().is(APPLY_BYTES)) {
-                if (staged.ticket == arguments.integer("TICKET")) {
+                if (isMeant(space, key, found, arguments.integer("TICKET"))) {
                     return apply(space, key, found, replies);
                 }
                 wrongTickets++;
@@ -154,6 +159,25 @@ public final class Staging {
             host.account.cancel();
             host.letGo();
         }
+    }
+
+    /** A piece that an old entry means takes that entry's ticket, since its set knows it by that. */
+    private boolean isMeant(NamespaceState space, long key, StoredObject piece, long ticket) {
+        StagedWrites staged = (StagedWrites) piece.live;
+        if (host.rules().alignsNumbers()) {
+            return staged.ticket == ticket;
+        }
+        OldNumbers numbers = namespaces.clocks.oldNumbers;
+        long id = OldNumbers.idOf(space.generation, key);
+        if (numbers.meansPiece(id, staged.ticket, ticket)) {
+            namespaces.snapshots.beforeChange(space.generation, piece);
+            staged.ticket = ticket;
+            return true;
+        }
+        if (!numbers.wasUsed(id, ticket)) {
+            numbers.noteGuess(id);
+        }
+        return false;
     }
 
     /** Returns OTHERS. */
@@ -199,6 +223,9 @@ public final class Staging {
     }
 
     private void add(NamespaceState space, long key, StoredObject object) {
+        if (namespaces.clocks.oldNumbers.doubts(namespaces.clocks.nextNumber)) {
+            namespaces.clocks.oldNumbers.awaitConfirmation(OldNumbers.idOf(space.generation, key));
+        }
         ((StagedWrites) object.live).ticket = namespaces.clocks.nextNumber++;
         namespaces.snapshots.markNew(object);
         space.objects.add(key, object);

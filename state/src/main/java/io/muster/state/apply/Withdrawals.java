@@ -7,6 +7,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.core.OldNumbers;
 import io.muster.state.core.Replies;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
@@ -114,7 +115,7 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
                     && Values.read(in) instanceof Long key
                     && Values.read(in) instanceof byte[] name
                     && Values.read(in) instanceof long[] numbers) {
-                lapse(generation, key, name, numbers, new AskingAgain(replies));
+                lapse(generation, key, name, numbers, !host.rules().alignsNumbers(), new AskingAgain(replies));
                 return Values.result(true);
             }
             return Status.BAD_ARGUMENT.result("bad arguments for '" + LAPSE + "'");
@@ -129,16 +130,20 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
                 .filter(waiter -> waiter.client == gone.client)
                 .mapToLong(waiter -> waiter.number)
                 .toArray();
-        lapse(space.generation, gone.waits.key, gone.waits.object.name, numbers, new AskingAgain(replies));
+        lapse(space.generation, gone.waits.key, gone.waits.object.name, numbers, false, new AskingAgain(replies));
     }
 
     /** The last goes first, or its turn for a semaphore's permits could come as those before it leave. */
-    private void lapse(long generation, long key, byte[] name, long[] numbers, Replies replies) {
+    private void lapse(long generation, long key, byte[] name, long[] named, boolean areOld, Replies replies) {
         if (namespaces.find(generation) == null || namespaces.refusal(generation) != null) {
             return;
         }
         NamespaceState space = namespaces.change(generation);
         StoredObject object = space.objects.find(key, name, 0, name.length);
+        long[] numbers = areOld && object != null && object.waits != null
+                ? new OldLapse(named, object.waits, namespaces.clocks.oldNumbers, OldNumbers.idOf(generation, key))
+                        .translate(namespaces.clocks.now)
+                : named;
         for (int i = numbers.length - 1; i >= 0 && object != null && object.waits != null; i--) {
             Waiter waiter = object.waits.find(numbers[i]);
             if (waiter != null && waiter.client != null && !mayYetRun(waiter)) {

@@ -46,6 +46,8 @@ public final class GroupClocks {
     /** Whether a call has taken {@link #charged} past its entry's ceiling, and no ceiling has been seen to cover it. */
     public boolean overdrawn;
 
+    public OldNumbers oldNumbers = new OldNumbers();
+
     public GroupClocks(long forgetAfterMillis) {
         this.forgetAfterMillis = forgetAfterMillis;
     }
@@ -77,6 +79,7 @@ public final class GroupClocks {
         copy.charged = charged;
         copy.faults = faults;
         copy.overdrawn = overdrawn;
+        copy.oldNumbers = oldNumbers.copy();
         return copy;
     }
 
@@ -95,6 +98,7 @@ public final class GroupClocks {
     /** Entries name tickets and waiters by number, so replicas that an earlier release left apart must count alike again. */
     public void alignNumbers() {
         nextNumber = Math.max(nextNumber, FIRST_ALIGNED_NUMBER + now * ALIGNED_NUMBERS_PER_MILLI);
+        oldNumbers.endDoubt();
     }
 
     public boolean areNumbersAligned() {

@@ -17,6 +17,11 @@ public final class Reconciliation {
     private final NavigableSet<Long> used = new TreeSet<>();
     private final NavigableSet<Long> retired = new TreeSet<>();
 
+    /** Whether the replay that gave this state could not tell what some entry of an earlier release meant. */
+    public static boolean restsOnGuess(GroupState state) {
+        return ((StateMachine) state).namespaces().clocks.oldNumbers.isUnsureOf(state.start(), state.end());
+    }
+
     public void noteTypesOf(GroupState state) {
         for (StoredType type : ((StateMachine) state).types().stored().values()) {
             newestTypes.merge(type.name(), type, (known, other) -> other.supersedes(known) ? other : known);

@@ -9,6 +9,7 @@ import io.muster.ext.redis.RedisScript;
 import io.muster.ext.redis.Wave;
 import io.muster.node.entry.Commands;
 import io.muster.node.identity.GroupRecord;
+import io.muster.node.salvage.SalvageFindings.Verdict;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -183,6 +184,58 @@ class OldPipelinesTest extends Story {
     void soIsOneOnALargeHash() {
         logDecidedPipelineThatNeverRan();
         assertThat(count()).isEqualTo(10);
+    }
+
+    @Test
+    void aTasksWriteIsMadeThoughARestartHadLeftItsTicketLower() {
+        logHoldThatPutsOffACall();
+        logStep(stageAdd(100));
+        logStep(applyStaged(0));
+        startOn(log, log, log.subList(0, log.size() - 1));
+        cluster.compareReplicas();
+        assertThat(count()).isEqualTo(111);
+    }
+
+    @Test
+    void salvageVouchesForSuchAWrite() {
+        logHoldThatPutsOffACall();
+        logStep(stageAdd(100));
+        logStep(applyStaged(0));
+        Salvaged salvaged = salvageAll();
+        assertThat(salvaged.counter(COUNTER)).isEqualTo(111);
+        assertThat(salvaged.verdictOn(COUNTER)).isEqualTo(Verdict.WHOLE);
+    }
+
+    @Test
+    void butNotForALogWithATicketThatNothingExplains() {
+        logStep(stageAdd(100));
+        logStep(applyStaged(7));
+        assertThat(salvageAll().verdictOn(COUNTER)).isEqualTo(Verdict.UNSURE);
+    }
+
+    private Salvaged salvageAll() {
+        cluster.members().forEach(machine -> stopAndAppend(machine, log));
+        return new Salvaged(cluster.members().stream()
+                .map(machine -> machine.drive().disk().copy())
+                .toList());
+    }
+
+    private static ByteWriter stageAdd(long amount) {
+        ByteWriter out = operation("$range", Integer.toString(SLOT), "stage", 1, 0, "set".getBytes(UTF_8), 1);
+        int section = out.bool(false).varint(0).beginSection();
+        out.raw(operation("counter", COUNTER, "add", amount).toArray()).endSection(section);
+        return out;
+    }
+
+    private static ByteWriter applyStaged(long ticket) {
+        return operation("$range", Integer.toString(SLOT), "apply-staged", 1, 0, ticket);
+    }
+
+    private void logStep(ByteWriter operation) {
+        ByteWriter out = new ByteWriter().i32(0).i32(0).i64(0).i64(0);
+        CallHeader.unrecorded(out, CallHeader.LOGGED, CallHeader.DEFAULT_NAMESPACE);
+        Envelopes.end(out.raw(operation.toArray()), 0);
+        log.add(entry(out.toArray()));
     }
 
     private void logDecidedPipelineThatNeverRan() {
