@@ -54,9 +54,10 @@ public final class OldHolds {
 
     private long steps;
 
-    private record Slot(long namespace, int number) {
-        static Slot of(Envelope call) {
-            return new Slot(call.call().namespace(), Slots.ofKey(call.objectKey()));
+    /** In one group's log, since the snapshot of a split's child may hide what ended a hold in its parent's. */
+    private record Slot(OldCalls log, long namespace, int number) {
+        static Slot of(OldCalls log, Envelope call) {
+            return new Slot(log, call.call().namespace(), Slots.ofKey(call.objectKey()));
         }
     }
 
@@ -125,10 +126,10 @@ public final class OldHolds {
             CallView call = envelope.call();
             try {
                 if (call.type().is(TYPE)) {
-                    onStep(envelope, log.clock);
+                    onStep(envelope, log);
                 } else if (!doubtful.isEmpty()
                         && (call.isSystem() ? Staging.handles(call) : call.kind() != CallHeader.UNRECORDED)) {
-                    onCall(envelope);
+                    onCall(envelope, log);
                 }
             } catch (MalformedException _) {
                 // The call was refused.
@@ -150,9 +151,9 @@ public final class OldHolds {
                 : HoldEvidence.NONE;
     }
 
-    private void onStep(Envelope step, OldCalls.Clock clock) {
+    private void onStep(Envelope step, OldCalls log) {
         ByteReader in = argumentsOf(step.call());
-        Slot slot = Slot.of(step);
+        Slot slot = Slot.of(log, step);
         long id = GroupState.holdId(in.i64(), slot.number);
         in.varint(); // The wave's home.
         steps++;
@@ -160,7 +161,7 @@ public final class OldHolds {
             case "hold" ->
                 onHold(
                         slot,
-                        new Hold(id, Arrays.stream(PackedLongs.read(in)).min().orElse(0), steps, clock));
+                        new Hold(id, Arrays.stream(PackedLongs.read(in)).min().orElse(0), steps, log.clock));
             case "run" -> grant(id);
             case "finish" -> onFinish(id, in.varint());
             default -> {}
@@ -184,12 +185,12 @@ public final class OldHolds {
         }
     }
 
-    private void onCall(Envelope envelope) {
+    private void onCall(Envelope envelope, OldCalls log) {
         Call call = Call.of(envelope);
         for (Hold hold : List.copyOf(followed.getOrDefault(call.sender, List.of()))) {
             onSendersLaterCall(hold, call, envelope.call());
         }
-        Hold last = lastUnended(latest.get(Slot.of(envelope)), steps);
+        Hold last = lastUnended(latest.get(Slot.of(log, envelope)), steps);
         if (last != null && !last.hasCallBehind) {
             last.nextCall = call;
             followed.computeIfAbsent(call.sender, _ -> new ArrayList<>()).add(last);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.ext.redis.RedisCommand;
 import io.muster.ext.redis.RedisScript;
 import io.muster.ext.redis.Wave;
+import io.muster.node.compat.OldCalls;
+import io.muster.node.compat.OldHolds;
 import io.muster.node.entry.Commands;
 import io.muster.node.identity.GroupRecord;
 import io.muster.node.salvage.SalvageFindings.Verdict;
@@ -15,10 +17,13 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Values;
+import io.muster.replication.Entry;
 import io.muster.replication.HardState;
 import io.muster.replication.LogPosition;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
+import io.muster.state.api.GroupState;
+import io.muster.state.api.HoldEvidence;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import io.muster.storage.Store;
@@ -170,6 +175,19 @@ class OldPipelinesTest extends Story {
         logHoldThatPutsOffACall();
         startOn(log, log, log);
         assertThat(count()).isEqualTo(11);
+    }
+
+    @Test
+    void butNotInTheLogOfASplitsChildWhoseSnapshotMayCoverTheFirstHoldsEnd() {
+        OldHolds holds = new OldHolds();
+        holds.read(new Entry(1, entry(envelope(hold(WAVE)))), new OldCalls(List.of()));
+        Wave later = new Wave(2, SLOT);
+        OldCalls child = new OldCalls(List.of());
+        for (ByteWriter step : List.of(hold(later), later.run(SLOT, 2))) {
+            holds.read(new Entry(1, entry(envelope(step))), child);
+        }
+        assertThat(Stream.of(WAVE, later).map(wave -> holds.of(GroupState.holdId(wave.id(), SLOT))))
+                .containsExactly(HoldEvidence.NONE, HoldEvidence.GRANTED);
     }
 
     @Test
