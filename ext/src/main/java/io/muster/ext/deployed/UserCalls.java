@@ -313,7 +313,7 @@ public class UserCalls implements CallHook {
             if (stored != null && stored.live instanceof UserObject object) {
                 UserType code = deployments.named(object.typeName());
                 long id = OldNumbers.idOf(generation, address.key());
-                UserOutcome outcome = host.rules().alignsNumbers()
+                UserOutcome outcome = host.rules().hasExactNumbers()
                         ? (logged.fits(object, code) ? logged : null)
                         : new OldOutcome(logged, object, code, namespaces.clocks.oldNumbers, id).translate();
                 if (outcome != null) {

@@ -284,6 +284,11 @@ public enum LogRules {
         return isSince(4);
     }
 
+    /** Before, a restart could change the numbers by which later entries name tickets and waiters. */
+    public boolean hasExactNumbers() {
+        return isSince(4);
+    }
+
     /** Before, a deploy that another had overtaken was dropped without a word. */
     public boolean refusesOvertakenDeploys() {
         return isSince(4);

@@ -136,7 +136,7 @@ public final class Staging {
                 return staged == null ? Status.WRONG_TYPE.result("the name is taken") : tell(others, staged, replies);
             }
             if (found == null || staged == null) {
-                if (call.method().is(APPLY_BYTES) && !host.rules().alignsNumbers()) {
+                if (call.method().is(APPLY_BYTES) && !host.rules().hasExactNumbers()) {
                     namespaces.clocks.oldNumbers.noteAbsent(
                             OldNumbers.idOf(space.generation, key), arguments.integer("TICKET"));
                 }
@@ -164,7 +164,7 @@ public final class Staging {
     /** A piece that an old entry means takes that entry's ticket, since its set knows it by that. */
     private boolean isMeant(NamespaceState space, long key, StoredObject piece, long ticket) {
         StagedWrites staged = (StagedWrites) piece.live;
-        if (host.rules().alignsNumbers()) {
+        if (host.rules().hasExactNumbers()) {
             return staged.ticket == ticket;
         }
         OldNumbers numbers = namespaces.clocks.oldNumbers;

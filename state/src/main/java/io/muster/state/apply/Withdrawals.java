@@ -115,7 +115,7 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
                     && Values.read(in) instanceof Long key
                     && Values.read(in) instanceof byte[] name
                     && Values.read(in) instanceof long[] numbers) {
-                lapse(generation, key, name, numbers, !host.rules().alignsNumbers(), new AskingAgain(replies));
+                lapse(generation, key, name, numbers, !host.rules().hasExactNumbers(), new AskingAgain(replies));
                 return Values.result(true);
             }
             return Status.BAD_ARGUMENT.result("bad arguments for '" + LAPSE + "'");
