@@ -8,6 +8,8 @@
 
 **Fix.** Awaiting the turn presses only the connection that has it. A transaction that holds little gives the turn up between its commands. A connection that lacks room asks for the turn too.
 
-**Cost.** One more long word can pass the bound on commands.
+At first such a transaction gave up each turn before it had read its `EXEC`, and hung. The independent test of the latest fixes found that. Between two commands, a connection now always reads on.
 
-**Tests.** `RedisConnectionTest`: `aConnectionThatAwaitsItsTurnEndsOnlyOneThatStallsInIt` and `aLongCommandPassesThoseThatLieBehindWaits`.
+**Cost.** One more long word can pass the bound on commands. Open transactions are held only to the port's whole memory, and not to the smaller bound on input.
+
+**Tests.** `RedisConnectionTest`: `aConnectionThatAwaitsItsTurnEndsOnlyOneThatStallsInIt`, `anOpenTransactionIsReadToItsEndThoughOthersHaveFilledTheBoundOnInput` and `aLongCommandPassesThoseThatLieBehindWaits`.

@@ -24,6 +24,8 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -203,6 +205,23 @@ class RedisConnectionTest {
                 assertThat(port.waiting()).hasValue(0);
                 Thread.sleep(10);
             }
+        }
+    }
+
+    @Test
+    void anOpenTransactionIsReadToItsEndThoughOthersHaveFilledTheBoundOnInput() throws Exception {
+        String begin = "MULTI\r\n*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$900000\r\n" + "x".repeat(900_000) + "\r\n";
+        List<Socket> others = new ArrayList<>();
+        for (int i = 0; i < 8; i++) {
+            Socket socket = i == 7 ? client : new Socket(client.getInetAddress(), client.getPort());
+            others.add(socket);
+            socket.getOutputStream().write(begin.getBytes(UTF_8));
+            assertThat(socket.getInputStream().readNBytes(14)).asString(UTF_8).isEqualTo("+OK\r\n+QUEUED\r\n");
+        }
+        send("EXEC\r\n");
+        assertThat(next().call.argumentsLength()).isGreaterThan(900_000);
+        for (Socket socket : others) {
+            socket.close();
         }
     }
 

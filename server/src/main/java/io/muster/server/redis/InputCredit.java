@@ -58,9 +58,11 @@ final class InputCredit {
         return room;
     }
 
-    /** Between two commands, as in an open transaction, the next {@link #hold} ends the turn unless much is held. */
+    /** Between two commands, as in an open transaction, the turn ends unless much is held. */
     void onPause() {
+        long heldBytes = lastHeldBytes;
         lastHeldBytes = Long.MAX_VALUE;
+        hold(heldBytes, heldBytes);
     }
 
     boolean keepsOthersFromTurn() {

@@ -259,7 +259,12 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
 
     /** A connection with commands under way looks again as they are answered. Those behind a wait have their own bound. */
     private boolean hasHeapToReadOn() {
-        boolean room = conversation.mayBeWaiting() || input.tryGrowTo(countedBytes(decoder.awaitedBytes()));
+        // An open transaction frees its memory only by its next command.
+        boolean pauses = decoder.heldBytes() + decoder.awaitedBytes() == 0 && conversation.isIdle();
+        if (pauses) {
+            input.onPause();
+        }
+        boolean room = pauses || conversation.mayBeWaiting() || input.tryGrowTo(countedBytes(decoder.awaitedBytes()));
         if (!room && conversation.isIdle()) {
             // What is left of its last command's reservation could keep the turn from ever coming.
             long unused = reservedBytes - countedBytes(0);
@@ -419,9 +424,6 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
 
     /** Covers what is held now, and keeps what has been reserved for the rest of a word. */
     private boolean reserve() {
-        if (decoder.heldBytes() + decoder.awaitedBytes() == 0 && conversation.isIdle()) {
-            input.onPause();
-        }
         input.hold(countedBytes(0), countedBytes(decoder.awaitedBytes()));
         long wanted = Math.clamp(reservedBytes, countedBytes(0), countedBytes(decoder.awaitedBytes()));
         long unsent = unsentBytes();
