@@ -6,11 +6,11 @@
 
 **Cause.** [The thread that keeps such a wait in touch](idle-poller-stalls-puts.md) ran for as long as anything referred to the client. The error itself did, in a cycle, and so would a global.
 
-**Fix.** After 2.5 s with no call, that thread ends the connection, so the cluster withdraws the wait at once and holds up nobody. The client's next call makes it again.
+**Fix.** After 2.5 s with no call, that thread ends the wait as if its limit had passed, and stays for the answer. What the wait had taken by then is kept for its repeat, or for `close`.
 
-The first version ended it as after an interrupt, which made a named worker in a task lose its place. The independent test of the fixes to waits found that.
-It also found that a barrier's release, which would have waited in the socket, was then lost after two minutes. So a client with any other unanswered wait only falls silent, as in 0.3.0, and can hold up a `put` for some seconds.
+**What failed.** Ending the connection, so that the cluster would withdraw the wait, led independent tests to three more bugs. A named worker in a task lost its place. A barrier's release,
+and the item of a take that had just been served, had no socket to wait in, and were gone after two minutes.
 
-**Cost.** A program that pauses for that long between two tries loses its place in line, and connects again.
+**Cost.** A program that pauses for that long between two tries loses its place in line.
 
 **Tests.** `test_idle_takers.py`.

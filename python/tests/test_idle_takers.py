@@ -3,6 +3,7 @@
 import time
 
 import pytest
+from conftest import eventually
 
 import muster
 
@@ -35,11 +36,15 @@ def test_a_named_worker_that_is_idle_in_a_task_keeps_its_place(run):
         assert worker.counter("after").add() == 1
 
 
-def test_an_idle_client_keeps_the_connection_that_will_bring_another_waits_result(run):
-    with muster.Client(namespace=run) as idle:
+def test_an_idle_client_hears_what_its_given_up_take_got(run, client, proxy):
+    with muster.Client(proxy.address, nodes="only-given", namespace=run) as idle:
         idle.queue("jobs").poll()
-        for wait in (idle.with_deadline(0.5).barrier("b", 2).wait, idle.with_deadline(0.5).queue("jobs").take):
-            with pytest.raises(muster.OutcomeUnknownError):
-                wait()
-        time.sleep(4)
-        assert idle._session.driver().engine.home.current is not None
+        client.queue("jobs").put("job")
+        proxy.lose_replies = True
+        with pytest.raises(muster.OutcomeUnknownError):
+            idle.with_deadline(0.5).queue("jobs").take()
+        time.sleep(3.2)
+        proxy.cut()
+        [take] = idle._session.driver().engine.tracker.ledger.calls()
+        eventually(take.has_taken)
+        assert idle.queue("jobs").take() == "job"

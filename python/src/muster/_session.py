@@ -48,8 +48,6 @@ class Session:
     def run(self, request: Request[Any]) -> Any:
         driver = self.driver()
         try:
-            if driver.engine.tracker.ledger:  # Any call makes the given-up waits again.
-                driver.keep_in_touch()
             return driver.run(request)
         except BaseException:
             driver.keep_in_touch()

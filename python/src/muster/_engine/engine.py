@@ -25,8 +25,6 @@ _NO_TIME = 1 << 62
 _LATE = 0.05
 #: How often closing looks whether a caller has taken what it was given.
 _CALLER_POLL = 0.001
-#: A node does not keep a longer call, so it cannot withdraw it.
-_LONGEST_LEASED = 8000
 _CLOSED = Result(Status.NOT_SENT, "the client is closed")
 
 NAMESPACES = ("$namespaces", "all")
@@ -101,9 +99,11 @@ class Engine:
     def has_given_up_wait_that_lapses(self) -> bool:
         return self.refusal is None and any(map(Call.lapses_in_silence, self.tracker.ledger.calls()))
 
-    def awaits_only_what_lapses(self) -> bool:
-        waits = [call for call in self.tracker.ledger.calls() if call.result is None and not call.is_named()]
-        return bool(waits) and all(call.lapses_in_silence() and len(call.operation) < _LONGEST_LEASED for call in waits)
+    def end_given_up_waits(self) -> None:
+        """For those that could take something. Their answers say whether they had."""
+        for call in self.tracker.ledger.calls():
+            if call.lapses_in_silence() and call.stage != "over" and not (call.is_ending or call.withdrawing):
+                self.calls.end_wait(call)
 
     def doubt_connection(self) -> None:
         """No new call takes the connection's id until the node has been heard from again."""

@@ -176,23 +176,10 @@ class BlockingDriver(Driver):
                 self._act(watched.serve, (stand_in.events,))
             else:
                 self._act(self._catch_up, ())
-            home = self.engine.home.current
-            is_receiving = home is not None and home.gap is not None
-            if monotonic() - stand_in.alone_since > PATIENCE and not is_receiving:
-                # The cluster withdraws such waits of a connection that has ended. Any other's result needs the socket.
-                if self.engine.awaits_only_what_lapses():
-                    self._hang_up()
-                return
+            if monotonic() - stand_in.alone_since > PATIENCE:
+                self._act(self.engine.end_given_up_waits, ())
             stand_in.watched, stand_in.watched_at = Watched(self._links), self._last_turn_at
         self._stand_in = stand_in
-
-    def _hang_up(self) -> None:
-        """Only the next turn connects again."""
-        home = self.engine.home
-        if home.current is not None:
-            home.failed(home.current, "the client was idle", monotonic())
-        while home.changed:
-            self._open_or_close(home.changed.pop(0))
 
     def _submit(self, waiter: _Waiter) -> None:
         now = monotonic()
