@@ -237,7 +237,7 @@ That took only the seeds of 14,697 which draw one or two nodes, little memory or
 | 301010192 | Fixed: [a newcomer recorded a stray newcomer](bugs/newcomer-records-a-stray-newcomer.md). |
 | 303003688, 303004646 | Fixed. The first fix for 301010192 had caused them. |
 | 305009589 | The check's, mended: [a resumed arrival was taken for a new one](bugs/left-over-arrival-checked-as-new.md). |
-| 306001746 | Two reruns waited for each other's leases of a day, which is the cost of [lending none that will expire](bugs/loan-of-a-lease-in-use.md). It passes without that rule. Only one user of a contest that is played out now has such leases. |
+| 306001746 | Two reruns waited for each other's leases of a day, which is the cost of [lending none that will expire](bugs/loan-of-a-lease-in-use.md). It passes without that rule. Only one user of a contest that is played out now has such leases, and the others have ones of five seconds. |
 | 301012170 | The simulator's. A restore sent whole batches to 32 parts through a queue of 614 bytes, and ends at 241 s. Such a restore now has time for as long as it advances. |
 | 301008821, unfinished | The simulator's. Workers that were run twice multiplied while a full cluster waited for room. Mishaps now end after 1,000 runs, and it passes at 56 s. |
 | 309005333 | **Open, and not fully traced.** In a healthy cluster with slow disks and queues of 593 bytes, a run of tasks had not ended after three minutes. It is slow and not hung: with a longer limit it ends at 220 s, and every check passes. Workers dialed a node every 30 ms for long stretches, and we do not know why. |

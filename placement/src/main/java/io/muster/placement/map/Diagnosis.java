@@ -90,7 +90,8 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
         } else if (voters.size() == 2 && copied.size() >= tooMany) {
             disksToTrust = copied;
             advice = addresses(copied)
-                    + " runs on a copied folder, for which one other voter cannot vouch while a third is being added. If you moved the node"
+                    + " runs on a copied folder, for which one other voter cannot vouch while a third is being added."
+                    + " Start that third node if it is down, since only it could object. Then, if you moved the node"
                     + " and copied its folder after it had stopped, delete the original and run `muster trust-disk "
                     + addresses(copied) + "`. If the copy may be old, start the original instead, or " + SALVAGE + ".";
         } else if (2 * missing == voters.size()) {

@@ -213,6 +213,10 @@ final class DiskLosses {
                 && !hasHarmedDiskLostData
                 && !isSoleVoterHarmed
                 && folders.size() == 1
+                && cluster.members().stream()
+                        .flatMap(member -> member.replicas().stream())
+                        .anyMatch(replica -> replica.voters().size() == 2
+                                && !replica.learners().isEmpty())
                 && folders.getFirst().replicas().stream()
                         .anyMatch(
                                 replica -> replica.copied() && replica.voters().size() == 2)) {

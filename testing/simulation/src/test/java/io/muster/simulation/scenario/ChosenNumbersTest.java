@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChosenNumbersTest extends Story {
     @Override
@@ -63,6 +64,19 @@ class ChosenNumbersTest extends Story {
                         .status())
                 .isEqualTo(Status.NO_ROOM);
         assertReturns(client.follow(client.muster().counter(TAG).deleteAsync()), true);
+    }
+
+    @Test
+    @ExpectedToFail("a release does not count as a call that frees room")
+    void nodesThatArePastTheirReserveServeARelease() {
+        SimulatedClient holder = cluster.connect("holder", null);
+        resultOf(holder.follow(holder.muster().semaphore(TAG).initAsync(1)));
+        long lease = resultOf(holder.follow(holder.muster().awaitAsync("semaphore", TAG, "acquire", 1)))
+                .number();
+        fillWith(1, "value", "set", "x".repeat(16 << 10));
+        fillWith(20, "counter", "delete");
+
+        assertReturns(holder.follow(holder.muster().semaphore(TAG).releaseAsync(lease)), true);
     }
 
     /** Ends when a whole batch of such calls has found no room, even for their records. */
