@@ -17,6 +17,7 @@ abstract class SnapshotJob {
     private long lastOldValueBytes;
     private long steppedAt;
     private boolean holdsThroughout;
+    private boolean missedTurns;
 
     SnapshotJob(GroupReplica group) {
         this.group = group;
@@ -37,6 +38,12 @@ abstract class SnapshotJob {
 
     boolean canStep() {
         return !drained && !state.isBusy() && hasRoom() && !spoilt;
+    }
+
+    /** Whether it has been seen to wait for slow calls since its last step, and need wait no longer. */
+    final boolean mayCatchUp() {
+        missedTurns |= state.isBusy();
+        return missedTurns && canStep();
     }
 
     /** Whether a call has changed more than the snapshot could keep, so that it can never be finished. */
@@ -98,6 +105,7 @@ abstract class SnapshotJob {
             return;
         }
         steppedAt = now;
+        missedTurns = false;
         byte[] chunk = begun ? snapshot().nextChunk() : header.encode();
         begun = true;
         if (chunk == null) {

@@ -207,7 +207,7 @@ final class Snapshots {
         if (jobs.removeIf(SnapshotJob::isOver)) {
             planSave();
         }
-        if (pressed || groups.throttle.waitsForSnapshots() || isAnyGroupHeld()) {
+        if (pressed || groups.throttle.waitsForSnapshots() || isAnyGroupHeld() || mustCatchUp()) {
             return hurry();
         }
         long start = services.clock().nanos();
@@ -285,13 +285,27 @@ final class Snapshots {
         return false;
     }
 
+    /** Slow calls in a row leave their group's job a single turn between them, and one chunk for each would starve it. */
+    private boolean mustCatchUp() {
+        for (SnapshotJob job : jobs) {
+            if ((isAwaited(job) || wantedAt.containsKey(job.group.id)) && job.mayCatchUp()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private boolean isAnyJobAwaited() {
         for (SnapshotJob job : jobs) {
-            if ((job instanceof SnapshotUpload && !job.isDrained()) || job instanceof Export) {
+            if (isAwaited(job)) {
                 return true;
             }
         }
         return !wantedAt.isEmpty();
+    }
+
+    private static boolean isAwaited(SnapshotJob job) {
+        return (job instanceof SnapshotUpload && !job.isDrained()) || job instanceof Export;
     }
 
     private @Nullable SnapshotJob nextReadyJob() {

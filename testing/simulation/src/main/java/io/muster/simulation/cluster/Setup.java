@@ -121,6 +121,11 @@ public final class Setup {
         return thresholds(bytes, node.queuedBytes(), bytes, node.auditMillis(), node.forgetAfterMillis());
     }
 
+    public Setup wakeDelay(long mostNanos) {
+        wakeDelay = mostNanos;
+        return this;
+    }
+
     /** A type that every node has beside the built-in ones. */
     public Setup withType(ObjectType type) {
         moreTypes.add(type);
