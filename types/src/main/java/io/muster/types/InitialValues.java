@@ -6,6 +6,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -36,6 +37,13 @@ final class InitialValues {
         }
         Set<Field> dependent = new HashSet<>();
         for (Field field : fields) {
+            if (Modifier.isTransient(field.getModifiers())) {
+                for (Map.Entry<Object, Field> container : containers.entrySet()) {
+                    if (Reach.isViewOf(field.get(constructed), container.getKey())) {
+                        referredTo.add(container.getValue());
+                    }
+                }
+            }
             List<Object> reached = Reach.from(
                     unstoredPartOf(field, constructed),
                     object -> containers.containsKey(object)
@@ -55,16 +63,16 @@ final class InitialValues {
         Object value = field.get(constructed);
         Order order = Order.of(value);
         if (Modifier.isTransient(field.getModifiers())) {
-            return value != null && isCodeOrView(value) ? value : null; // Other data may be a default, and must stay.
+            return value != null && isFunction(value) ? value : null; // Data may be a default, and must stay.
         }
         return order == null ? null : order.comparator();
     }
 
-    private static boolean isCodeOrView(Object value) {
-        Class<?> outer = value.getClass().getEnclosingClass();
+    private static boolean isFunction(Object value) {
         return value instanceof Comparator
                 || value.getClass().isHidden()
-                || (outer != null && Map.class.isAssignableFrom(outer));
+                || Arrays.stream(value.getClass().getInterfaces())
+                        .anyMatch(face -> face.isAnnotationPresent(FunctionalInterface.class));
     }
 
     /** The stored fields as they are declared, except that those whose comparators read others come last. */

@@ -4,9 +4,11 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,34 @@ final class Reach {
             }
         }
         return found;
+    }
+
+    /** Whether it shows the container's own contents, as opposed to being the container, holding it or being wrapped by it. */
+    static boolean isViewOf(@Nullable Object view, Object container) throws IllegalAccessException {
+        Set<Object> layers = layersOf(container);
+        return !layers.contains(view) && !Collections.disjoint(layers, layersOf(view));
+    }
+
+    private static Set<Object> layersOf(@Nullable Object container) throws IllegalAccessException {
+        Set<Object> layers = Collections.newSetFromMap(new IdentityHashMap<>());
+        addLayers(container, layers);
+        return layers;
+    }
+
+    /** The JDK's collections keep what they wrap in fields of collection types, and only cache their views in transient ones. */
+    private static void addLayers(@Nullable Object layer, Set<Object> layers) throws IllegalAccessException {
+        if (layer == null || !layers.add(layer) || layer.getClass().getClassLoader() != null) {
+            return;
+        }
+        for (Field field : fieldsOf(layer)) {
+            Class<?> type = field.getType();
+            if (!Modifier.isTransient(field.getModifiers())
+                    && (Collection.class.isAssignableFrom(type)
+                            || Map.class.isAssignableFrom(type)
+                            || type.isArray())) {
+                addLayers(field.get(layer), layers);
+            }
+        }
     }
 
     /** Those that can be read, in the order in which a constructor sets them. */

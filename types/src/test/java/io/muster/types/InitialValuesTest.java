@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An object that is stored between calls answers as one instance of its class would. */
 class InitialValuesTest {
@@ -41,11 +42,29 @@ class InitialValuesTest {
     record Box(List<Long> all) {} transient Box none = new Box(new ArrayList<>()); Box b = none; List<Long> f; | b = new Box(new ArrayList<>((n == 3 ? none : b).all())); b.all().add(n); f = b.all(); | 32
     transient Map<String, List<Long>> presets = Map.of("a", new ArrayList<>()); List<Long> f = presets.get("a"); | f = new ArrayList<>(n == 3 ? presets.get("a") : f); f.add(n); | 32
     List<Long> cost = Arrays.asList(new Long[6]); Set<Long> f = new TreeSet<>(Comparator.comparing(Long::intValue, Comparator.comparing(cost::get))); | cost.set((int) n, -n); f.add(n); | 5321
+    List<Long> all = new ArrayList<>(); transient List<Long> f = Collections.unmodifiableList(all); | all.add(n); | 5132
+    Map<Long, Long> m = new TreeMap<>(); transient Map<Long, Long> v = Collections.unmodifiableMap(m); List<Long> f; | m.put(n, n); f = List.copyOf(v.keySet()); | 1235
+    Map<Long, Long> m = Collections.synchronizedMap(new TreeMap<>()); transient Set<Long> f = m.keySet(); | m.put(n, n); | 1235
+    Map<Long, Boolean> m = new TreeMap<>(); transient Set<Long> f = Collections.newSetFromMap(m); | f.add(n); | 1235
+    NavigableMap<Long, Long> m = new TreeMap<>(); transient Collection<Long> f = m.headMap(4L).values(); | m.put(n, n); | 123
+    List<Long> all = new ArrayList<>(); transient List<Long> f = all.reversed(); | all.add(n); | 2315
+    record Add(List<Long> to) implements java.util.function.LongConsumer { public void accept(long n) { to.add(n); } } List<Long> f = new ArrayList<>(); transient Add add = new Add(f); | add.accept(n); | 5132
+    transient Map<String, List<Long>> presets = new TreeMap<>(Map.of("a", new ArrayList<>())); transient Set<String> names = presets.keySet(); List<Long> f = presets.get("a"); | f = new ArrayList<>(n == 3 ? presets.get("a") : f); f.add(n); | 32
+    transient List<Long> none = Collections.synchronizedList(new ArrayList<>()); List<Long> f = none; | f = new ArrayList<>(n == 3 ? none : f); f.add(n); | 32
+    transient Set<Long> none = new HashSet<>(); Set<Long> f = Collections.synchronizedSet(none); | f = new LinkedHashSet<>(n == 3 ? none : f); f.add(n); | 32
+    List<Long> f = new ArrayList<>(); transient List<Long> none = f; | f = n == 3 ? none : f; f.add(n); | 32
     Set<Long> f = new TreeSet<>(); | f = new LinkedHashSet<>(f); f.add(n); | 5132
     Set<Long> f = new TreeSet<>(Comparator.reverseOrder()); | f = n == 1 ? new TreeSet<>(List.copyOf(f)) : f; f.add(n); | 1235
     """)
     void fieldsKeepWhatTiesAndOrdersThem(String fields, String change, long digits) throws IOException {
         assertThat(afterFourCalls(fields, change)).isEqualTo(Values.result(digits));
+    }
+
+    @Test
+    @ExpectedToFail("it cannot be told from a default, which must stay as it is")
+    void aSecondNameForAFieldSeesItsContents() throws IOException {
+        assertThat(afterFourCalls("List<Long> f = new ArrayList<>(); transient List<Long> same = f;", "same.add(n);"))
+                .isEqualTo(Values.result(5132));
     }
 
     @Test
