@@ -118,6 +118,7 @@ final class Rejoin {
                 vote.groups().stream().filter(one -> one.group() == group).forEach(one -> byNode.put(node, one)));
         return byNode.values().stream()
                 .map(GroupVote::members)
+                .filter(members -> !members.equals(Membership.UNKNOWN))
                 .max(Comparator.comparingLong(Membership::version))
                 .filter(members -> (group != Slots.DIRECTORY && !members.isVoter(self))
                         || members.wouldKnowOfAnyCommit(members.voters().stream()

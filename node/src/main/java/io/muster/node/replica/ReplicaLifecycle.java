@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -132,6 +133,17 @@ final class ReplicaLifecycle {
                             0, recoveryRequest.life(), LogPosition.NOTHING, Trust.LOST, proof, proof));
         }
         return null;
+    }
+
+    /** The replica that still holds the slots of a group of which this node has never had, and so never lost, anything. */
+    Optional<GroupReplica> unsplitParentOf(int id) {
+        GroupReplica early = groups.find(id);
+        boolean hasHadIt = early == null
+                ? removed.containsKey(id) || groups.leftOut.contains(id)
+                : early.hasState() || early.replica.hardState().lost();
+        return groups.before(id).stream()
+                .filter(owner -> !hasHadIt && id < owner.end())
+                .findFirst();
     }
 
     /** A child whose split was undone would be a second owner of its slots. The first owner's new child replaces it. */

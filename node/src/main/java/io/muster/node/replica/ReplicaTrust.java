@@ -3,8 +3,10 @@ package io.muster.node.replica;
 import io.muster.node.identity.FolderEvidence;
 import io.muster.node.identity.GroupVote;
 import io.muster.node.identity.LocalReplicas;
+import io.muster.replication.Membership;
 import io.muster.replication.Replica;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -167,11 +169,17 @@ public final class ReplicaTrust implements LocalReplicas {
 
     @Override
     public List<GroupVote> votesOnRefilling(int node, List<Integer> ids) {
-        return ids.stream()
-                .map(groups::find)
-                .filter(group -> group != null && group.hasState())
-                .map(group -> new GroupVote(group.id, group.replica.log().membership(), group.replica.canRefill(node)))
-                .toList();
+        return ids.stream().flatMap(id -> voteOnRefilling(node, id).stream()).toList();
+    }
+
+    /** A node that missed a group's split is only a voter that lags, though it does not know who the others are. */
+    private Optional<GroupVote> voteOnRefilling(int node, int id) {
+        GroupReplica group = groups.find(id);
+        return group != null && group.hasState()
+                ? Optional.of(new GroupVote(id, group.replica.log().membership(), group.replica.canRefill(node)))
+                : groups.lifecycle
+                        .unsplitParentOf(id)
+                        .map(parent -> new GroupVote(id, Membership.UNKNOWN, parent.replica.canRefill(node)));
     }
 
     @Override

@@ -25,6 +25,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MovingStoriesTest extends Story {
     private static final int CHILD = Slots.COUNT / 2;
@@ -151,6 +153,53 @@ class MovingStoriesTest extends Story {
         b.start();
         c.start();
         assertReturns(send(GET), 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void norAfterEveryProcessHasStopped(boolean parentGoesBySnapshot, boolean stopsTwice) {
+        add(1);
+        cluster.operator().join();
+        within(MINUTE, cluster.operator()::isIdle);
+        c.crash();
+        within(MINUTE, () -> b.replica(CHILD).isPresent());
+        add(1);
+        if (parentGoesBySnapshot) {
+            overflowTheParentsLog();
+        }
+        world.runFor(SECOND);
+
+        wipe(b);
+        restart(a);
+        c.start();
+        if (stopsTwice) {
+            world.runFor(3 * SECOND);
+            restart(c);
+        }
+        b.start();
+
+        assertReturns(send(GET), 2);
+        untilHealthy();
+    }
+
+    @Test
+    void aFollowerThatMissedASplitAndAnEmptiedOneServeNothingOfTheChildWithoutTheThird() {
+        add(1);
+        cluster.operator().join();
+        within(MINUTE, cluster.operator()::isIdle);
+        c.crash();
+        within(MINUTE, () -> b.replica(CHILD).isPresent());
+        add(1);
+
+        wipe(b);
+        a.crash();
+        c.start();
+        b.start();
+        Answer answer = clientOf(c).call(GET);
+        assertNoAnswerFor(20 * SECOND, answer);
+
+        a.start();
+        assertReturns(answer, 2);
     }
 
     @Test
