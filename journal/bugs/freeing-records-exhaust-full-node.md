@@ -14,6 +14,6 @@ Nor did 8 million cancelled `take`s of one client (105 MiB), or bursts of them f
 **Fix.** Once a heap is at 1.46 times its limit, a freeing call or withdrawal is put off unless it is among its client's 128 oldest unacknowledged calls, in entries of version 4.
 That is past the 1.4 times that a node takes from its peers, so emptying such a node is not slowed. A `delete` of an object that exists is never put off. The same run now stops at 152 MiB.
 
-**Cost.** On such a node, the later calls of a burst hear nothing until there is room or their deadline passes. The bound is for each client.
+**Cost.** On such a node, the later calls of a burst [wait for the earlier ones](overfull-close-keeps-leases.md). The bound is for each client.
 
 **Test.** `RoomTest.theRecordsOfFreeingCallsAndWithdrawalsHaveABound`.

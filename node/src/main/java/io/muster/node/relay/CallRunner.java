@@ -9,6 +9,7 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
+import io.muster.state.apply.LowFloor;
 import io.muster.state.apply.WaitLeases;
 import io.muster.state.apply.WholeReads;
 import io.muster.state.core.Slots;
@@ -176,6 +177,8 @@ final class CallRunner {
             onResult(call, Status.NO_ROOM, call.refusal, 0, call.refusal.length);
         } else if (status == Status.FENCED) {
             onFenced(call, Long.parseLong(new String(bytes, offset + 1, length - 1, StandardCharsets.UTF_8)));
+        } else if (LowFloor.isAnswer(bytes, offset, length) && !call.session().isTrusted()) {
+            end(call, bytes, offset, length);
         } else if (status.outcome() == Status.Outcome.SEND_AGAIN) {
             onNoResult(call, status);
         } else {

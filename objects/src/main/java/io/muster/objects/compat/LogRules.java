@@ -164,6 +164,11 @@ public enum LogRules {
         return isSince(4);
     }
 
+    /** Before, a semaphore's {@code release} needed as much room as any call. */
+    public boolean releasesOnFullNodes() {
+        return isSince(4);
+    }
+
     /** Before, an unnamed client's {@code take} could begin to wait however full a node was. */
     public boolean needsRoomToWait() {
         return isSince(4);

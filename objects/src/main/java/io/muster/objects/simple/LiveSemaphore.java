@@ -125,6 +125,17 @@ public final class LiveSemaphore implements LiveObject {
         }
     }
 
+    /** Whether a {@code release} with these arguments would end a lease. Throws {@link Refusal} if they are bad. */
+    public boolean wouldRelease(ByteReader encoded) {
+        Arguments arguments = new Arguments("release", encoded);
+        long number = arguments.integer("LEASE");
+        if (arguments.hasMore()) {
+            arguments.text("NAME");
+        }
+        arguments.end();
+        return leases.containsKey(number);
+    }
+
     public boolean hasExpiryBy(long time) {
         return !expiring.isEmpty() && expiring.first().expiry <= time;
     }

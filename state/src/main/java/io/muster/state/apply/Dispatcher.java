@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.ObjectType.Effect;
+import io.muster.objects.simple.LiveSemaphore;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.HoldEvidence;
@@ -161,6 +163,12 @@ public final class Dispatcher {
         if (call.isSystem() || call.kind() == CallHeader.UNRECORDED || (method.deletes() && found != null)) {
             return Purpose.UNCHECKED;
         }
+        if (found != null
+                && found.live instanceof LiveSemaphore semaphore
+                && method.name().equals("release")
+                && host.rules().releasesOnFullNodes()) {
+            return endsLease(call, semaphore) ? Purpose.UNCHECKED : Purpose.FREEING;
+        }
         boolean claimsForDelete = method.deletes() && host.rules().keepsRoomForClaimsOfDeletes();
         if (method.alwaysHasRoom() && (method.effect() == Effect.GROWS || claimsForDelete)) {
             return Purpose.CHECKPOINT;
@@ -168,6 +176,15 @@ public final class Dispatcher {
         return method.deletes() || method.alwaysHasRoom() || (method.effect() == Effect.SHRINKS && found != null)
                 ? Purpose.FREEING
                 : Purpose.ORDINARY;
+    }
+
+    /** Such a call's record takes its lease's place, so the leases bound a burst of them. */
+    private static boolean endsLease(CallView call, LiveSemaphore semaphore) {
+        try {
+            return semaphore.wouldRelease(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
+        } catch (Refusal | MalformedException _) {
+            return false; // The semaphore will say so, if there is room to record that.
+        }
     }
 
     /** A read has changed nothing, so it can still be refused once the size of its result is known. */

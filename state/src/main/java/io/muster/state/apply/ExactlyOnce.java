@@ -264,7 +264,7 @@ final class ExactlyOnce {
     /** Only {@link Status#FULL} is recorded, or every rerun of a named worker would meet the same refusal for ever. */
     private byte[] refusalForWantOfRoom(NamespaceState space, CallView call) {
         if (host.account.wasPutOff()) {
-            return AWAITS_ROOM;
+            return host.account.isHeldByFloor() ? LowFloor.ANSWER : AWAITS_ROOM;
         }
         String cause = space.overQuota ? "the namespace is over its quota" : "a node is short of memory or disk";
         String message = cause + ", so '" + call.method() + "' may not add data";

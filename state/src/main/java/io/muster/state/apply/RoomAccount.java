@@ -293,6 +293,11 @@ final class RoomAccount {
         return wasPutOff;
     }
 
+    /** Whether the call may not even be refused until it comes with a higher floor. */
+    boolean isHeldByFloor() {
+        return farAboveFloor && room.isOverfull();
+    }
+
     /** Whether the call that was refused would be so even if the replicas held nothing but these bytes. */
     boolean couldNeverFitBeside(long bytes) {
         return !room.couldEverGrant(refusedBytes, bytes);
@@ -313,7 +318,7 @@ final class RoomAccount {
         long charge = total - prepaid;
         if (!fits(data + moreData, total)) {
             refusedBytes = total;
-            throw farAboveFloor && room.isOverfull() ? putOff(0) : shortage();
+            throw isHeldByFloor() ? putOff(0) : shortage();
         }
         // A node that is past its reserve grants nothing, so calls that free room would wait for ever.
         boolean needsGrant = !checkpoint && (!freeing || data + moreData > 0);

@@ -496,6 +496,31 @@ class RoomTest {
                 .isEqualTo(true);
     }
 
+    @Test
+    void onlyAReleaseThatEndsALeaseIsRecordedWithoutBoundAndNotInOldEntries() {
+        group.call(generated(2, 1).call("semaphore", "s", "init", 2));
+        Object first = group.call(generated(2, 2).call("semaphore", "s", "acquire", 1));
+        Object second = group.call(generated(2, 3).call("semaphore", "s", "acquire", 1));
+        Room spent = new Room(0, -47 * MIB, -40 * MIB, false);
+        allow(spent.under(LogRules.VERSION_3));
+        assertThat(group.call(generated(2, 4).call("semaphore", "s", "release", first)))
+                .isEqualTo(Status.FULL);
+
+        allow(spent.withCapacity(110 * MIB).withExcess(42 * MIB));
+        assertThat(group.call(generated(1, 500).floor(1).call("semaphore", "s", "release", first, 1, 2)))
+                .isEqualTo(Status.LATER);
+        assertThat(group.call(generated(1, 501).floor(1).call("semaphore", "s", "release", first)))
+                .isEqualTo(true);
+        assertThat(group.call(generated(1, 502).floor(1).call("semaphore", "s", "release", first)))
+                .isEqualTo(Status.LATER);
+        assertThat(group.call(generated(1, 502).floor(502).call("semaphore", "s", "release", first)))
+                .isEqualTo(false);
+        assertThat(group.call(named("w", 1).call("semaphore", "s", "release", second)))
+                .isEqualTo(true);
+        assertThat(group.call(named("w", 2).call("semaphore", "s", "release", second)))
+                .isEqualTo(Status.NO_ROOM);
+    }
+
     private static float[] ones(int length) {
         float[] ones = new float[length];
         Arrays.fill(ones, 1);

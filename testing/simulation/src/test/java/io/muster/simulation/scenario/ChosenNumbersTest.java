@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChosenNumbersTest extends Story {
     @Override
@@ -67,7 +66,6 @@ class ChosenNumbersTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("a release does not count as a call that frees room")
     void nodesThatArePastTheirReserveServeARelease() {
         SimulatedClient holder = cluster.connect("holder", null);
         resultOf(holder.follow(holder.muster().semaphore(TAG).initAsync(1)));
