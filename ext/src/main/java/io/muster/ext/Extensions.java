@@ -85,6 +85,12 @@ public final class Extensions implements Extension {
     }
 
     @Override
+    public boolean onlyFrees(CallView call) {
+        return RedisCall.handles(call)
+                && RedisScript.onlyFrees(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
+    }
+
+    @Override
     public StoredType readType(ByteReader in) {
         return UserType.read(in);
     }

@@ -1,6 +1,7 @@
 package io.muster.state;
 
 import io.muster.objects.core.ObjectType;
+import io.muster.protocol.CallView;
 import io.muster.state.api.Divergence;
 import io.muster.state.api.GroupState;
 import io.muster.state.apply.Extension;
@@ -68,6 +69,11 @@ public final class GroupStates implements GroupState.Factory {
     @Override
     public List<Divergence> takeDivergences() {
         return extension.takeDivergences();
+    }
+
+    @Override
+    public boolean onlyFrees(CallView call) {
+        return extension.onlyFrees(call);
     }
 
     @Override

@@ -14,7 +14,9 @@ import io.muster.protocol.Values;
 import io.muster.state.apply.RoomVerdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /**
  * Redis commands on the keys of one slot, which run in order as a single call: so they are atomic, and run once. The
@@ -84,22 +86,35 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
     /** The keys of the hashes that an encoded script lists, found without copying its values. */
     public static List<byte[]> listedKeys(ByteReader in) {
         List<byte[]> keys = new ArrayList<>(0);
+        return skim(in, _ -> true, keys::add) ? keys : List.of();
+    }
+
+    /** Whether all the commands of an encoded script take data out or read it. */
+    public static boolean onlyFrees(ByteReader in) {
+        return skim(in, command -> command.effect == Effect.SHRINKS || command.onlyReads(), _ -> {});
+    }
+
+    /** Returns whether the script is well formed and all its commands pass the test. */
+    private static boolean skim(ByteReader in, Predicate<RedisCommand> test, Consumer<byte[]> listedKeys) {
         try {
             in.skip(2); // The version, and whether it is whole.
             for (int left = in.upTo(MAX_STEPS); left > 0; left--) {
                 int words = in.count() - 1;
                 RedisCommand command = RedisCommand.named(Scalars.keyword(in.blob()));
+                if (command == null || !test.test(command)) {
+                    return false;
+                }
                 for (; words > 0; words--) {
-                    if (command != null && command.listsHash()) {
-                        keys.add(in.blob());
+                    if (command.listsHash()) {
+                        listedKeys.accept(in.blob());
                     } else {
                         in.skip(in.count());
                     }
                 }
             }
-            return keys;
+            return true;
         } catch (MalformedException _) {
-            return List.of(); // It will be refused at once.
+            return false; // It will be refused at once.
         }
     }
 

@@ -1,6 +1,7 @@
 package io.muster.node.flow;
 
 import io.muster.replication.Log;
+import io.muster.replication.Membership;
 import io.muster.replication.RaftMessage;
 import io.muster.replication.Replica;
 import io.muster.state.core.Room;
@@ -14,12 +15,16 @@ public final class FollowerOffers {
 
     private static final long NOWHERE = -1;
 
-    private record Heard(int node, Room room, long index, long at) {}
+    private record Heard(int node, Room room, long forDeletes, long index, long at) {
+        boolean isIn(Log log) {
+            return index >= log.base().index() && index <= log.lastIndex();
+        }
+    }
 
     private final List<Heard> latest = new ArrayList<>();
 
-    public void onAck(int node, RaftMessage.Ack ack, Room room, long now) {
-        Heard heard = new Heard(node, room, ack.accepted() ? ack.index() : NOWHERE, now);
+    public void onAck(int node, RaftMessage.Ack ack, RoomReport report, long now) {
+        Heard heard = new Heard(node, report.room(), report.forDeletes(), ack.accepted() ? ack.index() : NOWHERE, now);
         for (int i = 0; i < latest.size(); i++) {
             if (latest.get(i).node == node) {
                 latest.set(i, heard);
@@ -35,12 +40,35 @@ public final class FollowerOffers {
         Room least = own;
         for (Heard heard : latest) {
             if (heard.at > since && log.membership().isVoter(heard.node)) {
-                boolean near = heard.index >= log.base().index()
-                        && heard.index <= log.lastIndex()
-                        && log.bytesAfter(heard.index) - log.bytesAfter(replica.commit()) < NEAR_BYTES;
+                boolean near =
+                        heard.isIn(log) && log.bytesAfter(heard.index) - log.bytesAfter(replica.commit()) < NEAR_BYTES;
                 least = least.least(near ? heard.room : heard.room.withoutCeiling());
             }
         }
         return least;
+    }
+
+    /** The same for long deletes. It is 0 while a member is silent, as that one would get them all at once. */
+    public long leastForDeletes(long own, Replica replica, long since) {
+        Membership members = replica.log().membership();
+        long least = own;
+        int offers = 1;
+        for (Heard heard : latest) {
+            if (heard.at > since && members.has(heard.node)) {
+                least = Math.min(least, heard.forDeletes);
+                offers++;
+            }
+        }
+        return offers < members.everyone().size() ? 0 : least;
+    }
+
+    /** The most of the log that a follower which is taking it has yet to write. */
+    public long mostLackingBytes(Replica replica, long since) {
+        Log log = replica.log();
+        return latest.stream()
+                .filter(heard -> heard.at > since && heard.isIn(log))
+                .mapToLong(heard -> log.bytesAfter(heard.index))
+                .max()
+                .orElse(0);
     }
 }

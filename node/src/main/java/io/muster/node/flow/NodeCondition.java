@@ -17,6 +17,9 @@ public final class NodeCondition {
     /** A low disk still takes a snapshot that adds this little, such as the directory's. */
     private static final int SLIGHT_GROWTHS_PER_RESERVE = 1024;
 
+    /** The log is trimmed by whole segments. */
+    private static final int SEGMENTS_PER_LOG = 16;
+
     private final Store store;
     private final NodeSettings settings;
     private long awaitedTicket;
@@ -101,6 +104,12 @@ public final class NodeCondition {
         long reserve = diskReserveBytes();
         long forLog = Math.max(0, reserve / 2 - store.logBytes());
         return (freeDiskBytes - forLog - reserve / 4 - unsavedBytes - largestSnapshot) / 2;
+    }
+
+    /** What the log could take at once, beside the next snapshots and the other calls that come before it is trimmed. */
+    public long spareDiskBytes() {
+        long free = Math.max(0, freeDiskBytes - unsavedBytes - largestSnapshot);
+        return free - Math.min(free / 2, settings.snapshotAfterBytes() / SEGMENTS_PER_LOG);
     }
 
     /** Another program may have left less than the whole reserve, and a node with little data can still do with that. */

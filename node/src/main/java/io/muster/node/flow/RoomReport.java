@@ -11,14 +11,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param wantsSnapshot whether the entries that it lacks are too much for its heap
  * @param pace how fast its node can take the group's entries
+ * @param forDeletes how many bytes of long deletes its disk could take from the primary's node
  */
-public record RoomReport(Room room, boolean wantsSnapshot, long pace) {
+public record RoomReport(Room room, boolean wantsSnapshot, long pace, long forDeletes) {
     /** Null unless the message that has just been read is an acknowledgement. */
     public static @Nullable RoomReport readAfter(RaftMessage message, ByteReader in) {
-        return message instanceof RaftMessage.Ack ? new RoomReport(Room.read(in), in.bool(), in.i64()) : null;
+        return message instanceof RaftMessage.Ack
+                ? new RoomReport(Room.read(in), in.bool(), in.i64(), in.varint())
+                : null;
     }
 
     public void write(ByteWriter out) {
-        room.write(out).bool(wantsSnapshot).i64(pace);
+        room.write(out).bool(wantsSnapshot).i64(pace).varint(forDeletes);
     }
 }

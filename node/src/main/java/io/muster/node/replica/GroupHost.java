@@ -96,7 +96,12 @@ final class GroupHost implements ReplicaHost {
     public void send(int node, RaftMessage message) {
         ByteWriter out = send(services.peers(), node, lanes.laneFor(node, message), id, message);
         if (message instanceof RaftMessage.Ack) {
-            new RoomReport(offer.room(), offer.wantsSnapshot, groups.throttle.offeredPace()).write(out);
+            new RoomReport(
+                            offer.room(),
+                            offer.wantsSnapshot,
+                            groups.throttle.offeredPace(),
+                            groups.longDeletes.offeredBytes())
+                    .write(out);
         }
     }
 

@@ -83,7 +83,7 @@ public final class GroupReplica {
             boolean durable) {
         this.services = services;
         this.groups = groups;
-        longCalls = new LongCalls(services);
+        longCalls = new LongCalls(services, this, groups.longDeletes);
         this.id = id;
         this.state = state == null ? null : groups.hold(state);
         savedIndex = log.base().index();
@@ -246,7 +246,7 @@ public final class GroupReplica {
         host.lanes.onAck(from, ack);
         if (primary != null && ack.term() == replica.term()) {
             long now = services.clock().now();
-            primary.offers.onAck(from, ack, report.room(), now);
+            primary.offers.onAck(from, ack, report, now);
             primary.lags
                     .of(from, now)
                     .onOffer(report.pace(), now + services.settings().timing().electionMillis());

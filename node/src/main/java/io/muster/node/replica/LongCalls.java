@@ -32,12 +32,16 @@ final class LongCalls {
     private static final int LARGE_FOR_A_LOW_DISK = 1 << 20;
 
     private final ReplicaServices services;
+    private final GroupReplica group;
+    private final LongDeletes deletes;
     private long lastLargeAt;
     private int lastLargeBytes;
     private long shortSince;
     private long lastShortAt = Long.MIN_VALUE / 2;
 
-    LongCalls(ReplicaServices services) {
+    LongCalls(ReplicaServices services, GroupReplica group, LongDeletes deletes) {
+        this.group = group;
+        this.deletes = deletes;
         this.services = services;
     }
 
@@ -45,7 +49,8 @@ final class LongCalls {
     boolean admit(CallSection calls, Primary primary) {
         long now = services.clock().now();
         long unreported = now - lastLargeAt < OFFERS_LAG_MILLIS ? lastLargeBytes : 0;
-        if ((calls.length() <= Limits.MODEST_PAYLOAD_BYTES + EntryBatch.ENTRY_BYTES && !strainsADisk(calls, primary))
+        boolean isModest = calls.length() <= Limits.MODEST_PAYLOAD_BYTES + EntryBatch.ENTRY_BYTES;
+        if ((isModest && !strainsADisk(calls, primary))
                 || primary.room().forRecords() - unreported >= (long) Room.PER_BYTE_OF_LONG_CALL * calls.length()) {
             if (calls.length() >= Replicas.KEPT_RUN_BYTES) {
                 lastLargeAt = now;
@@ -57,17 +62,23 @@ final class LongCalls {
         if (!run.next() || run.isCombined()) {
             return true; // A total is made of modest calls, which every node takes.
         }
+        boolean frees = isModest
+                && services.states().onlyFrees(run.parseInto(new Envelope()).call());
+        if (frees && deletes.tryTake(group, primary, calls.length())) {
+            return true;
+        }
         shortSince = now - lastShortAt > PATIENCE_MILLIS ? now : shortSince;
         lastShortAt = now;
+        // The room that other deletes have taken comes back once the log has been trimmed.
+        boolean isOverdue =
+                now - shortSince >= PATIENCE_MILLIS && !(frees && now - deletes.lastTakenAt() < 2 * PATIENCE_MILLIS);
         do {
             CallView call = run.parseInto(new Envelope()).call();
             boolean mayRefuse =
                     run.start() == calls.offset() && call.argumentsLength() > KEPT_ARGUMENT_BYTES && !call.isSystem();
-            if (mayRefuse && now - shortSince >= PATIENCE_MILLIS && primary.leader.acceptsProposals()) {
+            if (mayRefuse && isOverdue && primary.leader.acceptsProposals()) {
                 primary.leader.propose(refusalOf(run, call, primary.room()));
-            } else if (Staging.stages(call)
-                    && call.argumentsLength() >= LARGE_FOR_A_LOW_DISK / 2
-                    && now - shortSince >= PATIENCE_MILLIS) {
+            } else if (Staging.stages(call) && call.argumentsLength() >= LARGE_FOR_A_LOW_DISK / 2 && isOverdue) {
                 services.replies().send(run.origin(), run.tag(), NO_ROOM_TO_STAGE); // It has no record to keep.
             } else {
                 services.replies().send(run.origin(), run.tag(), PUT_OFF);
@@ -78,7 +89,9 @@ final class LongCalls {
 
     /** Even a call that will be refused is logged. It may be a checkpoint, which may use the reserve twice. */
     private static boolean strainsADisk(CallSection calls, Primary primary) {
-        if (calls.length() < LARGE_FOR_A_LOW_DISK || !primary.room().diskLow()) {
+        if (calls.length() < LARGE_FOR_A_LOW_DISK
+                || calls.kind().isRead()
+                || !primary.room().diskLow()) {
             return false;
         }
         Room room = primary.room();

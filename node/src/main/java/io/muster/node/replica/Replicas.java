@@ -25,6 +25,8 @@ import io.muster.state.api.StateView;
 import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -50,6 +52,7 @@ public final class Replicas {
     final ReplicaLifecycle lifecycle;
     final Snapshots snapshots;
     final Throttle throttle;
+    final LongDeletes longDeletes;
     final LeftOutGroups leftOut;
     final CallRuns runs = new CallRuns();
     final LoneCaller loneCaller = new LoneCaller();
@@ -73,6 +76,7 @@ public final class Replicas {
         leftOut = new LeftOutGroups(services, this);
         lifecycle = new ReplicaLifecycle(services, this, intact);
         trust = new ReplicaTrust(this, intact);
+        longDeletes = new LongDeletes(services);
         missedEntries = new MissedEntries(services);
         followerWorker = new LazyState.Worker(
                 services.followerThread(),
@@ -221,6 +225,7 @@ public final class Replicas {
         long largestSnapshot = 0;
         long unsavedBytes = 0;
         long pieceBytes = 0;
+        IntSet leaders = new IntOpenHashSet();
         for (GroupReplica group : all()) {
             group.tick();
             trust.noteRangeOf(group);
@@ -230,6 +235,7 @@ public final class Replicas {
             pieceBytes += group.applier.pieces.bytes();
             group.offer.observe(size.charges(), now);
             offers.add(group.offer);
+            leaders.add(group.replica.leaderId());
             long snapshotBytes = services.store().snapshotBytes(group.id);
             largestSnapshot = Math.max(largestSnapshot, Math.max(snapshotBytes, group.stateBytes()));
             unsavedBytes += Math.max(0, group.stateBytes() - snapshotBytes);
@@ -238,6 +244,7 @@ public final class Replicas {
         services.condition().update(now, stateBytes, unsavedBytes, largestSnapshot);
         services.memory().divide(stateBytes + pieceBytes, services.condition(), offers, now);
         missedEntries.tick(now);
+        longDeletes.tick(leaders.size(), now);
         leftOut.tick(now);
         throttle.review(all(), now);
         KeptLogs.trim(all(), services);

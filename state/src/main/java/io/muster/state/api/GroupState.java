@@ -2,6 +2,7 @@ package io.muster.state.api;
 
 import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallView;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
 import io.muster.state.records.Envelope;
@@ -157,6 +158,9 @@ public interface GroupState {
         default List<Divergence> takeDivergences() {
             return List.of();
         }
+
+        /** Whether a long call can add no data. Only an extension's deletes can be long. */
+        boolean onlyFrees(CallView call);
 
         /** Why this node cannot run stored types' code, or null if it can. */
         default @Nullable String codeOutage() {

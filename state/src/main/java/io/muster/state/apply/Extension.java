@@ -20,6 +20,11 @@ public interface Extension {
         return List.of();
     }
 
+    /** Whether it is one of its calls, and can only take data out or read it. */
+    default boolean onlyFrees(CallView call) {
+        return false;
+    }
+
     default StoredType readType(ByteReader in) {
         throw new MalformedException("the snapshot holds a deployed type, which this program cannot read");
     }

@@ -58,6 +58,11 @@ final class WatchedStates implements GroupState.Factory {
     }
 
     @Override
+    public boolean onlyFrees(CallView call) {
+        return states.onlyFrees(call);
+    }
+
+    @Override
     public GroupState.Restorer restorer() {
         machine.reached(Moment.REFILL_BEGUN);
         GroupState.Restorer restorer = states.restorer();

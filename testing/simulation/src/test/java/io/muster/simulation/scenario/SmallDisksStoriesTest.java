@@ -23,12 +23,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The heaps have far more room than the disks, which must be able to save whatever the nodes take. */
 class SmallDisksStoriesTest extends Story {
     private static final int MIB = 1 << 20;
     private static final int DISK_BYTES = 6 * MIB;
+
+    private Relay relay;
 
     @Override
     Setup setup() {
@@ -129,24 +130,70 @@ class SmallDisksStoriesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("a call is logged before it frees anything, so a long one is refused whatever it does")
     void soIsOneOfSeveralMegabytes() {
         assertThat(statusOfDeleting(3000)).isEqualTo(Status.OK);
     }
 
+    @Test
+    void aBurstOfLongDeletesIsServedAndFillsNoDisk() {
+        lowerTheDisks();
+        List<CompletableFuture<byte[]>> results =
+                IntStream.range(0, 6).mapToObj(_ -> sendRedis("HDEL", 1200)).toList();
+
+        assertThat(results).map(this::statusOf).containsOnly(Status.OK);
+        assertThat(List.of(a, b, c)).allMatch(machine -> machine.running() != null);
+    }
+
+    @Test
+    void aDeleteThatOneFollowersDiskCannotLogIsRefused() {
+        lowerTheDisks();
+        c.drive().disk().setCapacity(2 * MIB);
+        world.runFor(SECOND);
+
+        assertThat(statusOf(sendRedis("HDEL", 2500))).isEqualTo(Status.FULL);
+    }
+
+    @Test
+    void aLongReadIsServed() {
+        lowerTheDisks();
+
+        assertThat(statusOf(sendRedis("HMGET", 5000))).isEqualTo(Status.OK);
+    }
+
     private Status statusOfDeleting(int fields) {
+        lowerTheDisks();
+        return statusOf(sendRedis("HDEL", fields));
+    }
+
+    private void lowerTheDisks() {
         assertReturns(send(ModelRequest.of("value", "small", "set", new byte[MIB / 4])), null);
         List.of(a, b, c).forEach(machine -> machine.drive().disk().setCapacity(4 * MIB));
         world.runFor(SECOND);
+        relay = a.running().node().newRelay(a.running()::execute);
+    }
+
+    private CompletableFuture<byte[]> sendRedis(String name, int fields) {
+        RedisCommand command = RedisCommand.valueOf(name);
         byte[][] words = new byte[2 + fields][1000];
-        words[0] = "HDEL".getBytes(UTF_8);
+        words[0] = name.getBytes(UTF_8);
         words[1] = "k".getBytes(UTF_8);
-        ByteWriter delete = Operation.begin(new ByteWriter(), RedisScript.TYPE, "k", RedisScript.METHOD);
-        new RedisScript(2, false, List.of(new RedisScript.Step(RedisCommand.named("HDEL"), words))).write(delete);
-        Relay relay = a.running().node().newRelay(a.running()::execute);
+        ByteWriter call = new ByteWriter();
+        if (command.onlyReads()) {
+            CallHeader.unrecorded(call, 0, CallHeader.DEFAULT_NAMESPACE);
+        }
+        Operation.begin(call, RedisScript.TYPE, "k", RedisScript.METHOD);
+        new RedisScript(2, false, List.of(new RedisScript.Step(command, words))).write(call);
         CompletableFuture<byte[]> result = new CompletableFuture<>();
-        relay.taskPort()
-                .callOnce(CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT, delete, () -> {}, result::complete);
+        if (command.onlyReads()) {
+            relay.taskPort().call(call, () -> {}, result::complete);
+        } else {
+            relay.taskPort()
+                    .callOnce(CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT, call, () -> {}, result::complete);
+        }
+        return result;
+    }
+
+    private Status statusOf(CompletableFuture<byte[]> result) {
         within(10 * SECOND, () -> {
             a.running().execute(relay::turn);
             return result.isDone();
