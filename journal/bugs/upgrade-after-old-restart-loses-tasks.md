@@ -15,7 +15,7 @@ pieces and deployed calls by number, so every later `apply-staged` and outcome w
 | Entry | What it proves |
 |---|---|
 | `apply-staged` | A ticket from after the hold went to a piece of that name. If only one has been staged since, it is meant, and takes that ticket. A late copy is never the only one. |
-| A deployed outcome | Its highest number is an untried call's, and every call up to there that cannot wait has ended. If just one difference explains that, it holds, unless the object was deleted with calls in it. |
+| A deployed outcome | Its highest number is an untried call's, and every call up to there that cannot wait has ended. If just one difference explains that, it holds, unless the object was deleted with calls in it, or [lost a waiter around a deploy](upgrade-after-redeploy-reruns-calls.md). |
 | `$lapse` | Its waiters are taken to be still there if no wait in the object has ended for 2 s. If just one difference explains that, it holds. An entry that took longer to commit could mislead this. |
 
 A difference applies from the last hold before the number that showed it, so a call that has waited since earlier keeps its number.

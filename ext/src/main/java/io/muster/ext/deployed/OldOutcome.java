@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the calls that an earlier release's outcome means, where its {@link OldNumbers} may not be the replay's. Calls
- * are tried in arrival order, and only a delete removes an untried one. So the highest number in an outcome is that of an
- * untried call, and every call up to there that cannot wait has ended.
+ * are tried in arrival order, and an untried one goes only by a delete, or a withdrawal around a deploy. Otherwise the
+ * highest number in an outcome is that of an untried call, and every call up to there that cannot wait has ended.
  */
 record OldOutcome(UserOutcome logged, UserObject object, UserType code, OldNumbers numbers, long id) {
     /** The outcome in the replay's numbers, or null if it is to be dropped. */
@@ -60,8 +60,8 @@ record OldOutcome(UserOutcome logged, UserObject object, UserType code, OldNumbe
                 .filter(call -> numbers.doubts(call) && isExplainedBy(numbers.assuming(call, highest)))
                 .limit(2)
                 .toList();
-        // After a delete or a dropped outcome, the untried calls may not be those that its release had.
-        if (candidates.size() == 1 && !numbers.hasGone(id)) {
+        // If any have gone, the untried calls may not be those that the outcome was made from.
+        if (candidates.size() == 1 && !numbers.hasGone(id) && !object.mayHaveLostUntriedCall(code)) {
             numbers.learn(candidates.getFirst(), highest);
         } else {
             numbers.noteGuess(id);

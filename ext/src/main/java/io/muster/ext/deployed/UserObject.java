@@ -48,6 +48,9 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
     private long triedWith;
     private @Nullable Calls calls;
 
+    /** Since the last outcome. Like the rest of what {@link OldOutcome} goes by, it is not replicated. */
+    private boolean hasWithdrawn;
+
     /** Apart, because most objects have none. */
     private static final class Calls {
         final TreeMap<Long, Bytes> requests = new TreeMap<>();
@@ -87,6 +90,11 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
 
     public long triedThrough(UserType code) {
         return triedWith == code.stamp() ? triedThrough : -1;
+    }
+
+    /** A waiter that earlier code has tried can be withdrawn while this code is trying it. */
+    boolean mayHaveLostUntriedCall(UserType code) {
+        return hasWithdrawn && triedWith != code.stamp();
     }
 
     public long lastCall() {
@@ -151,6 +159,7 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
             return false;
         }
         remove(waiter);
+        hasWithdrawn = true;
         return true;
     }
 
@@ -159,6 +168,7 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
         state = Objects.requireNonNullElse(outcome.state(), state);
         triedThrough = outcome.triedThrough();
         triedWith = outcome.stamp();
+        hasWithdrawn = false;
         outcome.endings().forEach(ending -> end(ending.call(), ending.result(), context));
         while (calls != null && !calls.overdue.isEmpty() && calls.overdue.first() <= triedThrough) {
             end(calls.overdue.first(), Status.WAIT_LIMIT.result("the wait limit passed"), context);

@@ -35,18 +35,26 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Entries of 0.3.0 follow holds that its restart decided otherwise, so their numbers are off by some slip. */
 class OldNumbersTest extends StagingStory {
-    private static final byte[] JAR = {1};
     private static final Map<String, String> METHODS = Map.of("add", "changes", "take", "waits", "get", "reads");
 
     private long sequence;
+    private int version;
 
     @BeforeEach
     void deployAndReplayHolds() {
         Program length = (_, state, _, _) -> new Program.Run(Values.result(state.length), state, true, 0);
         replica = new Replica(new GroupStates(BuiltInTypes.all(), Replica.FORGET_MILLIS, new Extensions(_ -> length)));
         replica.state.follow(LogRules.VERSION_3);
-        replica.call(Caller.logged().call("$range", "0", "deploy", 1, JAR, Map.of("pot", METHODS)));
+        deploy();
         replayHolds();
+    }
+
+    private void deploy() {
+        replica.call(Caller.logged().call("$range", "0", "deploy", ++version, jar(), Map.of("pot", METHODS)));
+    }
+
+    private byte[] jar() {
+        return new byte[] {(byte) version};
     }
 
     @ParameterizedTest
@@ -166,6 +174,24 @@ class OldNumbersTest extends StagingStory {
         assertThat(replica.answer(tag)).isEqualTo(deleted + 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWaitThatReachesItsLimitWhileNewCodeTriesItShowsNoSlip(boolean newCodeEndsIt) {
+        long first = nextNumber();
+        replica.send(Caller.named("old", ++sequence).limit(100).call("pot", NAME, "take"));
+        outcome(0, first);
+        deploy();
+        replica.pass(200);
+        long second = nextNumber();
+        long tag = send("pot", "take");
+
+        outcome(1, first, newCodeEndsIt ? new long[] {first} : new long[0]);
+        send("pot", "take");
+        outcome(newCodeEndsIt ? 1 : 2, second, second);
+
+        assertThat(replica.answer(tag)).isEqualTo(second);
+    }
+
     @Test
     void anOutcomeThatCouldMeanEitherOfTwoWaitsIsReported() {
         long first = nextNumber() - 2;
@@ -257,7 +283,7 @@ class OldNumbersTest extends StagingStory {
         List<UserOutcome.Ending> endings = Arrays.stream(ended)
                 .mapToObj(call -> new UserOutcome.Ending(call, Values.result(call), false))
                 .toList();
-        long stamp = UserType.of("pot", 1, JAR, METHODS).stamp();
+        long stamp = UserType.of("pot", version, jar(), METHODS).stamp();
         ByteWriter out = new ByteWriter().varint(CallHeader.DEFAULT_NAMESPACE).blob(NAME.getBytes(UTF_8));
         new UserOutcome(revision, stamp, endings, new byte[revision + 1], triedThrough).write(out);
         replica.state.applyOutcomes(new ByteReader(out.toArray()), replica.inbox);
