@@ -54,23 +54,42 @@ final class CallBatches {
                     call.group, kind, alone.bytes().array(), 0, alone.bytes().size()));
             return;
         }
-        int key = call.group * KINDS + kind.code();
+        EnvelopeWriter run = runOf(call.group, kind);
+        if (call.isMember()) {
+            counters.count(PathEvent.MEMBERS_PROBED);
+            addProbe(run, call, call.length);
+        } else if (again) {
+            run.addWhole(call.from(origin, call.length));
+        } else {
+            run.add(call.from(origin, call.length));
+        }
+    }
+
+    void addBrief(ClientCall call, int group) {
+        gatheredBytes += call.briefLength;
+        runOf(group, Envelopes.Kind.RETRIES).addWhole(call.from(origin, call.briefLength));
+    }
+
+    void addRenewal(ClientCall call, int group) {
+        gatheredBytes += call.briefLength;
+        addProbe(runOf(group, Envelopes.Kind.RETRIES), call, call.briefLength);
+    }
+
+    private void addProbe(EnvelopeWriter run, ClientCall call, int length) {
+        EnvelopeWriter member = new EnvelopeWriter(0);
+        member.addWhole(call.from(origin, length));
+        Envelopes.writeProbe(run.bytes(), origin, call.tag, member.bytes());
+    }
+
+    private EnvelopeWriter runOf(int group, Envelopes.Kind kind) {
+        int key = group * KINDS + kind.code();
         EnvelopeWriter run = open.get(key);
         if (run == null) {
             run = spare.isEmpty() ? new EnvelopeWriter(0) : spare.pop();
             open.put(key, run);
             openKeys.add(key);
         }
-        if (call.isMember()) {
-            counters.count(PathEvent.MEMBERS_PROBED);
-            EnvelopeWriter member = new EnvelopeWriter(0);
-            member.addWhole(call.from(origin, call.length));
-            Envelopes.writeProbe(run.bytes(), origin, call.tag, member.bytes());
-        } else if (again) {
-            run.addWhole(call.from(origin, call.length));
-        } else {
-            run.add(call.from(origin, call.length));
-        }
+        return run;
     }
 
     /** Everything gathered, as {@link RelayNode#forward} takes it. */

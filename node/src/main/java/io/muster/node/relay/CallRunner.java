@@ -4,6 +4,7 @@ import io.muster.node.combine.ArrivalCalls;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.status.PathEvent;
 import io.muster.node.wire.Envelopes;
+import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -313,6 +314,9 @@ final class CallRunner {
                 }
             }
             case RESEND, RESEND_ALONE -> {
+                if (call.hasBriefCopies()) {
+                    return; // A renewal may overtake its call, which is sent again when it is due.
+                }
                 relay.counters.count(PathEvent.MEMBERS_SENT_BACK);
                 call.session().combining.onRefused(status == Status.RESEND_ALONE, home.nowMillis());
                 end(call, SEND_AGAIN, 0, SEND_AGAIN.length);
@@ -333,6 +337,9 @@ final class CallRunner {
             handedBack.onFreshStamp(session);
         }
         call.leaseHolder = WaitLeases.holderOf(view);
+        call.briefLength = call.length >= PendingCall.SMALL_BYTES && BuiltInMethods.isDeployed(view)
+                ? view.argumentsOffset() - call.offset
+                : 0;
         call.meterNote = meter.began(view);
         // Being told costs a reply, which is not worth it while the call is in nobody's way.
         pending.tag(call, relay.shares.isCrowded() || call.holdsUpMuch() || view.extendsLimit());

@@ -124,6 +124,16 @@ final class CallSender {
         }
     }
 
+    /** For a copy whose flags keep it from running. */
+    void sendBrief(ClientCall call) {
+        batches.addBrief(call, groupOf(call.slot));
+    }
+
+    /** It only asks for the call's record, so it does not put off the next whole copy. */
+    void sendRenewal(ClientCall call) {
+        batches.addRenewal(call, groupOf(call.slot));
+    }
+
     /** A second copy spoils the sum that its first is in, so a primary that is only slow must not get one from every node. */
     private static boolean isLargeTotal(PendingCall call) {
         return call instanceof PendingTotal && call.length >= LARGE_TOTAL_BYTES;

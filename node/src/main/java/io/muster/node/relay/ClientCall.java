@@ -27,6 +27,9 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     /** For a call that is withdrawn unless its client is heard from, the same for all such calls of that client. Or 0. */
     int leaseHolder;
 
+    /** For a long call of a deployed type, its length without its arguments. Otherwise 0. Only a leased call's is current. */
+    int briefLength;
+
     /** When its group is to be told that its connection has ended. */
     long lapseAt = Long.MAX_VALUE;
 
@@ -113,6 +116,11 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     final EnvelopeWriter.Call from(int origin, int keptLength) {
         return new EnvelopeWriter.Call(
                 origin, tag, fingerprint, bytes, offset, offset + headerLength, offset + keptLength);
+    }
+
+    /** Whether news of its lease goes without its arguments. Its fingerprint stands for them. */
+    final boolean hasBriefCopies() {
+        return leaseHolder != 0 && briefLength > 0;
     }
 
     final boolean isPart() {

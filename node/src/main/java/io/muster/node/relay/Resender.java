@@ -173,7 +173,7 @@ final class Resender {
 
     private static boolean mayLapse(ClientCall call) {
         return call.leaseHolder != 0
-                && call.isSmall()
+                && (call.isSmall() || call.hasBriefCopies())
                 && !call.isMember()
                 && call.slot >= 0
                 && !call.session().isTrusted();
@@ -189,7 +189,11 @@ final class Resender {
     private void sendWith(int flags, ClientCall call) {
         byte own = call.bytes[call.offset];
         call.bytes[call.offset] |= (byte) flags;
-        sender.send(call, true);
+        if (call.hasBriefCopies()) {
+            sender.sendBrief(call);
+        } else {
+            sender.send(call, true);
+        }
         call.bytes[call.offset] = own;
     }
 
@@ -210,6 +214,10 @@ final class Resender {
         boolean due = now >= call.resendAt && (own == null || !mayHaveResult || mayRefetch(own.session()));
         sender.hasPutOff |= call.deferred;
         if (!due && (own == null || !renewsLease(own, now))) {
+            return false;
+        }
+        if (!due && own != null && own.hasBriefCopies()) {
+            sender.sendRenewal(own);
             return false;
         }
         sender.sendAgain(call);

@@ -50,9 +50,6 @@ public final class WaitLeases {
 
     private static final Set<String> SERVING_METHODS = Set.of("put", "release", "init");
 
-    /** A lease is renewed by a whole copy of its call, so a deployed call with more has none. */
-    private static final int MOST_ARGUMENT_BYTES = 8 << 10;
-
     private static final int LAPSED_PER_CALL = 2048;
     private static final int CALLS_PER_CHECK = 1024;
     private static final String QUEUE = "queue";
@@ -64,9 +61,7 @@ public final class WaitLeases {
 
     /** 0 for a call that has no lease if it waits. Otherwise a hash of its client and namespace. */
     public static int holderOf(CallView call) {
-        boolean leased = call.kind() == CallHeader.GENERATED
-                && (isOnQueueOrSemaphore(call)
-                        || (call.argumentsLength() <= MOST_ARGUMENT_BYTES && BuiltInMethods.isDeployed(call)));
+        boolean leased = call.kind() == CallHeader.GENERATED && concern(call);
         return leased ? Long.hashCode(Client.keyOf(call) + call.namespace()) | 1 : 0;
     }
 
@@ -195,10 +190,7 @@ public final class WaitLeases {
     }
 
     private static boolean hasLease(Waiter waiter) {
-        return waiter.client != null
-                && waiter.client.isGenerated()
-                && !(waiter.waits.object.live instanceof LiveObject.Deferring deployed
-                        && deployed.argumentBytes(waiter.number) > MOST_ARGUMENT_BYTES);
+        return waiter.client != null && waiter.client.isGenerated();
     }
 
     /** Returns the numbers of the waiters whose leases have lapsed. */

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unnamed wait on a deployed type has a lease. Here {@code take} waits for an even count, and adds one. */
 class DeployedWaitStoriesTest extends Story {
@@ -45,12 +44,38 @@ class DeployedWaitStoriesTest extends Story {
         assertThatNobodyTakes();
     }
 
-    @Test
-    @ExpectedToFail("a lease is renewed by whole copies, so a wait with long arguments has none")
-    void norDoesOneWithLongArguments() {
+    @ParameterizedTest
+    @ValueSource(ints = {50, 7000})
+    void norDoesOneWithLongArguments(int millisLater) {
         waiter(b, LONG_TAKE).kill();
-        world.runFor(7 * SECOND);
+        world.runFor(millisLater * MILLISECOND);
         assertThatNobodyTakes();
+    }
+
+    @Test
+    void aLongWaitThatLapsedIsMadeAgainWithItsArguments() {
+        SimulatedClient client = clientOf(b);
+        Answer take = client.call(LONG_TAKE);
+        assertNoAnswerFor(20 * SECOND, take);
+        client.process().pause();
+        world.runFor(12 * SECOND);
+        assertThatNobodyTakes();
+
+        client.process().resume();
+        assertReturns(take, 3);
+        assertReturns(send(TURN), 4);
+        assertReturns(send(LOOK), 4);
+    }
+
+    @Test
+    void aLongWaitKeepsItsPlaceBetweenItsWholeCopies() {
+        Answer first = clientOf(b).call(LONG_TAKE);
+        world.runFor(SECOND);
+        waiter(c, TAKE);
+        world.runFor(MINUTE);
+
+        assertReturns(send(TURN), 2);
+        assertReturns(first, 3);
     }
 
     @ParameterizedTest
