@@ -11,5 +11,8 @@
 
 **Cost.** While a step is under way, every read that it could alter has two records, even past changes and checkpoints. A rerun that skips such a read may get its result, as in 0.3.0.
 
+**Why that has no fix.** After `S` under way, `C` and `R`, a rerun makes `S`, `C`, another step and `R`. It makes those calls whether it has skipped the read or repeats it, and the one that repeats it must get the record.
+`aReadMayBeSkippedThatCameWhileAStepFromBeforeAChangeWasUnderWay` is expected to fail, and `aStepCountsAsBegunWhileItIsUnderWay` has the other rerun.
+
 **Tests.** In `ReadsAroundStepsTest`, `theTriesOfAStepMayOverlap`, `aStepCountsAsBegunWhileItIsUnderWay` and the generated runs. In Python,
 `test_a_slow_step_counts_as_begun_whatever_its_run_does_meanwhile`. Both clients run the trace "a step is made although an earlier try is given up meanwhile".

@@ -141,6 +141,7 @@ def outcome_of(made):
 
 def reply(channel, request_id, status, word):
     body = word.encode() if status else values.encode([value_of(part) for part in word.split("@")])
+    body += bytes([frames.OLD_MARK] if status and word == "old" else [])
     time = NO_TIME if word == "timeless" else 0
     channel.received(frames.frame(frames.REPLY, varint(request_id) + varint(time) + bytes([status]) + body), 0)
 

@@ -122,6 +122,8 @@ class Call:
     in_doubt = False
     #: Whether it last ended for want of room.
     found_no_room = False
+    #: Whether its last answer was a refusal whose record is from release 0.3.0 or earlier.
+    met_old_refusal = False
     #: The call that asks whether this one's result still holds; and in that call, this one and the result.
     question: Call | None = None
     confirms: tuple[Call, frames.Result] | None = None

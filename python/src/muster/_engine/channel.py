@@ -185,7 +185,7 @@ class Channel:
             elif frame_type == frames.MOVE_ON:
                 keeper.told_to_move(self, frames.read_nodes(reader) if reader.has_more() else [], now)
             elif frame_type == frames.GOODBYE:
-                status, message, _ = frames.read_result(reader, None)
+                status, message, *_ = frames.read_result(reader, None)
                 keeper.refused(self, status, frames.clarify(message), now)
             else:
                 raise MalformedError(f"unknown frame type {frame_type}")

@@ -63,6 +63,8 @@ class Numbering:
             for place, part in call.parts.items():
                 if place <= call.progress.last_begun():
                     self.positions.take(part)
+                elif call.met_old_refusal:
+                    self.positions.skip(part)
             behind, self._behind, self.open_chain = self._behind, [], None
             for entry in behind:
                 self.add(entry) if isinstance(entry, Call) else self.in_turn(entry)

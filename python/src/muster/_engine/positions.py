@@ -24,7 +24,14 @@ class _Read(NamedTuple):
     steps_made: int = 0
 
 
-_NO_READ = _Read()
+class _Gap(NamedTuple):
+    """The counts that release 0.3.0 or earlier gave to changes which never began: above `after`, up to `last`."""
+
+    after: int = 0
+    last: int = 0
+
+
+_NO_READ, _NO_GAP = _Read(), _Gap()
 
 
 class Positions:
@@ -35,6 +42,7 @@ class Positions:
         #: The number of the next change.
         self.sequence = sequence
         self.changes: dict[str, int] = {}
+        self._gaps: dict[str, _Gap] = {}
         self._reads: dict[bytes, _Read] = {}
         self._stray_steps = stray_steps
         self._anchor = self._anchor_of_change = 0
@@ -45,7 +53,7 @@ class Positions:
     def copy_for(self, parts: Iterable[Part]) -> Positions:
         """Enough of a copy to give these their positions."""
         copy = Positions(self.floor, self.sequence, self._stray_steps)
-        copy._anchor_of_change = self._anchor_of_change
+        copy._anchor_of_change, copy._gaps = self._anchor_of_change, self._gaps
         copy._anchor, copy._branch, copy._steps = self._anchor, self._branch, self._steps
         for part in parts:
             copy.changes[part.object_name] = self.changes.get(part.object_name, 0)
@@ -61,18 +69,32 @@ class Positions:
         """The encoded position of the next call, and its repeat."""
         sequence, effect = self.sequence, request.effect
         count = self.changes.get(request.object_name, 0)
+        gap = self._gaps.get(request.object_name, _NO_GAP)
         if effect not in READS:
             self.changes[request.object_name] = count + 1
             self.sequence += 1
             self._steps = None
-            self._anchor_at(hash_of_name(request.object_name) + count + 1 + self._branch)
+            anchor = self._anchor_of(request.object_name, count + 1)
+            # The reads after a skipped change have used the anchor of its count.
+            self._anchor_at(~anchor if count < gap.last else anchor)
             self._anchor_of_change = self._anchor
             return frames.position(self.floor, sequence, count + 1, 0, 0), 0
         read = self._reads[request.operation] = self._next_read(request)
+        count = gap.last if count == gap.after else count
         position = frames.position(self.floor, sequence, count, read.repeat, self._anchor, read.steps)
         if effect in ("watch", "release"):
             self.waited_for(request.operation)
         return position, read.repeat
+
+    def skip(self, request: Part) -> None:
+        """Moves later reads, but no change, as release 0.3.0 did for a call of a broken chain that never began."""
+        if request.effect in READS:
+            self.take(request)
+            return
+        name = request.object_name
+        count = self.changes.get(name, 0)
+        gap = self._gaps[name] = _Gap(count, max(count, self._gaps.get(name, _NO_GAP).last) + 1)
+        self._anchor_at(self._anchor_of(name, gap.last))
 
     def waited_for(self, operation: bytes) -> None:
         """Later reads are not taken for those before this wait."""
@@ -114,6 +136,9 @@ class Positions:
     def _stretch(self) -> int:
         """Stands for the last checkpoint and change."""
         return (self._anchor_of_change + self.floor * _FNV_OFFSET) % (1 << 32)
+
+    def _anchor_of(self, object_name: str, count: int) -> int:
+        return hash_of_name(object_name) + count + self._branch
 
     def _anchor_at(self, anchor: int) -> None:
         self._anchor = anchor & _64_BITS

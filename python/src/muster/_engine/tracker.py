@@ -88,6 +88,7 @@ class RequestTracker:
             self.finish(request, None, DidNotHappenError(status, message))
 
     def answered(self, call: Call, result: Result) -> None:
+        call.met_old_refusal = result.is_old_refusal
         if call.as_step is not None and result.status is Status.ELSEWHERE:
             self.program.stray_steps.was_first_begun_at(call.as_step, int(result.value))
             self._calls.send_again_at(call, 0, 0)  # That copy never reached its group.

@@ -25,6 +25,8 @@ RETRY, EXTEND, WITHDRAW, NONCE, PLACE = 4, 8, 16, 64, 128
 
 #: A named call's withdrawal has its attempt's number in place of a message.
 _ATTEMPT_BYTES = 4
+#: Follows the message of an old refusal. UTF-8 never has it.
+OLD_MARK = 0xFF
 _STATUSES = {status.value: status for status in Status}
 
 
@@ -45,6 +47,8 @@ class Result(NamedTuple):
     value: Any
     #: What may follow the value: a barrier's incarnation, or True from a deployed wait that changed nothing.
     remark: int | None = None
+    #: Whether it is a refusal whose record is from release 0.3.0 or earlier.
+    is_old_refusal: bool = False
 
 
 def frame(frame_type: int, body: bytes = b"", more_bytes: int = 0) -> bytes:
@@ -167,10 +171,11 @@ def read_result(reader: Reader, numpy: Any) -> Result:
         return Result(Status.OK, value, values.read(reader, None) if reader.has_more() else None)
     if code not in _STATUSES:
         raise MalformedError(f"unknown status {code}")
+    is_old = _STATUSES[code] is not Status.WITHDRAWN and reader.drop_last(OLD_MARK)
     message = reader.rest_as_text()
     if _STATUSES[code] is Status.WITHDRAWN and len(message) <= _ATTEMPT_BYTES:
         message = "its client took the call back"
-    return Result(_STATUSES[code], message)
+    return Result(_STATUSES[code], message, None, is_old)
 
 
 @lru_cache(maxsize=1024)

@@ -110,5 +110,12 @@ class Reader:
     def text(self) -> str:
         return str(self.raw(self.varint()), "utf-8", "replace")
 
+    def drop_last(self, byte: int) -> bool:
+        """Leaves out the last unread byte if it is this one, and says whether it was."""
+        found = self.has_more() and self._data[-1] == byte
+        if found:
+            self._data = self._data[:-1]
+        return found
+
     def rest_as_text(self) -> str:
         return str(self._data[self.position :], "utf-8", "replace")

@@ -123,6 +123,9 @@ class PublishedTracesTest {
             call.connection().deliver(NodeFrames.reply(call.call(), 0, result.toArray()));
         } else if (status == Status.OK) {
             call.answer(word.equals("null") ? null : value(word));
+        } else if (word.equals("old")) {
+            ByteWriter result = new ByteWriter().raw(status.result(word)).u8(Status.OLD_MARK);
+            call.connection().deliver(NodeFrames.reply(call.call(), 0, result.toArray()));
         } else {
             long time = word.equals("timeless") ? CallHeader.NO_TIME : 0;
             call.connection().deliver(NodeFrames.reply(call.call(), time, status.result(word)));

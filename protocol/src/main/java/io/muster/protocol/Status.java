@@ -68,6 +68,9 @@ public enum Status {
         SEND_AGAIN
     }
 
+    /** Follows the message of a positional call's refusal whose record is from release 0.3.0 or earlier. UTF-8 never has it. */
+    public static final int OLD_MARK = 0xFF;
+
     private static final @Nullable Status[] BY_CODE = new Status[256];
 
     static {
@@ -98,6 +101,11 @@ public enum Status {
 
     public Outcome outcome() {
         return outcome;
+    }
+
+    /** Whether {@link #OLD_MARK} can follow its message. A withdrawal may end in any byte. */
+    public boolean mayBeMarkedOld() {
+        return outcome == Outcome.DID_NOT_HAPPEN && this != WITHDRAWN;
     }
 
     /** A result as it is recorded and sent: this status's code, then the message. */

@@ -65,7 +65,7 @@ final class ArrivingDoubles {
     }
 
     Result result() {
-        return new Result(Status.OK, values, "", null, filledBytes);
+        return new Result(Status.OK, values, "", null, filledBytes, false);
     }
 
     private int missingBytes() {

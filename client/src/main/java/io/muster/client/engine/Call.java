@@ -161,6 +161,9 @@ final class Call {
     /** Whether it last ended for want of room. */
     boolean foundNoRoom;
 
+    /** Whether its last answer was a refusal whose record is from release 0.3.0 or earlier. */
+    boolean metOldRefusal;
+
     Call(Identity identity, Request<?> request) {
         this(identity, request.kind, request.payload, request.system, request.options);
     }

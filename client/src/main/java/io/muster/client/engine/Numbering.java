@@ -157,6 +157,9 @@ final class Numbering {
                     positions.giveBack(before);
                 }
             }
+            for (int i = begun; call.metOldRefusal && i < open.before.length; i++) {
+                positions.skip(open.parts.get(i));
+            }
             open = null;
         }
     }

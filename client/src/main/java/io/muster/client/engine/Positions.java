@@ -26,6 +26,9 @@ final class Positions {
     /** Since the last change. Null if there are none. */
     private @Nullable StepSums steps;
 
+    /** By object. Null unless a chain broke under release 0.3.0 or earlier. */
+    private @Nullable Map<String, Gap> gaps;
+
     /** Stands for the last checkpoint and change. */
     private int stretch;
 
@@ -36,6 +39,11 @@ final class Positions {
     /** The last of some equal reads, with how many steps had been made before it. */
     record Read(long repeat, PriorSteps steps, int stepsMade) {
         static final Read NONE = new Read(0, PriorSteps.NONE, 0);
+    }
+
+    /** The counts that such a release gave to changes which never began: above {@code after}, up to {@code last}. */
+    private record Gap(long after, long last) {
+        static final Gap NONE = new Gap(0, 0);
     }
 
     /** How things stood before a call took its position. */
@@ -79,7 +87,10 @@ final class Positions {
         reads = reads == null ? new HashMap<>(2) : reads;
         Read read = nextRead(request);
         reads.put(operation, read);
-        Position position = new Position(floor, sequence, changes.of(object), read.repeat, anchor, read.steps);
+        Gap gap = gapOf(object);
+        long count = changes.of(object);
+        Position position =
+                new Position(floor, sequence, count == gap.after ? gap.last : count, read.repeat, anchor, read.steps);
         if (effect == MethodEffect.WATCH || effect == MethodEffect.RELEASE) {
             waitedFor(operation.bytes());
         }
@@ -93,8 +104,23 @@ final class Positions {
 
     void passChange(String object, long count) {
         sequence++;
-        anchorAt(hashOf(object.getBytes(StandardCharsets.UTF_8)) + count + branch);
+        // The reads after a skipped change have used the anchor of its count.
+        anchorAt(count <= gapOf(object).last ? ~anchorOf(object, count) : anchorOf(object, count));
         beginStretch();
+    }
+
+    /** Moves later reads, but no change, as release 0.3.0 did for a call of a broken chain that never began. */
+    void skip(Request<?> request) {
+        if (!isChange(request)) {
+            take(request);
+            return;
+        }
+        String object = request.payload.current().object;
+        long count = changes.of(object);
+        Gap gap = new Gap(count, Math.max(count, gapOf(object).last) + 1);
+        gaps = gaps == null ? new HashMap<>() : gaps;
+        gaps.put(object, gap);
+        anchorAt(anchorOf(object, gap.last));
     }
 
     Before before(Request<?> request) {
@@ -158,6 +184,14 @@ final class Positions {
 
     private static MethodEffect effectOf(Request<?> request) {
         return request.kind == Request.Kind.READ ? MethodEffect.READ : request.payload.current().effect;
+    }
+
+    private Gap gapOf(String object) {
+        return gaps == null ? Gap.NONE : gaps.getOrDefault(object, Gap.NONE);
+    }
+
+    private long anchorOf(String object, long count) {
+        return hashOf(object.getBytes(StandardCharsets.UTF_8)) + count + branch;
     }
 
     private Read lastEqual(Request<?> request) {

@@ -65,6 +65,7 @@ final class RequestTracker {
     }
 
     void answered(Call call, Result result, long now) {
+        call.metOldRefusal = result.isOldRefusal();
         if (result.status() == Status.ELSEWHERE && call.asStep != null) {
             program.straySteps.wasFirstBegunAt(call.asStep, Long.parseUnsignedLong(result.message()));
             calls.sendAgainAfter(call, 0, now); // That copy never reached its group.

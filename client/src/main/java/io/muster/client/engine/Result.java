@@ -16,9 +16,10 @@ record Result(
         @Nullable Object value,
         String message,
         @Nullable Object note,
-        int valueBytes) {
+        int valueBytes,
+        boolean isOldRefusal) {
     Result(Status status, @Nullable Object value, String message) {
-        this(status, value, message, null, 0);
+        this(status, value, message, null, 0, false);
     }
 
     /** A named call's withdrawal has its attempt's number in place of a message. */
@@ -39,13 +40,18 @@ record Result(
         Status status = Status.of(in.u8());
         int bytes = in.remaining();
         if (status == Status.OK) {
-            return new Result(status, Values.read(in), "", in.hasMore() ? Values.read(in) : null, bytes);
+            return new Result(status, Values.read(in), "", in.hasMore() ? Values.read(in) : null, bytes, false);
         }
-        String text = new String(in.raw(bytes), StandardCharsets.UTF_8);
+        byte[] rest = in.raw(bytes);
+        boolean isOld = status.mayBeMarkedOld() && bytes > 0 && rest[bytes - 1] == (byte) Status.OLD_MARK;
+        String text = new String(rest, 0, isOld ? bytes - 1 : bytes, StandardCharsets.UTF_8);
         return new Result(
                 status,
                 null,
-                status == Status.WITHDRAWN && bytes <= ATTEMPT_BYTES ? "its client took the call back" : text);
+                status == Status.WITHDRAWN && bytes <= ATTEMPT_BYTES ? "its client took the call back" : text,
+                null,
+                0,
+                isOld);
     }
 
     /** Whether a relay can have refused this copy and passed on another. Its limits of size are the same for all. */

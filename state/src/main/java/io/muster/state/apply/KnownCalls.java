@@ -170,7 +170,10 @@ final class KnownCalls {
         } else if (waiter != null) {
             waiter.attach(copy.origin(), copy.tag(), replies);
         } else {
-            record.answer(copy, client.results, LeaseReplay.of(copy.call(), replies));
+            boolean isOld =
+                    client.isPositional() && record.isOld() && host.rules().marksRecords();
+            record.answer(
+                    copy, client.results, LeaseReplay.of(copy.call(), isOld ? new OldRefusals(replies) : replies));
         }
     }
 

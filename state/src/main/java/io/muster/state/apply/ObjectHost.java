@@ -414,7 +414,7 @@ public final class ObjectHost implements Invocation {
             space().room.remove(waiter);
             byte[] answer = withinLimit(wakeResult);
             record(waiter, answer);
-            waiter.answer(answer, replies);
+            tell(waiter, answer);
         }
     }
 
@@ -428,7 +428,7 @@ public final class ObjectHost implements Invocation {
         byte[] answer = withinLimit(wakeResult);
         List<Waiter> waiters = space().room.removeWaiters(waits);
         // The log has decided, so the relays can be at work while the records are brought up to date.
-        waiters.forEach(waiter -> waiter.answer(answer, replies));
+        waiters.forEach(waiter -> tell(waiter, answer));
         if (waiters.size() > RELEASED_TOGETHER) {
             replies.hurry();
         }
@@ -525,6 +525,18 @@ public final class ObjectHost implements Invocation {
             countFault();
             timerChanged = false;
         }
+    }
+
+    /** A run that has joined an earlier release's wait must hear the same as one that finds its record later. */
+    private void tell(Waiter waiter, byte[] answer) {
+        Client client = waiter.client;
+        boolean isOldRefusal = answer[0] != Status.OK.code()
+                && rules().marksRecords()
+                && client != null
+                && client.isPositional()
+                && client.findRecord(waiter.sequence, scratch)
+                && scratch.isOld();
+        waiter.answer(answer, isOldRefusal ? new OldRefusals(replies) : replies);
     }
 
     private void record(Waiter waiter, byte[] answer) {

@@ -86,7 +86,7 @@ public final class CallRecord {
     }
 
     /** Whether it is a positional record of release 0.3.0 or earlier. */
-    boolean isOld() {
+    public boolean isOld() {
         return mark == 0 || mark == OLD_READ;
     }
 

@@ -84,6 +84,7 @@ class ReadsAroundStepsTest {
     void aStepCountsAsBegunWhileItIsUnderWay() {
         check("u w1- u r1", "u w1 r1");
         check("w1- o r1", "o w1 r1");
+        check("w1- o r1", "w1 o s2 r1");
     }
 
     @Test
@@ -184,6 +185,12 @@ class ReadsAroundStepsTest {
     @ExpectedToFail("the rerun makes the same calls as one that repeats the read")
     void aStepMayBeSkippedTogetherWithItsRead() {
         check("s1 r1", "s2 r2");
+    }
+
+    @Test
+    @ExpectedToFail("the rerun makes the same calls as one that repeats the read")
+    void aReadMayBeSkippedThatCameWhileAStepFromBeforeAChangeWasUnderWay() {
+        check("w1- o r1", "w1 o s2 r2");
     }
 
     /**

@@ -59,9 +59,6 @@ class RerunsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "release 0.3.0 let a call that never began move the anchor",
-            withExceptions = AssertionError.class)
     void aReadThatFollowedABrokenChainSurvivesAnUpgrade() {
         DirectCluster cluster = new DirectCluster(1, 1);
         Duration limit = Duration.ofMillis(50);
@@ -84,6 +81,59 @@ class RerunsTest {
         cluster.runUntil(chain::isCompletedExceptionally);
 
         assertThat(cluster.resultOf(rerun.counter("shard").getAsync())).isEqualTo(first);
+    }
+
+    @Test
+    void aRunThatJoinsAnOldChainsWaitSharesItsReadsWithLaterRuns() {
+        DirectCluster cluster = new DirectCluster(1, 1);
+        cluster.applyUnder(LogRules.VERSION_3);
+        DirectCluster.ClientProcess old = cluster.start("ada");
+        CompletableFuture<Long> waiting = gatedAdd(old.muster);
+        cluster.runFor(20);
+        assertThat(waiting).isNotDone();
+        old.kill();
+
+        cluster.applyUnder(LogRules.CURRENT);
+        for (int run = 0; run < 2; run++) {
+            Muster rerun = cluster.start("ada").muster;
+            cluster.runUntil(gatedAdd(rerun)::isCompletedExceptionally);
+            assertThat(cluster.resultOf(rerun.counter("on-time").getAsync())).isZero();
+            assertThat(cluster.resultOf(rerun.counter("on-time").incrementAndGetAsync()))
+                    .isOne();
+            assertThat(cluster.resultOf(rerun.counter("on-time").getAsync())).isOne();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "release 0.3.0 counted a change that never began, so its run seems to have gone further",
+            withExceptions = AssertionError.class)
+    void aWorkerWhoseChainBrokeBeforeAnUpgradeGoesOnPastItsNextCheckpoint() {
+        DirectCluster cluster = new DirectCluster(1, 1);
+        cluster.applyUnder(LogRules.VERSION_3);
+        DirectCluster.ClientProcess old = cluster.start("ada");
+        cluster.runUntil(gatedAdd(old.muster)::isCompletedExceptionally);
+        old.isDelayed = call -> call.name().toString().equals("on-time");
+        var _ = old.muster.counter("on-time").incrementAndGetAsync();
+        cluster.resultOf(old.muster.counter("work").incrementAndGetAsync());
+        old.kill();
+
+        cluster.applyUnder(LogRules.CURRENT);
+        Muster rerun = cluster.start("ada").muster;
+        cluster.runUntil(gatedAdd(rerun)::isCompletedExceptionally);
+        cluster.resultOf(rerun.counter("work").incrementAndGetAsync());
+        cluster.resultOf(rerun.checkpointAsync(new byte[0]));
+        CompletableFuture<Long> next = rerun.counter("work").incrementAndGetAsync();
+        cluster.runUntil(next::isDone);
+
+        assertThat(next).isCompletedWithValue(2L);
+    }
+
+    private static CompletableFuture<Long> gatedAdd(Muster worker) {
+        return worker.withWaitLimit(Duration.ofMillis(50)).chainAsync(next -> {
+            var _ = next.value("go").awaitAsync();
+            return next.counter("on-time").incrementAndGetAsync();
+        });
     }
 
     private final class Trial {
