@@ -80,7 +80,7 @@ final class AttemptBatch {
                         // Only this node knows of the batch, so nobody will ask for its commit.
                         new StagedBatch(port, batcher.set, id, staged.receipts(), () -> {}).discard();
                         if (failure[0] == Status.FULL.code()) {
-                            foundNoRoom(port, failure);
+                            batcher.checkProgress(port, this::moveOn, _ -> foundNoRoom(port, failure));
                         } else {
                             fail(port, failure);
                         }

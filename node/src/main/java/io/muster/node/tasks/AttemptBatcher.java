@@ -1,10 +1,13 @@
 package io.muster.node.tasks;
 
+import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
+
 import io.muster.objects.values.CommonResults;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Gathers the attempts that a node's workers make at one set's tasks into batches. All the node's relays share it. Its
@@ -26,8 +29,11 @@ final class AttemptBatcher {
     /** How often a batch that waits for the one before it looks again. */
     private static final long RETRY_NANOS = 250_000;
 
-    /** How long a node must have staged nothing before it believes that room is not just held by other batches. */
+    /** How long a node must have staged nothing, and seen no task done, before it believes that room is not just held by other batches. */
     private static final long ROOM_PATIENCE_NANOS = 2_000_000_000;
+
+    /** The same while the set's writes are being made. It has an end, since those may be waiting for room themselves. */
+    private static final long WRITING_PATIENCE_NANOS = 15_000_000_000L;
 
     final SetAddress set;
     final int count;
@@ -54,6 +60,8 @@ final class AttemptBatcher {
     private int mostMembers = MOST_MEMBERS;
     private boolean shortOfRoom;
     private long shortSince;
+    private long doneSeen;
+    private boolean isWriting;
 
     AttemptBatcher(AttemptBatchers node, SetAddress set, int count, long id) {
         this.id = id;
@@ -178,12 +186,41 @@ final class AttemptBatcher {
         mostMembers = Math.min(MOST_MEMBERS, 2 * mostMembers);
     }
 
+    /**
+     * Other nodes' batches may be holding the room in turn, which shows only in the set's progress.
+     *
+     * @param then is told whether the set has begun
+     */
+    void checkProgress(BatcherPort port, Runnable stuck, Consumer<Boolean> then) {
+        port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("status"), stuck, result -> {
+            if (SetAddress.isOk(result)
+                    && SetAddress.valueOf(result) instanceof Map<?, ?> status
+                    && Long.valueOf(count).equals(status.get("count"))
+                    && status.get("done") instanceof Long done) {
+                noteProgress(done, !Long.valueOf(0).equals(status.get("writing")));
+                then.accept(true);
+            } else {
+                then.accept(false);
+            }
+        });
+    }
+
+    private synchronized void noteProgress(long done, boolean writing) {
+        isWriting = writing;
+        shortOfRoom &= done == doneSeen;
+        doneSeen = done;
+    }
+
     /** A batch has found no room. Returns whether its members should come again, in smaller batches and after others. */
     synchronized boolean mayFindRoom(int members) {
+        mostMembers = Math.max(1, members / 4);
+        return shortageMayPass() || members > 1;
+    }
+
+    synchronized boolean shortageMayPass() {
         shortSince = shortOfRoom ? shortSince : node.nanos();
         shortOfRoom = true;
-        mostMembers = Math.max(1, members / 4);
-        return members > 1 || node.nanos() - shortSince < ROOM_PATIENCE_NANOS;
+        return node.nanos() - shortSince < (isWriting ? WRITING_PATIENCE_NANOS : ROOM_PATIENCE_NANOS);
     }
 
     synchronized void noteUnclaimed(long unclaimed) {

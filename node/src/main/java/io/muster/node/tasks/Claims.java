@@ -171,7 +171,16 @@ final class Claims {
         boolean goOn = callers.stream().allMatch(caller -> caller.task != WorkerCall.NO_TASK);
         ByteWriter grant = batcher.set.operation(goOn ? "grant-next" : "grant", batcher.count);
         callers.forEach(caller -> grant.raw(Objects.requireNonNull(caller.claim)));
-        port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, grant, stuck, then);
+        port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, grant, stuck, result -> {
+            if (result[0] == Status.FULL.code()) {
+                batcher.checkProgress(
+                        port,
+                        stuck,
+                        begun -> then.accept(begun && batcher.shortageMayPass() ? WorkerCall.NO_ROOM_YET : result));
+            } else {
+                then.accept(result);
+            }
+        });
     }
 
     /** @param haveRivals whether the tasks had probably been handed out before */

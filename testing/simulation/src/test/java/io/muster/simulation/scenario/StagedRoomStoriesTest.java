@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.DidNotHappenException;
 import io.muster.client.Muster;
+import io.muster.client.Namespace;
 import io.muster.client.OutcomeUnknownException;
 import io.muster.client.Task;
 import io.muster.client.engine.Operations;
@@ -21,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,6 +168,39 @@ class StagedRoomStoriesTest extends TaskStory {
 
         assertThat(resultOf(worker.follow(run)).status()).isEqualTo(Status.FULL);
         assertThat(run.exceptionNow()).isInstanceOf(DidNotHappenException.class);
+    }
+
+    /** The filler stands for the staged writes of other nodes' workers, which come and go. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWorkerIsNotRefusedWhileOtherNodesGetItsSetsTasksDone(boolean hasClaimed) {
+        Namespace run = valueOf(clientOf(a).muster().namespaces().createAsync("run", null, 1 << 20));
+        SimulatedClient steady = cluster.connect(
+                "steady", cluster.builder().addresses(a.address()).pinned().namespace(run), null);
+        SimulatedClient late = cluster.connect(
+                "late", cluster.builder().addresses(c.address()).pinned().namespace(run), null);
+        Answer others = steady.follow(steady.muster().tasks(SET, 20).runAsync(_ -> endOfPause(steady)));
+        Supplier<Answer> start = () -> late.follow(late.muster().tasks(SET, 20).runAsync(task -> {
+            task.value(ON_B).set(task.index());
+            return endOfPause(late);
+        }));
+        world.runFor(SECOND / 10);
+        Answer early = hasClaimed ? start.get() : null;
+        world.runFor(SECOND / 10);
+        valueOf(steady.muster().value(SUM).setAsync(new byte[1_100_000]));
+        world.runFor(SECOND / 2);
+        Answer worker = early == null ? start.get() : early;
+
+        assertNoAnswerFor(8 * SECOND, worker);
+
+        valueOf(steady.muster().callAsync("value", SUM, "delete"));
+        assertAllSucceed(List.of(worker, others));
+    }
+
+    private static CompletableFuture<Void> endOfPause(SimulatedClient worker) {
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        worker.process().after(SECOND, () -> end.complete(null));
+        return end;
     }
 
     @Test
