@@ -5,6 +5,8 @@ import pickle
 import shutil
 import signal
 import socket
+import subprocess
+import sys
 import time
 import uuid
 from pathlib import Path
@@ -48,6 +50,25 @@ def test_two_clusters_behind_one_balancer_are_refused(cluster, other):
         client = muster.Client(balancer.address, nodes="only-given")
         with client, pytest.raises(muster.MusterError, match="two clusters"):
             eventually(lambda: client.counter("index").get() != 0)
+
+
+def test_one_descriptor_is_enough_behind_a_balancer(cluster):
+    program = """if True:
+        import contextlib, os, resource, sys, muster
+        def add():
+            with muster.Client(sys.argv[1], nodes="only-given", deadline=60) as client:
+                return client.counter(sys.argv[2]).add()
+        add()  # Its imports need descriptors too.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+        with contextlib.suppress(OSError):
+            while True:
+                last = os.dup(1)
+        os.close(last)
+        print(add())
+    """
+    with Proxy(*cluster.nodes) as balancer:
+        line = [sys.executable, "-c", program, balancer.address, str(uuid.uuid4())]
+        assert subprocess.check_output(line, cwd=Path(muster.__file__).parents[1], text=True, timeout=150) == "2\n"
 
 
 def test_a_pinned_client_that_is_told_to_move_on_dials_its_balancer_again(cluster, run):

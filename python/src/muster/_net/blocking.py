@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import errno
 import os
 import socket
 import threading  # Its names are looked up late, since eventlet and gevent may replace them after this import.
@@ -24,6 +25,8 @@ if TYPE_CHECKING:
 _CATCH_UP_AFTER = 0.005
 #: The thread that should have woken a sleeper may have been interrupted.
 _LONGEST_SLEEP = 1.0
+#: No other thread can wake a leader that has no alarm.
+_SLEEP_WITHOUT_ALARM = 0.01
 
 
 class _Waiter(Visit):
@@ -149,8 +152,9 @@ class BlockingDriver(Driver):
                 self._leader = None
                 self._find_leader()
         elif waiter is self._leader:
-            waiter.watched = self._watched or self._watch_all()
-            waiter.due = self._leader_sleeps_until = self.due()
+            waiter.watched = self._watched if self._watched and self._alarm else self._watch_all()
+            latest = NEVER if self._alarm else monotonic() + _SLEEP_WITHOUT_ALARM
+            waiter.due = self._leader_sleeps_until = min(self.due(), latest)
         else:
             waiter.sleep = self._followers[waiter.request] = threading.Lock()
             waiter.sleep.acquire()
@@ -202,18 +206,16 @@ class BlockingDriver(Driver):
 
     def _watch_all(self) -> Watched:
         if self._alarm is None:
-            alarm = socket.socketpair()
-            for end in alarm:
-                end.setblocking(False)
-            self._alarm = alarm
+            self._alarm = _new_alarm()
         watched = Watched(self._links)
-        watched.poll.register(self._alarm[0], POLLIN)
+        if self._alarm is not None:
+            watched.poll.register(self._alarm[0], POLLIN)
         self._watched = watched
         return watched
 
     def _serve(self, watched: Watched, events: list[tuple[int, int]]) -> None:
-        if watched is self._watched and self._alarm is not None:  # Otherwise a descriptor may mean another socket.
-            if (self._alarm[0].fileno(), POLLIN) in events:
+        if watched is self._watched:  # Otherwise a descriptor may mean another socket.
+            if self._alarm is not None and (self._alarm[0].fileno(), POLLIN) in events:
                 self._alarm[0].recv(4096)
             watched.serve(events)
 
@@ -242,3 +244,16 @@ class BlockingDriver(Driver):
             alarm, self._alarm, self._watched = self._alarm, None, None
             for end in alarm:
                 end.close()
+
+
+def _new_alarm() -> tuple[socket.socket, socket.socket] | None:
+    """None while the process has no descriptors to spare, as when many clients greet a load balancer at once."""
+    try:
+        alarm = socket.socketpair()
+    except OSError as error:
+        if error.errno in (errno.EMFILE, errno.ENFILE):
+            return None
+        raise
+    for end in alarm:
+        end.setblocking(False)
+    return alarm
