@@ -144,13 +144,6 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
         return waiter <= triedThrough;
     }
 
-    @Override
-    public int argumentBytes(long waiter) {
-        ByteReader request = new ByteReader(request(waiter));
-        long methodBytes = request.varint();
-        return (int) (request.remaining() - methodBytes);
-    }
-
     /** A wait limit ends only a call that is known to wait. */
     @Override
     public boolean withdraw(long waiter, Context context) {

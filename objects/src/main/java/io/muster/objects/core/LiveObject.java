@@ -77,8 +77,6 @@ public interface LiveObject {
 
         /** Whether the call has been tried on the present state, and must wait. */
         boolean isKnownToWait(long waiter);
-
-        int argumentBytes(long waiter);
     }
 
     /** An object whose callers wait for each other, and must hear if one of them is turned away. */
