@@ -22,24 +22,25 @@ class ScriptedNode:
 
     def __init__(self, engine, _tls):
         self.engine, self.connections, self.calls = engine, [], deque()
+        self.now = 0
 
     def keep_in_touch(self):
         """A trace takes every turn itself."""
 
     def run(self, request):
-        self.engine.submit(request, 0)
+        self.engine.submit(request, self.now)
         return request
 
     def turn(self):
-        self.engine.advance(0)
+        self.engine.advance(self.now)
         while self.engine.home.changed:
             channel = self.engine.home.changed.pop(0)
             if channel.open:
                 self.connections.append(channel)
                 channel.take_output()
                 own_id = len(self.connections).to_bytes(16, "little").hex()
-                channel.received(bytes.fromhex(WELCOME["hex"].replace(WELCOME["id"], own_id)), 0)
-            self.engine.advance(0)
+                channel.received(bytes.fromhex(WELCOME["hex"].replace(WELCOME["id"], own_id)), self.now)
+            self.engine.advance(self.now)
         for channel in self.connections:
             while channel.output:
                 for frame in sections(channel.take_output()):
@@ -139,11 +140,11 @@ def outcome_of(made):
     return f"{'unknown' if isinstance(made.error, OutcomeUnknownError) else 'refused'} {made.error.status.name}"
 
 
-def reply(channel, request_id, status, word):
+def reply(channel, request_id, status, word, now=0):
     body = word.encode() if status else values.encode([value_of(part) for part in word.split("@")])
     body += bytes([frames.OLD_MARK] if status and word == "old" else [])
     time = NO_TIME if word == "timeless" else 0
-    channel.received(frames.frame(frames.REPLY, varint(request_id) + varint(time) + bytes([status]) + body), 0)
+    channel.received(frames.frame(frames.REPLY, varint(request_id) + varint(time) + bytes([status]) + body), now)
 
 
 @pytest.mark.parametrize("trace", TRACES, ids=lambda trace: trace[0])
@@ -158,9 +159,11 @@ def test_the_client_follows(trace, monkeypatch):
         elif first == "cancel":
             node.engine.tracker.give_up(named[second])
         elif first == "break":
-            node.engine.home.failed(node.connections[-1], "connection reset", 0)
+            node.engine.home.failed(node.connections[-1], "connection reset", node.now)
+        elif first == "pass":
+            node.now += int(second) / 1000
         elif first == "close":
-            node.engine.begin_closing(0)
+            node.engine.begin_closing(node.now)
         elif first == "closed":
             assert node.engine.refusal is not None
             assert ("owing" if node.engine.left_over else "clean") == second
@@ -172,7 +175,7 @@ def test_the_client_follows(trace, monkeypatch):
             named[second] = node.calls.popleft()
             assert named[second][2] == " ".join(rest)
         elif first == "reply":
-            reply(*named[second][:2], Status[rest[0]], rest[-1])
+            reply(*named[second][:2], Status[rest[0]], rest[-1], node.now)
         elif second == "is":
             assert outcome_of(named[first]) == " ".join(rest), line
         else:
@@ -182,7 +185,7 @@ def test_the_client_follows(trace, monkeypatch):
 
 @pytest.mark.parametrize("type_name", ["queue", "purse"])
 def test_a_wait_that_can_lapse_is_ended_by_its_client_after_its_limit(type_name, monkeypatch):
-    """No time passes in a trace."""
+    """No time passes in a trace while a call is unanswered."""
     monkeypatch.setattr("muster._session.Session.driver", lambda session: session._driver)
     client = ScriptedClient("a:1", nodes="only-given")
     node = client._session.driver()

@@ -4,38 +4,40 @@ from __future__ import annotations
 
 from .._typing import Any
 from .._wire import frames
-from .._wire.primitives import Reader
 from .calls import Call
+from .ledger import Ledger
 from .request import Kind, Options, Request
+
+#: How long after asking a client goes by the answer. A deploy that changes an answer waits as long before it returns.
+_ANSWER_LASTS = 1.0
 
 
 class DeployedKinds:
-    """A client asks before it first sends one, since the cluster may be out of reach when the call is given up."""
+    """A client asks before it sends one, since the cluster may be out of reach when the call is given up."""
 
-    def __init__(self) -> None:
-        self._known: dict[tuple[str, str], Kind] = {}
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._known: dict[tuple[str, str], tuple[Kind, float]] = {}
 
-    def correct(self, request: Request[Any]) -> bool:
-        """Replaces a guess if its method is known, and says whether the request's kind is now sure."""
+    def correct(self, request: Request[Any], now: float) -> bool:
+        """Improves a guess, and says whether the request's kind is now sure."""
         if request.guessed_for is None:
             return True
-        request.kind = self._known.get(request.guessed_for, request.kind)
-        return request.guessed_for in self._known
+        # A repeat must not be told that it did not happen because its question went unanswered.
+        if self._ledger.is_in_doubt(request.operation):
+            request.kind = "bounded wait"
+            return True
+        request.kind, expires_at = self._known.get(request.guessed_for, (request.kind, now))
+        return now < expires_at
 
     def answered(self, request: Request[Any], answer: frames.Result) -> None:
         if request.guessed_for is not None and isinstance(answer.value, bool):
-            self._known[request.guessed_for] = "bounded wait" if answer.value else "change"
-            self.correct(request)
-
-    def gave_up(self, call: Call) -> None:
-        """A generic repeat must not be told that it did not happen because its question went unanswered."""
-        if call.is_deployed_wait():
-            reader = Reader(call.operation)
-            type_name, _, method = reader.text(), reader.text(), reader.text()
-            self._known.setdefault((type_name, method), "bounded wait")
+            request.kind = "bounded wait" if answer.value else "change"
+            self._known[request.guessed_for] = request.kind, request.asked_kind_at + _ANSWER_LASTS
 
 
-def question_about(request: Request[Any]) -> Call:
+def question_about(request: Request[Any], now: float) -> Call:
+    request.asked_kind_at = now
     assert request.guessed_for is not None
     _, method = request.guessed_for
     operation = frames.operation(frames.target_of(request.operation), "$waits", (method,))

@@ -55,6 +55,7 @@ class Request(Generic[T]):
     effect: MethodEffect = "change"
     #: Set if its kind is a guess: the deployed type and the method.
     guessed_for: tuple[str, str] | None = None
+    asked_kind_at = 0.0
     #: A chain's calls, in place of the one operation.
     links: tuple[Request[Any], ...] = ()
     #: In a chain: whether it runs side by side with the next.

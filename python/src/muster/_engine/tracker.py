@@ -36,7 +36,7 @@ class RequestTracker:
         self.is_dropped = False
         self._default_deadline = USUAL_DEADLINE if settings.deadline is None else settings.deadline
         self._calls = calls
-        self._kinds = DeployedKinds()
+        self._kinds = DeployedKinds(self.ledger)
         self.arrivals = Arrivals(calls, self.ledger)
         self.closing = Closing(calls, self.ledger, self._default_deadline)
 
@@ -45,8 +45,8 @@ class RequestTracker:
             request.wait_limit_at = now + request.options.wait_limit
         try:
             identity = self._identity_of(request)
-            if identity == "generated" and not self._kinds.correct(request):
-                call = question_about(request)
+            if identity == "generated" and not self._kinds.correct(request, now):
+                call = question_about(request, now)
                 self.send(call)
             else:
                 call = self._make_or_resume(request, identity)
@@ -79,8 +79,8 @@ class RequestTracker:
 
     def refuse(self, request: Request[Any], status: Status, message: str) -> None:
         """Answers a request to a client that has ended. It may be the repeat of a call that did happen."""
-        self._kinds.correct(request)
-        repeats_wait = request.kind in WAITS and self.ledger.is_in_doubt(request.operation)
+        may_be_wait = request.kind in WAITS or request.guessed_for is not None
+        repeats_wait = may_be_wait and self.ledger.is_in_doubt(request.operation)
         if repeats_wait or (self.left_in_doubt and request.kind != "ready"):
             message += ", and an earlier copy of this call may have got through"
             self.finish(request, None, OutcomeUnknownError(status, message))
@@ -129,7 +129,6 @@ class RequestTracker:
         if call.effect == "named arrival" and call.may_have_happened():
             self.ledger.doubt(call)
         call.was_given_up = True
-        self._kinds.gave_up(call)
         self.drop_question(call)
         if call.arrival is not None:
             self.arrivals.gave_up(call, call.arrival)

@@ -65,6 +65,7 @@ class PublishedTracesTest {
             case "cancel" -> requests.get(words.get(1)).cancel(true);
             case "break" ->
                 cluster.connections.get(cluster.connections.size() - 1).breakOff();
+            case "pass" -> cluster.run(Integer.parseInt(words.get(1)));
             case "close" -> muster.close();
             case "closed" -> {
                 assertThat(cluster.connections).allMatch(connection -> connection.closed);

@@ -11,6 +11,9 @@ public final class BuiltInMethods {
     /** The read that asks an object of a deployed type whether the method in its argument waits. */
     public static final String WAITS_QUESTION = "$waits";
 
+    /** How long after asking a client goes by the answer. A deploy that changes an answer waits as long before it returns. */
+    public static final long WAITS_ANSWER_MILLIS = 1000;
+
     private static final Map<String, Set<String>> WAITS = Map.of(
             "counter", Set.of(),
             "map", Set.of(),

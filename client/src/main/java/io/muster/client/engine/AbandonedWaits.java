@@ -48,6 +48,10 @@ final class AbandonedWaits {
         }
     }
 
+    boolean include(Payload operation) {
+        return !byOperation.isEmpty() && byOperation.containsKey(operation);
+    }
+
     /** The wait that the request takes over. */
     @Nullable
     Call take(Request<?> request) {

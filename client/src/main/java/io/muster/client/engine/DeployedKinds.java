@@ -3,26 +3,32 @@ package io.muster.client.engine;
 import io.muster.client.engine.Request.Kind;
 import io.muster.protocol.BuiltInMethods;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Which methods of deployed types wait, for the generic calls that do not say. A client asks before it first sends one, since
- * the cluster may be out of reach by the time that the call is given up.
+ * Which methods of deployed types wait, for the generic calls that do not say. A client asks before it sends one, since the
+ * cluster may be out of reach by the time that the call is given up. A deploy may change the answer, so it soon expires.
  */
 final class DeployedKinds {
-    private final Map<List<String>, Kind> byTypeAndMethod = new HashMap<>();
+    private record Answer(Kind kind, long expiresAt) {}
 
-    /** Replaces the request's guess, if its method is known. */
-    void correct(Request<?> request) {
-        Kind known = request.kindIsGuessed ? byTypeAndMethod.get(keyOf(request.payload)) : null;
+    private final Map<List<String>, Answer> byTypeAndMethod = new HashMap<>();
+    private final Set<List<String>> givenUp = new HashSet<>();
+
+    /** Improves the request's guess. It is sure if the answer about its method has not expired. */
+    void correct(Request<?> request, long now) {
+        Answer known = request.kindIsGuessed ? byTypeAndMethod.get(keyOf(request.payload)) : null;
         if (known != null) {
-            request.kind = known;
-            request.kindIsGuessed = false;
+            request.kind = known.kind;
+            request.kindIsGuessed = now >= known.expiresAt;
         }
     }
 
-    static Call questionAbout(Request<?> request) {
+    static Call questionAbout(Request<?> request, long now) {
+        request.askedKindAt = now;
         EncodedOperation operation = request.payload.current();
         Call question = Call.ofClient(
                 Call.Identity.NONE,
@@ -34,16 +40,22 @@ final class DeployedKinds {
 
     void answered(Request<?> request, Result answer) {
         if (answer.value() instanceof Boolean waits) {
-            byTypeAndMethod.put(keyOf(request.payload), waits ? Kind.BOUNDED_WAIT : Kind.CHANGE);
-            correct(request);
+            request.kind = waits ? Kind.BOUNDED_WAIT : Kind.CHANGE;
+            request.kindIsGuessed = false;
+            long expiresAt = request.askedKindAt + BuiltInMethods.WAITS_ANSWER_MILLIS * Time.MILLIS;
+            byTypeAndMethod.put(keyOf(request.payload), new Answer(request.kind, expiresAt));
         }
     }
 
-    /** A generic call may repeat this one, and must not be told that it did not happen because its question went unanswered. */
     void gaveUp(Call call) {
         if (call.isDeployedWait()) {
-            byTypeAndMethod.putIfAbsent(keyOf(call.payload), Kind.BOUNDED_WAIT);
+            givenUp.add(keyOf(call.payload));
         }
+    }
+
+    /** Whether it is a generic call of a method of which a wait has ever been given up. */
+    boolean mayRepeatWait(Request<?> request) {
+        return request.kindIsGuessed && givenUp.contains(keyOf(request.payload));
     }
 
     private static List<String> keyOf(Payload payload) {

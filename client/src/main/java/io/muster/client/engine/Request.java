@@ -75,6 +75,8 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     /** Whether {@link DeployedKinds} may know better. */
     boolean kindIsGuessed;
 
+    long askedKindAt;
+
     Payload payload = SingleOperation.NONE;
 
     /** A checkpoint's. Its payload depends on the number that it gets. */

@@ -57,8 +57,8 @@ final class RequestTracker {
 
     /** What a request to a client that has ended is told. It may be the repeat of a call that did happen. */
     MusterException refusalOf(Request<?> request, Result why) {
-        kinds.correct(request);
-        return leftInDoubt && request.kind != Kind.READY && (program.isNamed() || request.isResumable())
+        boolean mayRepeat = program.isNamed() || request.isResumable() || kinds.mayRepeatWait(request);
+        return leftInDoubt && request.kind != Kind.READY && mayRepeat
                 ? new OutcomeUnknownException(
                         why.status(), why.message() + ", and an earlier copy of this call may have got through")
                 : new DidNotHappenException(why.status(), why.message());
@@ -398,11 +398,15 @@ final class RequestTracker {
         Duration limit = request.options.waitLimit();
         request.waitLimitAt = limit == null ? NEVER : now + Time.nanos(limit);
         Identity identity = identityOf(request);
-        if (identity == Identity.GENERATED) {
-            kinds.correct(request);
+        if (identity == Identity.GENERATED && request.kindIsGuessed && abandoned.include(request.payload)) {
+            // A repeat must not be told that it did not happen because its question went unanswered.
+            request.kind = Kind.BOUNDED_WAIT;
+            request.kindIsGuessed = false;
+        } else if (identity == Identity.GENERATED) {
+            kinds.correct(request, now);
         }
         if (identity == Identity.GENERATED && request.kindIsGuessed) {
-            join(request, launch(DeployedKinds.questionAbout(request), request));
+            join(request, launch(DeployedKinds.questionAbout(request, now), request));
         } else {
             makeOrResume(request, identity, now);
         }
