@@ -9,7 +9,7 @@ Replicas never differed, since they store the primary's outcome.
 **Cause.** [`InitialValues`](comparator-sees-stale-fields.md) took a view to be any class that is nested in a map's, and a function to be a lambda or a comparator.
 
 **Fix.** A view is any of `java.util`'s collections that wraps the same contents as a stored container, and is no layer of that container itself. Its elements are not followed. A function is also any object whose class
-names a functional interface.
+names a functional interface. An independent test of the same fields added functions that lie inside a transient table.
 
 **What is still open.** With `List<Long> f = new ArrayList<>(); transient List<Long> t = f;`, `t` is the constructor's empty list from the second call on, and `t.add(n)` is lost. 0.3.0 does the same, and both manuals say that
 two fields never share an object.

@@ -63,7 +63,9 @@ final class InitialValues {
         Object value = field.get(constructed);
         Order order = Order.of(value);
         if (Modifier.isTransient(field.getModifiers())) {
-            return value != null && isFunction(value) ? value : null; // Data may be a default, and must stay.
+            return Reach.from(value, part -> part == constructed || isFunction(part)).stream()
+                    .filter(InitialValues::isFunction) // Its data may be a default, and must stay.
+                    .toArray();
         }
         return order == null ? null : order.comparator();
     }

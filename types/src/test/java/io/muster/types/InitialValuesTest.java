@@ -48,6 +48,7 @@ class InitialValuesTest {
     Map<Long, Boolean> m = new TreeMap<>(); transient Set<Long> f = Collections.newSetFromMap(m); | f.add(n); | 1235
     NavigableMap<Long, Long> m = new TreeMap<>(); transient Collection<Long> f = m.headMap(4L).values(); | m.put(n, n); | 123
     List<Long> all = new ArrayList<>(); transient List<Long> f = all.reversed(); | all.add(n); | 2315
+    List<Long> f = new ArrayList<>(); transient Map<String, java.util.function.Consumer<Long>> table = Map.of("add", f::add); | table.get("add").accept(n); | 5132
     record Add(List<Long> to) implements java.util.function.LongConsumer { public void accept(long n) { to.add(n); } } List<Long> f = new ArrayList<>(); transient Add add = new Add(f); | add.accept(n); | 5132
     transient Map<String, List<Long>> presets = new TreeMap<>(Map.of("a", new ArrayList<>())); transient Set<String> names = presets.keySet(); List<Long> f = presets.get("a"); | f = new ArrayList<>(n == 3 ? presets.get("a") : f); f.add(n); | 32
     transient List<Long> none = Collections.synchronizedList(new ArrayList<>()); List<Long> f = none; | f = new ArrayList<>(n == 3 ? none : f); f.add(n); | 32
