@@ -10,6 +10,7 @@ from conftest import ROOT, eventually, output_of, python
 
 import muster
 from muster import DidNotHappenError, Status
+from muster._wire.frames import Result
 
 
 def has_waiter(client, name):
@@ -36,6 +37,20 @@ def test_closing_withdraws_another_threads_take(client, run, name):
     assert client.queue(queue).put("job") == 1
     with muster.Client(namespace=run, name=name) as rerun:
         assert rerun.queue(queue).take() == "job"
+
+
+def test_closing_asks_after_an_acquire_that_found_no_room(client, run):
+    client.semaphore("crowded").init(1)
+    worker = muster.Client(namespace=run, name="crowded-out")
+    tracker = worker._session.driver().engine.tracker
+    answered = tracker.answered
+    # As when one copy is refused, and another finds room.
+    tracker.answered = lambda call, _: answered(call, Result(Status.NO_ROOM, ""))
+    with pytest.raises(muster.OutcomeUnknownError):
+        worker.semaphore("crowded").acquire(1)
+    tracker.answered = answered
+    with pytest.raises(muster.OutcomeUnknownError, match="only a rerun"):
+        worker.close()
 
 
 @pytest.mark.parametrize("inside_loop", [True, False])

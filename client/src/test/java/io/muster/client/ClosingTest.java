@@ -69,6 +69,43 @@ class ClosingTest {
     }
 
     @Test
+    void anAcquireThatFoundNoRoomIsWithdrawnSinceAnotherCopyMayFindSome() {
+        Muster ada = threeNodes().clientName("ada").build(cluster);
+        var acquire = ada.awaitAsync("semaphore", "gpus", "acquire", 1);
+        Received original = cluster.next();
+        original.refuse(Status.NO_ROOM);
+        assertUnknown(acquire, Status.NO_ROOM);
+        ada.close();
+        Received withdrawal = cluster.next();
+        assertThat(withdrawal.call().view().isWithdrawal()).isTrue();
+        assertThat(withdrawal.call().identity()).isEqualTo(original.call().identity());
+        assertThat(withdrawal.call().view().attempt())
+                .isEqualTo(original.call().view().attempt());
+        withdrawal.refuse(Status.WITHDRAWN);
+        assertThat(cluster.reported).isEmpty();
+    }
+
+    @Test
+    void aTakeThatFoundNoRoomIsNotWithdrawnOnceItIsRepeatedOrACheckpointGivesItUp() {
+        Muster ada = threeNodes().clientName("ada").build(cluster);
+        ada.queue("jobs").takeAsync();
+        cluster.next().refuse(Status.NO_ROOM);
+        ada.queue("jobs").takeAsync();
+        cluster.next().answer("job");
+        ada.queue("jobs").takeAsync();
+        cluster.next().refuse(Status.NO_ROOM);
+        var saved = ada.checkpointAsync(new byte[1]);
+        for (int walk = 0; walk < 2; walk++) {
+            cluster.next().answer(List.of(1, 1 << 20, 0));
+        }
+        cluster.next().answer(null);
+        assertThat(saved).isCompleted();
+        ada.close();
+        cluster.assertNothingSent();
+        assertThat(cluster.reported).isEmpty();
+    }
+
+    @Test
     void aTakeThatWasRepeatedIsNotWithdrawn() {
         Muster ada = threeNodes().clientName("ada").build(cluster);
         var take = ada.step("first").queue("jobs").takeAsync();

@@ -25,7 +25,7 @@ final class Closing {
     private final AbandonedWaits abandoned;
     private final long deadline;
 
-    /** Named calls whose callers gave up, and which may still wait in their objects. */
+    /** Named calls whose callers gave up or found no room, and which may still wait in their objects. */
     private final Map<Object, Call> leftWaiting = new LinkedHashMap<>();
 
     /** Named calls that were given up while a lease that this client may have taken was being confirmed. */
@@ -204,6 +204,11 @@ final class Closing {
 
     /** What a named call took is in its record, where another run may have found it already. */
     private void namedCallAnswered(Call call, Result result) {
+        if (!call.withdrawing && result.status() == Status.NO_ROOM && call.mayTake()) {
+            leftWaiting.put(call.place(), call); // That is not recorded, so another copy may yet find room.
+        } else if (call.kind == Request.Kind.CHECKPOINT && result.status() == Status.OK) {
+            leftWaiting.values().removeIf(left -> left.foundNoRoom); // No copy gets past the checkpoint's fence.
+        }
         if (!call.withdrawing
                 || (call.request == null && !call.payload.current().takes())) {
             return;
