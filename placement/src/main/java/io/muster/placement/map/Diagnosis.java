@@ -58,6 +58,15 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
             advice = addresses(lost)
                     + " lost their data, or run on old copies of it. Start them on their current folders"
                     + " if you have those; otherwise " + SALVAGE + ".";
+            List<Integer> added = lostAmong(learnersOutside(voters, replicas), replicas);
+            if (!added.isEmpty()) { // The copy that is left may have missed its promotion.
+                advice +=
+                        " " + addresses(added) + " was being added and may have become a voter. If it has lost a folder"
+                                + " too, start it on that before you salvage.";
+                toBringBack = Stream.concat(toBringBack.stream(), added.stream())
+                        .distinct()
+                        .toList();
+            }
         } else if (2 * missing > voters.size()) {
             advice = addresses(lost) + " lost data, which only a majority can restore. Start " + addresses(absent)
                     + ", or start " + addresses(lost)
@@ -105,6 +114,14 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
         return new StuckGroup(group, toBringBack, disksToTrust, advice);
     }
 
+    private static List<Integer> learnersOutside(List<Integer> voters, Map<Integer, ReplicaReport> replicas) {
+        return replicas.values().stream()
+                .flatMap(replica -> replica.learners().stream())
+                .filter(node -> !voters.contains(node))
+                .distinct()
+                .toList();
+    }
+
     private List<Integer> absentAmong(List<Integer> nodes) {
         return nodes.stream().filter(node -> !answers.containsKey(node)).toList();
     }
@@ -132,13 +149,26 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
     }
 
     private String whereToFindACopy(int group) {
-        return answers.values().stream()
+        List<ReplicaReport> unsplit = answers.values().stream()
                 .flatMap(List::stream)
                 .filter(replica -> replica.group() < group && group < replica.end())
+                .toList();
+        String lastResort = unsplit.isEmpty()
+                ? ", or restore a backup into a new cluster."
+                : ". Otherwise only an old copy from before it split off is left: " + SALVAGE + ".";
+        // A lost copy never applies the split, and a group that serves needs no seeing to.
+        return unsplit.stream()
+                .filter(replica -> !replica.lost() || !hasPrimary(replica.group()))
                 .map(ReplicaReport::group)
                 .max(Comparator.naturalOrder())
                 .map(parent -> "A copy of group " + parent + " is from before they split, so see to that group first.")
-                .orElse("Bring back a node or a disk that held it, or restore a backup into a new cluster.");
+                .orElse("Bring back a node or a disk that held it" + lastResort);
+    }
+
+    private boolean hasPrimary(int group) {
+        return answers.entrySet().stream()
+                .anyMatch(node -> node.getValue().stream()
+                        .anyMatch(replica -> replica.group() == group && replica.primary() == node.getKey()));
     }
 
     private List<Integer> absentMajority(int group) {

@@ -194,6 +194,57 @@ class ClusterHealthTest {
         assertThat(health.absentWitnesses()).containsExactly(3);
     }
 
+    @Test
+    void aChildWhoseOnlyCopyIsInAnOldFolderIsNotReferredToAParentThatServes() {
+        GroupPlacement parent = map.dataGroups().get(0);
+        GroupPlacement child = map.dataGroups().get(1);
+        List<ReplicaReport> others = map.groups().stream()
+                .filter(group -> group.id() != child.id())
+                .map(group -> report(group, 0, List.of(), false))
+                .toList();
+
+        for (boolean lost : List.of(true, false)) {
+            ReplicaReport unsplit = report(parent, child.end(), -1, List.of(), lost, false);
+            ClusterHealth health = ClusterHealth.of(map, Map.of(0, others, 1, List.of(unsplit), 2, others));
+
+            assertThat(health.stuckGroups())
+                    .singleElement()
+                    .satisfies(stuck ->
+                            assertThat(stuck.advice()).contains(lost ? "muster salvage" : "see to that group"));
+        }
+    }
+
+    @Test
+    void aLearnerWhosePromotionTheLastCopyMayHaveMissedIsNamedToo() {
+        ReplicaReport behind = new ReplicaReport(
+                0,
+                map.dataGroups().getFirst().end(),
+                2,
+                -1,
+                2,
+                List.of(0, 1, 2),
+                List.of(3),
+                List.of(),
+                false,
+                List.of(),
+                false,
+                false,
+                false,
+                false,
+                0,
+                0,
+                0,
+                0,
+                0);
+        ClusterHealth health =
+                ClusterHealth.of(map, Map.of(0, List.of(behind), 1, List.of(), 2, List.of(), 3, List.of()));
+
+        assertThat(health.stuckGroups().getFirst()).satisfies(stuck -> {
+            assertThat(stuck.waitingFor()).containsExactly(3);
+            assertThat(stuck.advice()).contains("muster salvage", "node 3 was being added");
+        });
+    }
+
     private List<ReplicaReport> serving() {
         return map.groups().stream()
                 .map(group -> report(group, group.preferredPrimary(), List.of(), false))
@@ -212,9 +263,14 @@ class ClusterHealthTest {
 
     private static ReplicaReport report(
             GroupPlacement group, int primary, List<Integer> waitingFor, boolean lost, boolean restoring) {
+        return report(group, group.end(), primary, waitingFor, lost, restoring);
+    }
+
+    private static ReplicaReport report(
+            GroupPlacement group, int end, int primary, List<Integer> waitingFor, boolean lost, boolean restoring) {
         return new ReplicaReport(
                 group.id(),
-                group.end(),
+                end,
                 1,
                 primary,
                 0,
