@@ -13,6 +13,7 @@ public final class NodeCondition {
     private static final long SHORTEST_DOUBT_MILLIS = 1000;
 
     private static final long LONGEST_DOUBT_MILLIS = 10_000;
+    private static final int LULL_PER_SLOW_MILLI = 4;
 
     /** A low disk still takes a snapshot that adds this little, such as the directory's. */
     private static final int SLIGHT_GROWTHS_PER_RESERVE = 1024;
@@ -158,8 +159,10 @@ public final class NodeCondition {
         stalled = now - waitingSince > electionMillis;
         // Taking over costs up to four syncs: for the last entries and for the vote, each behind one under way.
         if (now - waitingSince > electionMillis / 4) {
-            // Were the lulls counted too, the doubt would feed itself, and a rare slow sync would keep it up for good.
-            slowMillis = (slow ? slowMillis : 0) + now - Math.max(waitingSince, lastSlowAt);
+            // Unless lulls wear it off, the doubt feeds itself, and a rare slow sync keeps it up for good.
+            long lull = Math.max(0, waitingSince - lastSlowAt);
+            long left = slow ? Math.min(slowMillis, LONGEST_DOUBT_MILLIS) - lull / LULL_PER_SLOW_MILLI : 0;
+            slowMillis = Math.max(0, left) + now - Math.max(waitingSince, lastSlowAt);
             lastSlowAt = now;
             slowUntil = now + Math.min(SHORTEST_DOUBT_MILLIS + slowMillis, LONGEST_DOUBT_MILLIS);
         }

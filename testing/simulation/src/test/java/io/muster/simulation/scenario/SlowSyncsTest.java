@@ -25,6 +25,23 @@ class SlowSyncsTest extends Story {
         assertThat(primary()).isEqualTo(a);
     }
 
+    /** Seed 400038432. */
+    @Test
+    void soDoesOneThatWasSlowForLongBeforeThat() {
+        keepAdding(20 * MILLISECOND);
+        a.drive().slowBy(200 * MILLISECOND);
+        Cut away = network.drop(around(a));
+        world.runFor(2 * SECOND);
+        away.heal();
+        world.runFor(6 * SECOND);
+        assertThat(primary()).isNotEqualTo(a);
+
+        // Each lull wears off a second of the doubt, and its slow sync adds a little.
+        IntStream.generate(() -> 4000).limit(12).forEach(this::slowSyncAndLull);
+
+        assertThat(primary()).isEqualTo(a);
+    }
+
     private void slowSyncAndLull(int lullMillis) {
         a.drive().slowBy(200 * MILLISECOND);
         world.runFor(100 * MILLISECOND);
