@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class HeldTasks {
     private static final int RENEWALS_PER_LEASE = 3;
 
+    /** A busy group puts old calls off for longer than new ones, so a stream of new connections would crowd those out. */
+    private static final Duration REDIAL_SPACING = Duration.ofSeconds(1);
+
     private final Caller caller;
     private final String name;
     private final long worker;
@@ -28,6 +31,7 @@ final class HeldTasks {
     private boolean renewing;
 
     private boolean renewingApart;
+    private long beatsBeforeRedial;
 
     HeldTasks(Caller caller, String name, long worker, Duration lease) {
         this.caller = caller.with(CallOptions.DEFAULTS);
@@ -111,7 +115,8 @@ final class HeldTasks {
         int grant;
         boolean apart;
         synchronized (this) {
-            if (isEmpty() || leaseEnded || (renewing && renewingApart)) {
+            boolean mayDial = beatsBeforeRedial-- <= 0 && !renewingApart;
+            if (isEmpty() || leaseEnded || (renewing && !mayDial)) {
                 return;
             }
             apart = renewing;
@@ -126,11 +131,14 @@ final class HeldTasks {
         } else {
             caller.engine().submitPaced(renew);
         }
-        renew.whenComplete((held, failure) -> renewed(grant, apart, Boolean.FALSE.equals(held)));
+        renew.whenComplete((held, failure) -> renewed(grant, apart, failure != null, Boolean.FALSE.equals(held)));
     }
 
     /** A worker that waits in {@code finish} learns only this way that its lease has ended. */
-    private synchronized void renewed(int grant, boolean apart, boolean ended) {
+    private synchronized void renewed(int grant, boolean apart, boolean failed, boolean ended) {
+        if (apart && failed) {
+            beatsBeforeRedial = REDIAL_SPACING.minus(lease).dividedBy(lease.dividedBy(RENEWALS_PER_LEASE));
+        }
         renewing &= apart;
         renewingApart &= !apart;
         leaseEnded |= ended && grant == grants;

@@ -193,6 +193,15 @@ class TasksTest {
     }
 
     @Test
+    void unansweredRenewalsOfAShortLeaseOpenOneConnectionASecond() {
+        ada.tasks("t", 3).withLease(Duration.ofMillis(30)).runAsync(task -> new CompletableFuture<>());
+        cluster.next().answer(new long[] {2});
+        int before = cluster.connections.size();
+        cluster.run(1500);
+        assertThat(cluster.connections).hasSize(before + 2);
+    }
+
+    @Test
     void aWorkerWhoseLeaseHasEndedClaimsBeforeItsNextTask() {
         CompletableFuture<Object> body = new CompletableFuture<>();
         ada.tasks("t", 4).inBatchesOf(4).withLease(Duration.ofMillis(300)).runAsync(task -> body);
