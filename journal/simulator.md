@@ -240,4 +240,15 @@ That took only the seeds of 14,697 which draw one or two nodes, little memory or
 | 306001746 | Two reruns waited for each other's leases of a day, which is the cost of [lending none that will expire](bugs/loan-of-a-lease-in-use.md). It passes without that rule. Only one user of a contest that is played out now has such leases, and the others have ones of five seconds. |
 | 301012170 | The simulator's. A restore sent whole batches to 32 parts through a queue of 614 bytes, and ends at 241 s. Such a restore now has time for as long as it advances. |
 | 301008821, unfinished | The simulator's. Workers that were run twice multiplied while a full cluster waited for room. Mishaps now end after 1,000 runs, and it passes at 56 s. |
-| 309005333 | **Open, and not fully traced.** In a healthy cluster with slow disks and queues of 593 bytes, a run of tasks had not ended after three minutes. It is slow and not hung: with a longer limit it ends at 220 s, and every check passes. Workers dialed a node every 30 ms for long stretches, and we do not know why. |
+| 309005333 | Fixed: [renewals of 30 ms leases crowded out the tasks](bugs/short-leases-crowd-out-tasks.md). |
+
+## The campaign from seed 400,000,000
+
+These seeds failed on d3cae1ed. Each passes there once its own fix, and nothing else, is added.
+
+| Seed | Cause |
+|---|---|
+| 400014044 | Fixed: [`close` left an acquire that had found no room](bugs/close-forgets-acquire-without-room.md). |
+| 400023574, 400037436 | Fixed: [two gaps in the advice after two lost disks](bugs/advice-after-two-lost-disks.md). |
+| 400038432 | Fixed: [a disk that had once been slow stayed in doubt](bugs/rare-slow-sync-keeps-primaries-away.md). |
+| 400040556 | The simulator's. Both nodes of two swapped addresses, and one came back as a founder without an identity, which asked only at the address that was now its own. The manual requires `--join` when all addresses change, and the simulated operator now gives it in this case too. |

@@ -37,7 +37,13 @@ final class JoinOptions {
     /** The manual asks for a new option in one case only: the node is not where it is listed, and every node that it knows has moved or is blank. */
     void reviseIfAllHaveMoved(Machine machine, ClusterMap known) {
         List<String> addresses = Stream.concat(
-                        addressesOf(machine).stream(), known.members().stream().map(Member::address))
+                        addressesOf(machine).stream(),
+                        known.members().stream()
+                                .map(Member::address)
+                                // A founder does not ask at its own listed address, even if another node has moved
+                                // there.
+                                .filter(listed ->
+                                        !machine.awaitsIdentity() || !listed.equals(known.addressOf(machine.id()))))
                 .toList();
         boolean isAtListedAddress = Stream.of(known, cluster.newestMap())
                 .allMatch(map -> machine.address().equals(map.addressOf(machine.id())));
