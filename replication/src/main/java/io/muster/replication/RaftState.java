@@ -87,7 +87,7 @@ final class RaftState {
         if (trusted || host.isDiskProven()) {
             return Trust.TRUSTED;
         }
-        return isMarked() ? Trust.MARKED : host.isCopy() ? Trust.COPIED : Trust.SUSPECT;
+        return isMarked() || host.isDiskMarked() ? Trust.MARKED : host.isCopy() ? Trust.COPIED : Trust.SUSPECT;
     }
 
     /**

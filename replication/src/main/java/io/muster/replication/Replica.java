@@ -186,6 +186,10 @@ public final class Replica {
         recovery = new Recovery(state);
     }
 
+    public boolean isMarked() {
+        return state.isMarked();
+    }
+
     /** Whether this replica's word would count towards refilling that voter. */
     public boolean canRefill(int node) {
         return state.isMarked() && !(state.log.membership().isVoter(node) && state.lacksSecondWitness());

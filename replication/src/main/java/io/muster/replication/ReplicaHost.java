@@ -52,6 +52,11 @@ public interface ReplicaHost {
         return false;
     }
 
+    /** The same, unless the folder was left behind in a move. */
+    default boolean isDiskMarked() {
+        return false;
+    }
+
     /** Whether the node's files are not those that it last ran on. */
     default boolean isCopy() {
         return false;

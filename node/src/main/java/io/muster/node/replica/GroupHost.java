@@ -158,6 +158,11 @@ final class GroupHost implements ReplicaHost {
     }
 
     @Override
+    public boolean isDiskMarked() {
+        return groups.trust.isMarked(id);
+    }
+
+    @Override
     public boolean isDiskProven() {
         return groups.trust.isProven(id);
     }

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,6 +79,7 @@ final class ReplicaLifecycle {
     void remove(int id, Membership proof) {
         GroupReplica group = Objects.requireNonNull(groups.find(id));
         group.applySplitsOf(proof);
+        groups.trust.noteRangeOf(group);
         if (group.isPinned()) {
             return; // It will be told again.
         }
@@ -135,15 +135,12 @@ final class ReplicaLifecycle {
         return null;
     }
 
-    /** The replica that still holds the slots of a group of which this node has never had, and so never lost, anything. */
-    Optional<GroupReplica> unsplitParentOf(int id) {
+    /** False if this node has never had, and so never lost, any of the group as a replica of its own. */
+    boolean hasHad(int id) {
         GroupReplica early = groups.find(id);
-        boolean hasHadIt = early == null
+        return early == null
                 ? removed.containsKey(id) || groups.leftOut.contains(id)
                 : early.hasState() || early.replica.hardState().lost();
-        return groups.before(id).stream()
-                .filter(owner -> !hasHadIt && id < owner.end())
-                .findFirst();
     }
 
     /** A child whose split was undone would be a second owner of its slots. The first owner's new child replaces it. */

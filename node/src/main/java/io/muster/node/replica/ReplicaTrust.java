@@ -24,6 +24,9 @@ public final class ReplicaTrust implements LocalReplicas {
     /** The slots that trusted replicas have held in this run. */
     private final SlotRanges proven = new SlotRanges();
 
+    /** The same for marked ones. */
+    private final SlotRanges marked = new SlotRanges();
+
     private @Nullable Set<Integer> excusedWitnesses;
     private FolderEvidence evidence = FolderEvidence.NONE;
     private boolean suspended;
@@ -45,6 +48,9 @@ public final class ReplicaTrust implements LocalReplicas {
     void noteRangeOf(GroupReplica group) {
         if (group.isSound()) {
             intact.add(group.id, group.end());
+            if (group.replica.isMarked()) {
+                marked.add(group.id, group.end());
+            }
             if (!group.replica.isRecovering()) {
                 proven.add(group.id, group.end());
             }
@@ -100,6 +106,10 @@ public final class ReplicaTrust implements LocalReplicas {
         return evidence.isCopy();
     }
 
+    boolean isMarked(int group) {
+        return marked.contains(group);
+    }
+
     boolean isProven(int group) {
         return proven.contains(group);
     }
@@ -153,6 +163,7 @@ public final class ReplicaTrust implements LocalReplicas {
     private void doubtDisk() {
         excusedWitnesses = null;
         proven.clear();
+        marked.clear();
         groups.all().forEach(group -> group.loseTrust(false));
     }
 
@@ -175,11 +186,12 @@ public final class ReplicaTrust implements LocalReplicas {
     /** A node that missed a group's split is only a voter that lags, though it does not know who the others are. */
     private Optional<GroupVote> voteOnRefilling(int node, int id) {
         GroupReplica group = groups.find(id);
-        return group != null && group.hasState()
-                ? Optional.of(new GroupVote(id, group.replica.log().membership(), group.replica.canRefill(node)))
-                : groups.lifecycle
-                        .unsplitParentOf(id)
-                        .map(parent -> new GroupVote(id, Membership.UNKNOWN, parent.replica.canRefill(node)));
+        if (group != null && group.hasState()) {
+            return Optional.of(new GroupVote(id, group.replica.log().membership(), group.replica.canRefill(node)));
+        }
+        return isMarked(id) && !groups.lifecycle.hasHad(id)
+                ? Optional.of(new GroupVote(id, Membership.UNKNOWN, true))
+                : Optional.empty();
     }
 
     @Override
@@ -203,6 +215,7 @@ public final class ReplicaTrust implements LocalReplicas {
         excusedWitnesses = null;
         intact.clear();
         proven.clear();
+        marked.clear();
         groups.all().forEach(group -> group.loseTrust(true));
     }
 

@@ -183,6 +183,37 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
+    void norIfTheParentHasSinceMovedAway() {
+        add(1);
+        Stream.generate(cluster.operator()::join).limit(3).forEach(_ -> within(MINUTE, cluster.operator()::isIdle));
+        c.crash();
+        cluster.operator().drain(a);
+        cluster.operator().drain(b);
+        within(
+                MINUTE,
+                () -> cluster.health().votersOf(GROUP).stream()
+                                        .filter(node -> node > c.id())
+                                        .count()
+                                >= 2
+                        && !cluster.health().votersOf(GROUP).contains(c.id()));
+        assertThat(a.replicas())
+                .anyMatch(replica -> replica.group() != Slots.DIRECTORY
+                        && replica.voters().containsAll(List.of(a.id(), b.id(), c.id())));
+
+        wipe(b);
+        restart(a);
+        c.start();
+        within(MINUTE, () -> c.replica(GROUP).isEmpty());
+        b.start();
+
+        assertReturns(send(GET), 1);
+        within(
+                MINUTE,
+                () -> cluster.newestMap().groups().stream()
+                        .allMatch(group -> cluster.health().primaryOf(group.id()) >= 0));
+    }
+
+    @Test
     void aFollowerThatMissedASplitAndAnEmptiedOneServeNothingOfTheChildWithoutTheThird() {
         add(1);
         cluster.operator().join();
