@@ -101,7 +101,11 @@ final class Joiner {
             // This gives it a number and no vote. `status` can then show that its disk is lost, and what to do.
             Joining former = Joining.fromMap(map, address);
             if (former == null
-                    || !(mayGoByMap || Founder.joinsByMap(map, former.node()))
+                    || !(mayGoByMap
+                            || Founder.joinsByMap(
+                                    map,
+                                    former.node(),
+                                    members.stream().map(Address::toString).toList()))
                     || e.status() == Status.DENIED) {
                 throw e;
             }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -93,13 +94,22 @@ public final class Founder {
                 .getOrDefault(FOUNDED_KEY, new Founded(identity.map().clusterId(), List.of()).encode());
     }
 
-    /** A late founder waits for the directory to admit it, unless that may have under three voters, and so needs this one. */
-    public static boolean joinsByMap(ClusterMap map, int node) {
+    /**
+     * A late founder waits for the directory to admit it, unless that may need this one. So it does if it has under three
+     * voters, or if most are running and have all restarted.
+     */
+    public static boolean joinsByMap(ClusterMap map, int node, List<String> running) {
         GroupPlacement directory = map.group(Slots.DIRECTORY);
         return directory != null
                 && directory.target().contains(node)
                 && (directory.target().size() < ClusterMap.REPLICAS
-                        || (directory.moving() && directory.leaving().isEmpty()));
+                        || (directory.moving() && directory.leaving().isEmpty())
+                        || 2
+                                        * directory.target().stream()
+                                                .map(map::addressOf)
+                                                .filter(running::contains)
+                                                .count()
+                                > directory.target().size());
     }
 
     /** What this founder tells the others. */
@@ -107,7 +117,7 @@ public final class Founder {
         return self.encode();
     }
 
-    /** The addresses to ask in the next poll. Anybody but the first founder asks two, so a large founding stays cheap. */
+    /** The addresses to ask in the next poll. Anybody but the first founder asks two new ones, so a large founding stays cheap. */
     public List<String> whomToAsk() {
         List<Member> others = firstMap.members().stream()
                 .filter(member -> member.id() != self.node())
@@ -117,7 +127,9 @@ public final class Founder {
                         .filter(member -> !tokens.containsKey(member.id()))
                         .toList()
                 : List.of(others.getFirst(), others.get(poll % others.size()));
-        return asked.stream().map(Member::address).distinct().toList();
+        return Stream.concat(asked.stream().map(Member::address), membersOfNamesake.stream())
+                .distinct()
+                .toList();
     }
 
     /** Takes the statements of those that answered, by address. Nodes that are no founders may be among them. */

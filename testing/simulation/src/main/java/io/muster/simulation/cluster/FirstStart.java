@@ -97,7 +97,7 @@ final class FirstStart {
                 onceSynced(machine::restart);
             } else if (outcome == Founder.Outcome.TOO_LATE
                     && (cluster.health().primaryOf(Slots.DIRECTORY) >= 0
-                            || Founder.joinsByMap(cluster.newestMap(), machine.id()))) {
+                            || Founder.joinsByMap(cluster.newestMap(), machine.id(), founder.membersOfNamesake()))) {
                 cluster.world().count(machine, "founder came too late, and joined");
                 join(cluster.newestMap());
             } else {
