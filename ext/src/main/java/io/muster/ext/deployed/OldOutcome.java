@@ -3,6 +3,7 @@ package io.muster.ext.deployed;
 import io.muster.objects.core.ObjectType.Effect;
 import io.muster.protocol.ByteReader;
 import io.muster.state.core.OldNumbers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -24,9 +25,15 @@ record OldOutcome(UserOutcome logged, UserObject object, UserType code, OldNumbe
         boolean hasCalls = object.lastCall() >= 0;
         boolean isNext = logged.revision() == object.revision() || numbers.followsDroppedOutcome(id, logged.revision());
         UserOutcome outcome = hasCalls && isNext ? match() : null;
+        if (hasCalls && !(logged.revision() > object.revision() && isNext)) {
+            object.unmatchedEndings().clear(); // Its release dropped them too.
+        }
         if (outcome != null) {
             numbers.noteAppliedOutcome(id);
-            return withLoggedMarkIfEquivalent(outcome);
+            return withLoggedMarkIfEquivalent(withUnmatchedEndings(outcome));
+        }
+        if (hasCalls && isNext && logged.revision() >= object.revision()) {
+            object.unmatchedEndings().addAll(logged.endings());
         }
         numbers.noteDroppedOutcome(id, logged.revision());
         if (hasCalls && !untried().isEmpty()) {
@@ -44,6 +51,19 @@ record OldOutcome(UserOutcome logged, UserObject object, UserType code, OldNumbe
         UserOutcome outcome = shifted(numbers.shift());
         boolean isAsLogged = highestIn(outcome) == highestIn(logged);
         return outcome.endsOnlyCallsOf(object) && (isAsLogged || !needsAnotherShift()) ? outcome : null;
+    }
+
+    /** Its state includes the outcomes that were dropped before it, whose calls may be known by now. */
+    private UserOutcome withUnmatchedEndings(UserOutcome outcome) {
+        if (logged.revision() <= object.revision()) {
+            return outcome;
+        }
+        numbers.noteGuess(id);
+        List<UserOutcome.Ending> endings = new ArrayList<>(shifted(object.unmatchedEndings(), numbers.shift()));
+        object.unmatchedEndings().clear();
+        endings.addAll(outcome.endings());
+        UserOutcome whole = with(endings, outcome.triedThrough());
+        return whole.endsOnlyCallsOf(object) && endedBy(whole).size() == endings.size() ? whole : outcome;
     }
 
     private boolean needsAnotherShift() {
@@ -95,12 +115,13 @@ record OldOutcome(UserOutcome logged, UserObject object, UserType code, OldNumbe
     }
 
     private UserOutcome shifted(OldNumbers.Shift shift) {
-        return with(
-                logged.endings().stream()
-                        .map(ending ->
-                                new UserOutcome.Ending(shift.own(ending.call()), ending.result(), ending.checkable()))
-                        .toList(),
-                shift.own(logged.triedThrough()));
+        return with(shifted(logged.endings(), shift), shift.own(logged.triedThrough()));
+    }
+
+    private static List<UserOutcome.Ending> shifted(List<UserOutcome.Ending> endings, OldNumbers.Shift shift) {
+        return endings.stream()
+                .map(ending -> new UserOutcome.Ending(shift.own(ending.call()), ending.result(), ending.checkable()))
+                .toList();
     }
 
     private UserOutcome with(List<UserOutcome.Ending> endings, long triedThrough) {

@@ -14,6 +14,7 @@ import io.muster.protocol.Status;
 import io.muster.state.core.Bytes;
 import io.muster.state.core.Room;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -57,6 +58,9 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
         final Map<Bytes, NavigableSet<Long>> alike = new HashMap<>();
         /** Those whose wait limit passed before they were tried. */
         final NavigableSet<Long> overdue = new TreeSet<>();
+
+        /** Not replicated. Those of the old outcomes in a row whose numbers fitted no calls. */
+        final List<UserOutcome.Ending> unmatchedEndings = new ArrayList<>(0);
 
         long bytes;
         long heapBytes;
@@ -108,6 +112,10 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
 
     NavigableSet<Long> numbers() {
         return calls().requests.navigableKeySet();
+    }
+
+    List<UserOutcome.Ending> unmatchedEndings() {
+        return calls().unmatchedEndings;
     }
 
     boolean has(long number) {

@@ -193,6 +193,25 @@ class OldNumbersTest extends StagingStory {
     }
 
     @Test
+    void theCallsOfAnOutcomeThatCameBeforeTheSlipWasKnownEndWithTheNext() {
+        long take = nextNumber() - 1;
+        List<Long> takes = List.of(send("pot", "take"), send("pot", "take"), send("pot", "take"));
+        outcome(0, take + 2);
+        long put = send("pot", "take");
+        outcome(1, take + 3, take + 3, take);
+        apply((Long) stage(write("counter", "get")) - 1);
+
+        long nextPut = nextNumber() - 1;
+        send("pot", "take");
+        outcome(2, nextPut, nextPut, take + 1);
+
+        assertThat(List.of(put, takes.get(0), takes.get(1)))
+                .map(replica::answer)
+                .containsExactly(take + 3, take, take + 1);
+        assertThat(restsOnGuess()).isTrue();
+    }
+
+    @Test
     void anOutcomeThatCouldMeanEitherOfTwoWaitsIsReported() {
         long first = nextNumber() - 2;
         send("pot", "take");
