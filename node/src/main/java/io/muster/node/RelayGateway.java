@@ -64,6 +64,11 @@ record RelayGateway(
     }
 
     @Override
+    public long thawedAt() {
+        return clock.thawedAt();
+    }
+
+    @Override
     public long largestCallBytes() {
         return readiness.largestCallBytes();
     }

@@ -47,6 +47,8 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
     final EventThread nodeThread;
     final RelayHost host;
     volatile boolean serving = true;
+    volatile long now;
+    volatile long thawedAt;
     volatile Runnable afterEcho = () -> {};
 
     private final String clusterId;
@@ -186,7 +188,12 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
 
     @Override
     public long nowMillis() {
-        return 0;
+        return now;
+    }
+
+    @Override
+    public long thawedAt() {
+        return thawedAt;
     }
 
     @Override

@@ -155,6 +155,29 @@ class RedisConnectionTest {
     }
 
     @Test
+    void aDeployedWaitThatLayUnreadInAPauseIsWithdrawnIfItsClientHasGone() throws Exception {
+        node.now = node.thawedAt = 1000;
+        send("MUSTER.CALL inbox jobs next\r\nINCR done\r\n");
+        client.shutdownOutput();
+        Forwarded ending = next();
+        node.now = 1500;
+        for (Forwarded copy : new Forwarded[] {ending, next()}) {
+            assertThat(copy.call.isWithdrawal()).isTrue();
+            answer(copy, Status.WITHDRAWN.result(""));
+        }
+        assertThat(rest()).matches("-WITHDRAWN[^\r]*\r\n");
+    }
+
+    @Test
+    void aDeployedWaitIsWithdrawnIfItsGroupIsOutOfReachLongAfterItsClientHasGone() throws Exception {
+        send("MUSTER.CALL inbox jobs next\r\n");
+        client.shutdownOutput();
+        assertThat(new Forwarded[] {next(), next()}).noneMatch(copy -> copy.call.isWithdrawal());
+        node.now = 10_000;
+        assertThat(next().call.isWithdrawal()).isTrue();
+    }
+
+    @Test
     void theEndOfInputIsSeenBehindADeployedWaitAndALongCommand() throws Exception {
         send("MUSTER.CALL inbox jobs next\r\n" + START_OF_LONG_SET + "x".repeat(LONG_BYTES) + "\r\n");
         client.shutdownOutput();

@@ -1,5 +1,8 @@
 package io.muster.node.relay;
 
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.state.apply.WaitLeases;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
@@ -110,6 +113,13 @@ final class CallSender {
             call.resendAt = home.nowMillis() + (again ? Resender.SLOW_MILLIS : call.resendEveryMillis);
             return;
         }
+        if (call instanceof ClientCall own && own.leaseHolder != 0) {
+            if (own.session().isLongUnattended()) { // It gets its record if it has one, and does not run afresh.
+                own.bytes[own.offset] |= (byte) CallHeader.WITHDRAW;
+            } else if (holdsBack(own)) {
+                return;
+            }
+        }
         call.resendAt = home.nowMillis() + call.resendEveryMillis + guardDelay(call);
         if (again) {
             call.noteResent();
@@ -122,6 +132,25 @@ final class CallSender {
         if (batches.gatheredBytes() >= FORWARD_BYTES) {
             flush();
         }
+    }
+
+    /** Puts off a call that could take something for a client that died long ago, and returns whether it did. */
+    boolean holdsBack(ClientCall call) {
+        if (call.leaseHolder == 0 || call.isMember() || call.session().role().isNode()) {
+            return false;
+        }
+        Presence client = call.session().presence;
+        boolean mayHaveLeft = client.mayHaveLeftInPause();
+        if (!mayHaveLeft && !client.isJustBack()) {
+            return false;
+        }
+        CallView copy = new CallView().wrap(call.bytes, call.offset, call.length);
+        if (!WaitLeases.mayTake(copy) || (!mayHaveLeft && client.isNew(call.receivedAt, copy.stamp()))) {
+            return false;
+        }
+        call.deferred = hasPutOff = true;
+        call.resendAt = 0;
+        return true;
     }
 
     /** For a copy whose flags keep it from running. */

@@ -34,6 +34,11 @@ public interface Connection {
     /** For a trusted connection, which cannot move: this node cannot get its call through, though another might. */
     default void onStuck() {}
 
+    /** For a trusted connection: since when nobody may be left to read its call's result, or {@link Long#MAX_VALUE}. */
+    default long unattendedSince() {
+        return Long.MAX_VALUE;
+    }
+
     /** Closes once what was sent has been written. */
     void close();
 }

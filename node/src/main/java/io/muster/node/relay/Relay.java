@@ -104,6 +104,10 @@ public final class Relay {
         return home.clusterTime();
     }
 
+    public long nowMillis() {
+        return home.nowMillis();
+    }
+
     public boolean shareReplicas(int slot, int otherSlot) {
         return home.shareReplicas(slot, otherSlot);
     }

@@ -202,9 +202,11 @@ final class Resender {
         long now = home.nowMillis();
         if (call.slot < 0) {
             return false;
-        } else if (own != null && own.leaseHolder != 0 && own.session().isSilent(now)) {
+        } else if (own != null && own.leaseHolder != 0 && own.session().presence.isSilent(now)) {
             castDoubt(own);
             return false; // A copy would renew its lease.
+        } else if (own != null && sender.holdsBack(own)) {
+            return false;
         } else if (own != null && own.doubted) {
             own.doubted = false;
             call.resendAt = now;

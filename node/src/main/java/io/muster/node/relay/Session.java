@@ -26,9 +26,6 @@ public final class Session {
     private static final int HELD_BYTES = 256;
     private static final int MODEST_CALLS = 1024;
 
-    /** A client that has unanswered calls pings far more often than this. */
-    private static final long SILENT_MILLIS = 3000;
-
     /** The size of the latest large result since the client last had nothing under way, or 0. */
     int largeResultBytes;
 
@@ -40,6 +37,7 @@ public final class Session {
     Loan grant;
 
     final int number;
+    final Presence presence;
     final CombiningBackoff combining = new CombiningBackoff();
     final CohortTracker.Places places = new CohortTracker.Places();
 
@@ -56,7 +54,6 @@ public final class Session {
     private @Nullable Supplier<Status> againstSeen;
 
     private byte @Nullable [] progressTold;
-    private long heardAt;
     private @Nullable ByteWriter gathered;
     private @Nullable Loan unsentBulk;
     private int unanswered;
@@ -70,6 +67,7 @@ public final class Session {
         this.authenticate = authenticate;
         this.role = role;
         trusted = role != null;
+        presence = new Presence(relay.home, !trusted);
     }
 
     /** Takes one frame, from its type byte on. The bytes are copied if they are kept. */
@@ -117,7 +115,7 @@ public final class Session {
         try {
             ByteReader in = relay.reader.wrap(bytes, offset, length);
             int type = in.u8();
-            heardAt = relay.home.nowMillis();
+            presence.onHeard();
             if (role == null) {
                 greet(type, in);
             } else if (!trusted && role.isRevoked()) {
@@ -149,7 +147,7 @@ public final class Session {
 
     /** Tells a client that is not being read from that its node is alive, in place of answers to its pings. */
     public void reassure() {
-        heardAt = relay.home.nowMillis();
+        presence.onHeard();
         if (!trusted && !closed) {
             pong(true);
         }
@@ -183,9 +181,8 @@ public final class Session {
         sendFrame(Frames.ROOM, _ -> {});
     }
 
-    /** Whether the client may have vanished. */
-    boolean isSilent(long now) {
-        return !trusted && now - heardAt >= SILENT_MILLIS;
+    boolean isLongUnattended() {
+        return trusted && presence.mayBeLongAgo(connection.unattendedSince());
     }
 
     private void pong(boolean inLine) {

@@ -1,5 +1,6 @@
 package io.muster.node.replica;
 
+import io.muster.node.env.NodeClock;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.SystemCall;
 import io.muster.protocol.Operation;
@@ -20,6 +21,7 @@ final class LeasedWaits {
     private static final int LEAST_CALL_BYTES = 16;
 
     private final int self;
+    private final NodeClock clock;
     private final GroupReplica group;
     private final Proposer proposer;
     private final Envelopes envelopes = new Envelopes();
@@ -34,9 +36,11 @@ final class LeasedWaits {
     private boolean hasInherited;
     private boolean mayDoubt;
     private long nextCheckAt;
+    private long thawedAt;
 
-    LeasedWaits(int self, GroupReplica group, Proposer proposer, long inheritedIndex) {
+    LeasedWaits(int self, NodeClock clock, GroupReplica group, Proposer proposer, long inheritedIndex) {
         this.self = self;
+        this.clock = clock;
         this.group = group;
         this.proposer = proposer;
         this.inheritedIndex = inheritedIndex;
@@ -60,6 +64,11 @@ final class LeasedWaits {
 
     /** Passes on its doubts if the state can take them. It must come before a copy is looked up, which ends one. */
     void catchUp() {
+        long latestThaw = clock.thawedAt();
+        if (latestThaw != thawedAt) { // It knows no more of who has died meanwhile than a new primary would.
+            thawedAt = latestThaw;
+            hasInherited = false;
+        }
         if (isBehind() && !isBlind()) {
             StateView view = group.state().view();
             view.doubtWaits(origin -> !hasInherited || lostNodes.contains(Envelopes.nodeOf(origin)));

@@ -92,7 +92,7 @@ final class Primary {
         lookup = new RetryLookup(services.replies());
         proposer = new Proposer(services, group, leader, this::room);
         held = proposer.held;
-        leases = new LeasedWaits(services.self(), group, proposer, leader.readIndex());
+        leases = new LeasedWaits(services.self(), services.clock(), group, proposer, leader.readIndex());
         offered = new OfferedPieces(services.clock()::nanos, services.settings().queuedBytes() / 2, held::add);
         nextAuditAt = services.clock().now()
                 + services.random().nextLong(services.settings().auditMillis())

@@ -54,7 +54,9 @@ final class AbandonedTake {
 
     /** For a deployed type's call, which can only be made to end at its limit. The first copy gets the answer too. */
     static void stopWaiting(RedisCaller of, byte[] call) {
-        new AbandonedTake(of, call.length, (_, _) -> {}).send(out -> CallHeader.copyWithNoTimeLeft(out, call));
+        AbandonedTake take = new AbandonedTake(of, call.length, (_, _) -> {});
+        take.caller.setUnattended(true);
+        take.send(out -> CallHeader.copyWithNoTimeLeft(out, call));
     }
 
     static void giveBack(RedisCaller of, long namespace, ByteWriter operation, Runnable done) {

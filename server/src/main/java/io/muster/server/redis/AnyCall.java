@@ -174,6 +174,7 @@ final class AnyCall {
     private void stopWaiting(String reason) {
         whyCutShort = waitLimitMillis == 0 ? whyCutShort : reason;
         waitLimitMillis = 0;
+        caller.setUnattended(true);
         copied = stage == Stage.SENT ? caller.sentCall() : null;
         if (copied != null) {
             stage = Stage.WITHDRAWING;
@@ -263,6 +264,7 @@ final class AnyCall {
 
     private void onAnswer(Status status, ByteReader result) {
         stage = Stage.ANSWERED;
+        caller.setUnattended(false);
         boolean mustGiveBack = status == Status.OK && takes && client == null;
         endsConnection |= client == null && RedisSession.mayYetRun(status);
         ByteReader value = new ByteReader(result.array(), result.position(), result.remaining());
@@ -275,6 +277,9 @@ final class AnyCall {
         } else if (status == Status.WAIT_LIMIT && whyCutShort != null) {
             endsConnection = true;
             fail(Status.WITHDRAWN + " " + whyCutShort);
+        } else if (status == Status.WITHDRAWN && target.needsItsClient() && !takes) {
+            endsConnection = true;
+            fail(status + " the call was held up for long, and its connection is ending");
         } else if (status == Status.WAIT_LIMIT && outlivesWaitLimit) {
             fail(failure(status, result) + ", and a named party's arrival still counts");
         } else if (status != Status.OK) {
@@ -305,6 +310,7 @@ final class AnyCall {
 
     private void fail(String error) {
         stage = Stage.ANSWERED;
+        caller.setUnattended(false);
         reply.error(error);
     }
 }

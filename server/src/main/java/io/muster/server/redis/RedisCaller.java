@@ -53,6 +53,7 @@ final class RedisCaller implements Connection {
     private @Nullable Receipt owed;
     private long sequence = CallNumbers.NONE;
     private int attempts;
+    private long unattendedSince = Long.MAX_VALUE;
 
     /** Whoever the results are for. */
     interface Owner {
@@ -191,6 +192,16 @@ final class RedisCaller implements Connection {
         return underWay == null || sent == null || turnedBack
                 ? null
                 : Arrays.copyOfRange(sent.array(), FLAGS_OFFSET, sent.size());
+    }
+
+    /** While this holds, a call that is held up for long is withdrawn, since it could take something for nobody. */
+    void setUnattended(boolean value) {
+        unattendedSince = value ? Math.min(unattendedSince, host.relay().nowMillis()) : Long.MAX_VALUE;
+    }
+
+    @Override
+    public long unattendedSince() {
+        return unattendedSince;
     }
 
     @Override

@@ -70,6 +70,13 @@ public final class WaitLeases {
         return isOnQueueOrSemaphore(call) || BuiltInMethods.isDeployed(call);
     }
 
+    /** For a copy of a call that has a lease. */
+    public static boolean mayTake(CallView copy) {
+        return !copy.isWithdrawal()
+                && !(isOnQueueOrSemaphore(copy)
+                        && SERVING_METHODS.contains(copy.method().toString()));
+    }
+
     private static boolean isOnQueueOrSemaphore(CallView call) {
         return call.type().is(QUEUE_BYTES) || call.type().is(SEMAPHORE_BYTES);
     }
