@@ -18,6 +18,6 @@ We tried filling the list whenever the transient field is declared after the sto
 The two types have the same fields and the same constructor, so nothing that loading can see tells them apart. Refusing both at `deploy` would also stop the one that works.
 `InitialValuesTest.aSecondNameForAFieldSeesItsContents` is expected to fail.
 
-**Cost.** A `HashMap` that has a transient view iterates as a `HashMap`. A view goes on showing its field after a method has given the field another collection, where in plain Java it would show the old one.
+**Cost.** A `HashMap` that has a transient view iterates as a `HashMap`.
 
 **Test.** `InitialValuesTest`, in which six cases were seen to fail without the fix.

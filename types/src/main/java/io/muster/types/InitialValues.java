@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class InitialValues {
     private final List<Field> inOrderOfNeed = new ArrayList<>();
     private final Set<Field> referredTo = new HashSet<>();
+    private final Set<Field> viewed = new HashSet<>();
 
     InitialValues(Object constructed) throws IllegalAccessException {
         List<Field> fields = Reach.fieldsOf(constructed);
@@ -40,7 +41,7 @@ final class InitialValues {
             if (Modifier.isTransient(field.getModifiers())) {
                 for (Map.Entry<Object, Field> container : containers.entrySet()) {
                     if (Reach.isViewOf(field.get(constructed), container.getKey())) {
-                        referredTo.add(container.getValue());
+                        viewed.add(container.getValue());
                     }
                 }
             }
@@ -83,7 +84,13 @@ final class InitialValues {
     }
 
     boolean isReferredTo(Field field) {
-        return referredTo.contains(field);
+        return referredTo.contains(field) || viewed.contains(field);
+    }
+
+    boolean isOnlyViewed(Field field) {
+        return viewed.contains(field)
+                && !referredTo.contains(field)
+                && !field.getType().isRecord();
     }
 
     /** Returns the initial container with the stored one's contents, or else the stored one, which a method must have made. */

@@ -35,6 +35,9 @@ final class StoredFields {
     /** After a field's name, it marks that a method has given the field another order than its initial value has. */
     private static final String REORDERED = " reordered";
 
+    /** This marks that a method has given the field another container, so that views of the initial one no longer show it. */
+    private static final String REPLACED = " replaced";
+
     private final Map<String, StoredField> fields = new TreeMap<>();
     private final Map<String, Long> addedIn;
     private final long lastAddedIn;
@@ -110,6 +113,7 @@ final class StoredFields {
 
         private final Map<Field, Order> initialOrders = new HashMap<>();
         private final Set<Field> tied = new HashSet<>();
+        private final Map<Field, @Nullable Object> viewed = new HashMap<>();
 
         private Instance(Object object, InitialValues initial, Map<String, @Nullable Object> values)
                 throws ReflectiveOperationException {
@@ -126,11 +130,15 @@ final class StoredFields {
                 if (order != null) {
                     initialOrders.put(field, order);
                 }
+                if (initial.isOnlyViewed(field)) {
+                    viewed.put(field, constructed.get(field));
+                }
+                boolean wasReplaced = viewed.containsKey(field) && values.containsKey(field.getName() + REPLACED);
                 if (values.containsKey(field.getName()) && !values.containsKey(field.getName() + REORDERED)) {
                     if (order != null) {
                         sort(field, order);
                     }
-                    if (initial.isReferredTo(field) && !tied.contains(field)) {
+                    if (initial.isReferredTo(field) && !tied.contains(field) && !wasReplaced) {
                         field.set(object, InitialValues.refill(constructed.get(field), field.get(object)));
                     }
                 }
@@ -183,6 +191,9 @@ final class StoredFields {
                 }
                 if (isReordered(stored.field)) {
                     Values.write(out.bool(true).text(stored.field.getName() + REORDERED), true);
+                }
+                if (viewed.containsKey(stored.field) && viewed.get(stored.field) != stored.field.get(object)) {
+                    Values.write(out.bool(true).text(stored.field.getName() + REPLACED), true);
                 }
             }
             out.bool(false);

@@ -54,6 +54,7 @@ class InitialValuesTest {
     transient List<Long> none = Collections.synchronizedList(new ArrayList<>()); List<Long> f = none; | f = new ArrayList<>(n == 3 ? none : f); f.add(n); | 32
     transient Set<Long> none = new HashSet<>(); Set<Long> f = Collections.synchronizedSet(none); | f = new LinkedHashSet<>(n == 3 ? none : f); f.add(n); | 32
     List<Long> f = new ArrayList<>(); transient List<Long> none = f; | f = n == 3 ? none : f; f.add(n); | 32
+    List<Long> f = new ArrayList<>(); transient List<Long> none = Collections.unmodifiableList(f); | f = new ArrayList<>(n == 3 ? none : f); f.add(n); | 32
     Set<Long> f = new TreeSet<>(); | f = new LinkedHashSet<>(f); f.add(n); | 5132
     Set<Long> f = new TreeSet<>(Comparator.reverseOrder()); | f = n == 1 ? new TreeSet<>(List.copyOf(f)) : f; f.add(n); | 1235
     """)
