@@ -40,7 +40,7 @@ final class InitialValues {
         for (Field field : fields) {
             if (Modifier.isTransient(field.getModifiers())) {
                 for (Map.Entry<Object, Field> container : containers.entrySet()) {
-                    if (Reach.isViewOf(field.get(constructed), container.getKey())) {
+                    if (Reach.hasViewOf(field.get(constructed), container.getKey(), constructed)) {
                         viewed.add(container.getValue());
                     }
                 }

@@ -44,10 +44,23 @@ final class Reach {
         return found;
     }
 
-    /** Whether it shows the container's own contents, as opposed to being the container, holding it or being wrapped by it. */
-    static boolean isViewOf(@Nullable Object view, Object container) throws IllegalAccessException {
+    /** Whether it, or a part of it, shows the container's own contents, as opposed to being the container or being wrapped by it. */
+    static boolean hasViewOf(@Nullable Object start, Object container, Object owner) throws IllegalAccessException {
         Set<Object> layers = layersOf(container);
-        return !layers.contains(view) && !Collections.disjoint(layers, layersOf(view));
+        List<Object> parts = new ArrayList<>();
+        from(start, part -> {
+            boolean isEnd = part == owner || layers.contains(part);
+            if (!isEnd && (part instanceof Collection || part instanceof Map)) {
+                parts.add(part);
+            }
+            return isEnd;
+        });
+        for (Object part : parts) {
+            if (!Collections.disjoint(layers, layersOf(part))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static Set<Object> layersOf(@Nullable Object container) throws IllegalAccessException {
@@ -56,14 +69,15 @@ final class Reach {
         return layers;
     }
 
-    /** The JDK's collections keep what they wrap in fields of collection types, and only cache their views in transient ones. */
+    /** The JDK's collections keep what they wrap in fields of collection types, and cache their views in transient ones. A set's map is transient too. */
     private static void addLayers(@Nullable Object layer, Set<Object> layers) throws IllegalAccessException {
         if (layer == null || !layers.add(layer) || layer.getClass().getClassLoader() != null) {
             return;
         }
         for (Field field : fieldsOf(layer)) {
             Class<?> type = field.getType();
-            if (!Modifier.isTransient(field.getModifiers())
+            if ((!Modifier.isTransient(field.getModifiers())
+                            || (layer instanceof Set && Map.class.isAssignableFrom(type)))
                     && (Collection.class.isAssignableFrom(type)
                             || Map.class.isAssignableFrom(type)
                             || type.isArray())) {

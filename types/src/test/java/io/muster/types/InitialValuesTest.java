@@ -55,6 +55,9 @@ class InitialValuesTest {
     transient Set<Long> none = new HashSet<>(); Set<Long> f = Collections.synchronizedSet(none); | f = new LinkedHashSet<>(n == 3 ? none : f); f.add(n); | 32
     List<Long> f = new ArrayList<>(); transient List<Long> none = f; | f = n == 3 ? none : f; f.add(n); | 32
     List<Long> f = new ArrayList<>(); transient List<Long> none = Collections.unmodifiableList(f); | f = new ArrayList<>(n == 3 ? none : f); f.add(n); | 32
+    Set<Long> f = new TreeSet<>(); transient Set<Long> v = ((NavigableSet<Long>) f).descendingSet(); | v.add(n); | 1235
+    Set<Long> f = new TreeSet<>(); transient java.util.function.Consumer<Long> add = ((NavigableSet<Long>) f).descendingSet()::add; | add.accept(n); | 1235
+    Map<Long, Long> m = new TreeMap<>(); transient Map<String, Set<Long>> views = Map.of("keys", m.keySet()); List<Long> f; | m.put(n, n); f = List.copyOf(views.get("keys")); | 1235
     Set<Long> f = new TreeSet<>(); | f = new LinkedHashSet<>(f); f.add(n); | 5132
     Set<Long> f = new TreeSet<>(Comparator.reverseOrder()); | f = n == 1 ? new TreeSet<>(List.copyOf(f)) : f; f.add(n); | 1235
     """)
