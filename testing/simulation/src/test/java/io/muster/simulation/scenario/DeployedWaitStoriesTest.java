@@ -14,10 +14,12 @@ import io.muster.simulation.model.ModelRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unnamed wait on a deployed type has a lease. Here {@code take} waits for an even count, and adds one. */
 class DeployedWaitStoriesTest extends Story {
@@ -212,6 +214,26 @@ class DeployedWaitStoriesTest extends Story {
         assertNoAnswerFor(4 * SECOND, repeat);
         within(2 * SECOND, repeat::isGiven);
         assertThat(repeat.result().status()).isEqualTo(Status.WAIT_LIMIT);
+    }
+
+    @Test
+    @ExpectedToFail("a named client does not know that its generic call waits")
+    void aRerunThatSkipsAReadSeesWhatCameBeforeItsGenericStepWasReleased() {
+        Muster first = cluster.connectAs("ada", null).muster();
+        valueOf(first.counter(TAG + "trees").getAsync());
+        send(ModelRequest.of("counter", TAG + "trees", "add", 7L));
+        world.runFor(SECOND);
+        assertReturns(send(TURN), 2);
+
+        Muster rerun = cluster.connectAs("ada", null).muster();
+        valueOf(rerun.step("gate").callAsync("turn", TAG + "t", "watch"));
+
+        assertThat(valueOf(rerun.counter(TAG + "trees").getAsync())).isEqualTo(7);
+    }
+
+    private <T> T valueOf(CompletableFuture<T> call) {
+        within(MINUTE, call::isDone);
+        return call.join();
     }
 
     private void giveUp(Muster view, String method) {
