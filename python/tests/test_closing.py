@@ -6,10 +6,11 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import ROOT, eventually, output_of, python
+from conftest import ROOT, eventually, fails_with, output_of, python
 
 import muster
 from muster import DidNotHappenError, Status
+from muster._engine.calls import Call
 from muster._wire.frames import Result
 
 
@@ -148,6 +149,29 @@ def test_a_named_client_withdraws_the_take_that_it_gave_up(run, client):
         give_up_a_take(ada)
         eventually(lambda: has_waiter(client, "jobs"))
     assert client.queue("jobs").put("job") == 1
+
+
+def test_a_late_copy_of_a_named_poll_takes_nothing_after_a_clean_close(run, client, monkeypatch):
+    headers = []
+
+    def hold_up(call, *arguments):
+        headers.append(call._header(0, *arguments))
+        return b"", b""
+
+    with muster.Client(namespace=run, name="ada") as ada:
+        ada.resume()
+        with monkeypatch.context() as patch:
+            patch.setattr(Call, "frame", hold_up)
+            while not headers:
+                with pytest.raises(muster.OutcomeUnknownError):
+                    ada.with_deadline(0.05).queue("late").poll()
+    client.queue("late").put("job")
+    with monkeypatch.context() as patch, fails_with(DidNotHappenError, Status.WITHDRAWN):
+        patch.setattr(Call, "_header", lambda *_: headers[0])
+        client.queue("late").poll()
+    with muster.Client(namespace=run, name="ada") as rerun:
+        rerun.resume()
+        assert rerun.queue("late").poll() == "job"
 
 
 def test_a_named_client_says_that_an_item_is_left_for_its_rerun(run, client):

@@ -100,6 +100,9 @@ class Call:
     had_longer_limit = False
     #: Whether its copies ask for more time than an earlier request's did.
     extends_limit = False
+    #: Whether an earlier request's limit can end it even after such a copy has joined the wait.
+    may_end_early = False
+    answered_at = NEVER
     #: Whether a node has said that it was still waiting after it was last resumed, so that its answer is no older.
     rejoined = False
     #: Copies up to this one were sent before that.
@@ -153,7 +156,7 @@ class Call:
 
     def may_take(self) -> bool:
         """Whether it may be waiting, or come to wait, for something that it would take from other clients."""
-        return self.may_have_happened() and (self.is_judged_by_result() or any(map(takes, self._remaining())))
+        return self.may_have_happened() and (self.is_judged_by_result() or self._takes_or_polls())
 
     def lapses_in_silence(self) -> bool:
         is_leased = takes(self.operation) or self.is_deployed_wait()
@@ -168,11 +171,14 @@ class Call:
         return self.is_deployed_wait() or takes(self.operation)
 
     def has_taken(self) -> bool:
-        if self.progress is not None and any(takes(self.links[place].operation) for place in self.progress.results):
+        results = {} if self.progress is None else self.progress.results
+        if any(_took(self.links[place], value) for place, value in results.items()):
             return True
         if self.result is None or self.result.status not in (Status.OK, Status.CONFIRM):
             return self.has_unconfirmed_lease
-        return not self.took_nothing(self.result) if self.is_judged_by_result() else takes(self.current().operation)
+        if self.is_judged_by_result():
+            return not self.took_nothing(self.result)
+        return _took(self.current(), self.result.value)
 
     def is_judged_by_result(self) -> bool:
         """Whether only its result shows if it takes something: an unnamed poll, or wait on a deployed type."""
@@ -201,7 +207,7 @@ class Call:
 
     def needs_attempt(self) -> bool:
         """Whether it is a named call that may be withdrawn, and so must say which attempt its copies belong to."""
-        return not self.nonce and self.is_named() and any(map(takes, self._remaining()))
+        return not self.nonce and self.is_named() and self._takes_or_polls()
 
     def is_bulk(self) -> bool:
         return (sum(map(len, self._remaining())) if self.links else len(self.operation)) >= frames.BULK_BYTES
@@ -245,6 +251,10 @@ class Call:
         ]
         return frames.chain(self.request_id, calls)
 
+    def _takes_or_polls(self) -> bool:
+        parts = [self] if self.progress is None else [self.links[place] for place in self.progress.remaining()]
+        return any(part.effect == "poll" or takes(part.operation) for part in parts)
+
     def _remaining(self) -> list[bytes]:
         if self.progress is None:
             return [self.operation]
@@ -277,6 +287,11 @@ class Call:
             flags |= frames.EXTEND
         namespace = frames.DEFAULT_NAMESPACE if self.system else namespace
         return frames.header(flags, namespace, limit, identity)
+
+
+def _took(part: Call | Request[Any], value: object) -> bool:
+    """For an operation that has succeeded with this value."""
+    return value is not None if part.effect == "poll" else takes(part.operation)
 
 
 class Calls:

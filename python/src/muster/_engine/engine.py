@@ -195,6 +195,7 @@ class Engine:
         elif not (call.withdrawing and self._receipts.takes_answer(call)):
             if frame_bytes >= LEAST_BYTES and not result.status:
                 self._receipts.note(call, frame_bytes)
+            call.answered_at = now
             self.tracker.answered(call, result)
 
     def advance(self, now: float) -> None:

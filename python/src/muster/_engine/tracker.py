@@ -203,9 +203,11 @@ class RequestTracker:
             self._calls.remove(call)
 
     def _extend_limit(self, call: Call, request: Request[Any], now: float) -> None:
+        is_ending = call.is_ending or now >= call.wait_limit_at
+        call.may_end_early |= is_ending or call.is_deployed_wait()
         if call.identity == "explicit":
             call.extends_limit = self.left_in_doubt  # A step's repeat is a new call to this client.
-        elif call.resumed and (call.is_ending or now >= call.wait_limit_at):
+        elif call.resumed and is_ending:
             call.extends_limit = False  # A copy that ends the wait may be on its way.
         elif call.may_have_happened() and (request.wait_limit_at > call.wait_limit_at or call.is_deployed_wait()):
             self._calls.extend_wait(call)
@@ -469,6 +471,7 @@ def _came_to_nothing_for_another(call: Call, request: Request[Any], result: Resu
     if result.status is not Status.WAIT_LIMIT:
         return call.resumed and not call.rejoined and call.is_judged_by_result() and call.took_nothing(result)
     if call.identity == "generated":
-        had_own_limit = call.is_ending or (call.extends_limit and request.wait_limit_at != NEVER)
+        is_early = request.wait_limit_at == NEVER or (call.may_end_early and call.answered_at < request.wait_limit_at)
+        had_own_limit = call.is_ending or (call.extends_limit and not is_early)
         return call.resumed and not had_own_limit
     return call.identity == "program order" and request.wait_limit_at == NEVER

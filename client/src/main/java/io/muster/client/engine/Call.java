@@ -158,6 +158,9 @@ final class Call {
     /** Whether its copies ask for more time than an earlier request's did. */
     boolean extendsLimit;
 
+    /** Whether an earlier request's limit can end it even after a copy that extends it has joined the wait. */
+    boolean mayEndEarly;
+
     /** Whether it last ended for want of room. */
     boolean foundNoRoom;
 
@@ -255,11 +258,11 @@ final class Call {
         return mayHaveHappened() && takes();
     }
 
-    /** A named client's poll or deployed wait is left alone, as its rerun gets the result. */
+    /** A named client's deployed wait is left alone, as its rerun gets the result. */
     boolean takes() {
         return identity == Identity.GENERATED
-                ? payload.current().takes() || effect() == MethodEffect.POLL || isDeployedWait()
-                : payload.remaining().stream().anyMatch(EncodedOperation::takes);
+                ? payload.current().takesOrPolls() || isDeployedWait()
+                : payload.remaining().stream().anyMatch(EncodedOperation::takesOrPolls);
     }
 
     boolean isDeployedWait() {
@@ -296,7 +299,7 @@ final class Call {
 
     /** Whether it is a named call that may be withdrawn, and so must say which attempt its copies belong to. */
     boolean needsAttempt() {
-        return isNamed() && !hasAttempt && payload.remaining().stream().anyMatch(EncodedOperation::takes);
+        return isNamed() && !hasAttempt && takes();
     }
 
     void beginAttempt(int number) {

@@ -210,10 +210,11 @@ final class Closing {
             leftWaiting.values().removeIf(left -> left.foundNoRoom); // No copy gets past the checkpoint's fence.
         }
         if (!call.withdrawing
-                || (call.request == null && !call.payload.current().takes())) {
+                || (call.request == null && !call.payload.current().takesOrPolls())) {
             return;
         }
-        if (call.request == null && (result.status() == Status.OK || result.status() == Status.CONFIRM)) {
+        boolean isServed = result.status() == Status.OK || result.status() == Status.CONFIRM;
+        if (call.request == null && isServed && !call.tookNothing(result)) {
             keptForRerun(call);
         } else if (leavesDoubt(call, result)) {
             notWithdrawn(call, result.message());

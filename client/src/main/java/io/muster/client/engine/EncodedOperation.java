@@ -77,6 +77,10 @@ final class EncodedOperation {
                 || (type.equals("semaphore") && method.equals("reacquire"));
     }
 
+    boolean takesOrPolls() {
+        return takes() || effect == MethodEffect.POLL;
+    }
+
     /** About how much of it a frame copies. */
     int copiedBytes() {
         return own.length <= OutgoingFrame.MAX_COPIED_BYTES ? own.length : 0;

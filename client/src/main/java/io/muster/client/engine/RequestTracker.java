@@ -279,8 +279,9 @@ final class RequestTracker {
 
     /** Whether the limit that ended the call was an earlier request's or run's, and this one can wait afresh. */
     private static boolean waitsOn(Call call, Request<?> request, long now) {
+        boolean mayBeOldLimit = call.resumed && (!call.extendsLimit || call.mayEndEarly);
         return call.identity == Identity.GENERATED
-                ? request.waitLimitAt == NEVER || (call.resumed && !call.extendsLimit && now < request.waitLimitAt)
+                ? request.waitLimitAt == NEVER || (mayBeOldLimit && now < request.waitLimitAt)
                 : call.identity == Identity.PROGRAM_ORDER && request.waitLimitAt == NEVER;
     }
 
@@ -487,6 +488,7 @@ final class RequestTracker {
      * to hear whether it still waits.
      */
     private void changeLimit(Call call, long limitAt, long now) {
+        call.mayEndEarly |= now >= call.waitLimitAt || call.isDeployedWait();
         if (now >= call.waitLimitAt) {
             call.extendsLimit = false;
         } else if ((limitAt > call.waitLimitAt || call.isDeployedWait()) && call.kind.waits() && call.result == null) {
