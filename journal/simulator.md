@@ -252,5 +252,5 @@ These seeds failed on d3cae1ed. Each that is mended passes there once its own fi
 | 400023574, 400037436 | Fixed: [two gaps in the advice after two lost disks](bugs/advice-after-two-lost-disks.md). |
 | 400038432 | Fixed: [a disk that had once been slow stayed in doubt](bugs/rare-slow-sync-keeps-primaries-away.md). |
 | 400040556 | The simulator's. Both nodes of two swapped addresses, and one came back as a founder without an identity, which asked only at the address that was now its own. The manual requires `--join` when all addresses change, and the simulated operator now gives it in this case too. |
-| 400054409 | The check's, **not mended**. An unnamed `acquire` ran, and got `EXPIRED` after an outage that was longer than the 2 s for which this seed keeps records. Its repeat was a new call, whose client was killed. Each may hold a permit, but `PermitLedger.inDoubt` counts them as one. |
-| 400062075 | The simulator's, **not mended**. A drained node with a harmed disk left just before the cluster was created again. The watch on that disk then read the new cluster's map, in which the node had not been removed. |
+| 400054409 | The check's, mended: [an expired acquire and the next one were counted as one call](bugs/acquire-after-expiry-counted-once.md). |
+| 400062075 | The check's, mended: [a drained node's removal was looked for in the next cluster's map](bugs/disk-watch-reads-the-next-clusters-map.md). |

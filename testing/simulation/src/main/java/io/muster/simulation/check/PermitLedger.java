@@ -60,6 +60,11 @@ public final class PermitLedger {
             return result.status().outcome() == Status.Outcome.UNKNOWN;
         }
 
+        /** An unnamed call ends with EXPIRED, so the next equal one is new and says nothing of it. */
+        private boolean hasExpiredForGood() {
+            return result.status() == Status.EXPIRED && !isByName();
+        }
+
         private boolean saysHeld() {
             return Boolean.TRUE.equals(result.value());
         }
@@ -114,14 +119,21 @@ public final class PermitLedger {
         return found;
     }
 
-    /** The permits that may be held without anybody's knowing the lease. */
+    /** The permits that may be held without anybody's knowing the lease. A call and those that resume it count once. */
     public long inDoubt() {
+        record Request(Claim claim, long expiriesBefore) {}
         return entries.stream()
                 .filter(this::isOpen)
-                .map(entry -> entry.claim)
+                .map(entry -> new Request(entry.claim, expiriesBefore(entry)))
                 .distinct()
-                .mapToLong(Claim::permits)
+                .mapToLong(request -> request.claim.permits)
                 .sum();
+    }
+
+    private long expiriesBefore(Entry acquire) {
+        return calls(acquire.claim, Kind.ACQUIRE)
+                .filter(earlier -> earlier.hasExpiredForGood() && earlier.answered < acquire.sent)
+                .count();
     }
 
     private void checkNumber(Entry grant, List<String> found) {
@@ -254,8 +266,7 @@ public final class PermitLedger {
         if (closedCleanly.contains(entry.client)) {
             return false;
         }
-        // An unnamed call ends with EXPIRED, so the next equal one is new and says nothing of it.
-        return (entry.result.status() == Status.EXPIRED && !entry.isByName())
+        return entry.hasExpiredForGood()
                 || calls(entry.claim, Kind.ACQUIRE)
                         .noneMatch(repeat ->
                                 repeat.client.equals(entry.client) && repeat.sent > entry.sent && !repeat.isUnknown());

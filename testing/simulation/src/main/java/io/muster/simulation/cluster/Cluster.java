@@ -40,6 +40,7 @@ public final class Cluster {
     private final Map<String, Machine> byFormerAddress = new HashMap<>();
     private final Map<Integer, List<Machine>> byId = new HashMap<>();
     private final Map<Integer, ClusterMap> lastMapsOfRemoved = new HashMap<>();
+    private final List<Integer> removedByEarlierClusters = new ArrayList<>();
     private final List<SimulatedClient> clients = new ArrayList<>();
     private final Set<String> earlierClusterIds = new HashSet<>();
     private final ClusterMap foundingMap;
@@ -137,6 +138,7 @@ public final class Cluster {
     /** Empties the founders' disks and runs the first day's commands again. Every other machine stays as it is. */
     public void foundAgain() {
         List<Machine> founders = foundersInPlace();
+        byId.keySet().stream().filter(newestMap()::hasRemoved).forEach(removedByEarlierClusters::add);
         founders.forEach(Machine::crash);
         setup.foundersMeet();
         newestMap = foundingMap;
@@ -254,6 +256,11 @@ public final class Cluster {
             byId.keySet().stream().filter(map::hasRemoved).forEach(id -> lastMapsOfRemoved.putIfAbsent(id, newestMap));
             newestMap = map;
         }
+    }
+
+    /** Unlike the newest map, this still knows once the cluster has been founded again. */
+    public boolean hasRemoved(int node) {
+        return newestMap().hasRemoved(node) || removedByEarlierClusters.contains(node);
     }
 
     /** The last map that was seen before the node's removal. */

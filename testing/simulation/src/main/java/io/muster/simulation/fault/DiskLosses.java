@@ -302,7 +302,7 @@ final class DiskLosses {
 
     private void requireOneProcess(int node) {
         Machine machine = cluster.machineOf(node);
-        if (!machine.isMember() && !cluster.newestMap().hasRemoved(node)) {
+        if (!machine.isMember() && !cluster.hasRemoved(node)) {
             throw new Violation("both processes of node " + node + " gave way");
         }
     }

@@ -130,6 +130,34 @@ class PermitLedgerTest {
         assertFound(0, "free at the end");
     }
 
+    /** Seed 400054409. */
+    @Test
+    void anAcquireThatFollowsAnExpiredOneMayHoldPermitsOfItsOwn() {
+        ModelResult expired = error(Status.EXPIRED);
+        assertMayHold(2, "ada", expired, NO_ANSWER);
+        assertMayHold(2, "ada", expired, expired);
+        assertMayHold(2, "ada", NO_ANSWER, expired, NO_ANSWER, NO_ANSWER);
+    }
+
+    @Test
+    void anAcquireThatIsResumedHoldsItsPermitsOnce() {
+        ModelResult expired = error(Status.EXPIRED);
+        assertMayHold(1, "ada", NO_ANSWER, NO_ANSWER);
+        assertMayHold(1, "ada", NO_ANSWER, expired);
+        assertMayHold(1, "ada", expired, NO_ANSWER, error(Status.WAIT_LIMIT));
+        assertMayHold(1, "named ada run 1", expired, NO_ANSWER);
+    }
+
+    private void assertMayHold(long most, String client, ModelResult... results) {
+        PermitLedger ofFive = new PermitLedger(5, () -> ticks++);
+        Claim claim = new Claim("ada/0", 1, true, client.startsWith(PermitLedger.NAMED));
+        for (ModelResult result : results) {
+            ofFive.sent(client, claim, ACQUIRE).answered(result);
+        }
+        assertThat(ofFive.violations(5 - most)).isEmpty();
+        assertThat(ofFive.violations(5 - most - 1)).singleElement().asString().contains("free at the end");
+    }
+
     @Test
     void aClientThatClosedWithoutAWarningHoldsNothing() {
         call(ADA, ACQUIRE, NO_ANSWER);
