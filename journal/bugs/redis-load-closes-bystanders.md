@@ -10,6 +10,6 @@
 
 At first such a transaction gave up each turn before it had read its `EXEC`, and hung. The independent test of the latest fixes found that. Between two commands, a connection now always reads on.
 
-**Cost.** One more long word can pass the bound on commands. Open transactions are held only to the port's whole memory, and not to the smaller bound on input.
+**Cost.** One more long word can pass the bound on commands. Open transactions were held only to the port's whole memory, which [could kill a node](open-transactions-kill-node.md).
 
 **Tests.** `RedisConnectionTest`: `aConnectionThatAwaitsItsTurnEndsOnlyOneThatStallsInIt`, `anOpenTransactionIsReadToItsEndThoughOthersHaveFilledTheBoundOnInput` and `aLongCommandPassesThoseThatLieBehindWaits`.

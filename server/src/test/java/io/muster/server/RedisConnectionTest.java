@@ -249,6 +249,48 @@ class RedisConnectionTest {
     }
 
     @Test
+    void aLongTransactionPastTheBoundOnInputRunsOnlyInItsTurn() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        for (int i = 0; i < 8; i++) {
+            sockets.add(openTransaction());
+        }
+        send(START_OF_LONG_SET); // It takes the turn, and has it until it is closed for stalling.
+        while (port.commands().hasRoomFor(36 << 20, Fill.ALL)) {
+            Thread.sleep(10);
+        }
+        sockets.getFirst().getOutputStream().write("EXEC\r\n".getBytes(UTF_8));
+        assertThat(next().call.argumentsLength()).isGreaterThan(900_000);
+        assertThat(channel.isActive()).isFalse();
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    @Test
+    void aTransactionThatStaysOpenPastTheTotalIsRefusedWholeWhenAnotherWaits() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            sockets.add(openTransaction());
+        }
+        Socket pastTotal = sockets.get(18);
+        pastTotal.getOutputStream().write("SET k v\r\nEXEC\r\nPING\r\nQUIT\r\n".getBytes(UTF_8));
+        assertThat(pastTotal.getInputStream().readNBytes(4)).asString(UTF_8).isEqualTo("-OOM");
+        assertThat(pastTotal.getInputStream().readAllBytes()).asString(UTF_8).containsSubsequence("-OOM", "+PONG");
+        assertThat(node.forwarded).isEmpty();
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    private Socket openTransaction() throws IOException {
+        String begin = "MULTI\r\n*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$910000\r\n" + "x".repeat(910_000) + "\r\n";
+        Socket socket = new Socket(client.getInetAddress(), client.getPort());
+        socket.getOutputStream().write(begin.getBytes(UTF_8));
+        assertThat(socket.getInputStream().readNBytes(14)).asString(UTF_8).isEqualTo("+OK\r\n+QUEUED\r\n");
+        return socket;
+    }
+
+    @Test
     void aLongCommandPassesThoseThatLieBehindWaits() throws Exception {
         port.commands().take(24 << 20);
         CompletableFuture<Void> sent = CompletableFuture.runAsync(() -> assertThatCode(

@@ -3,29 +3,39 @@ package io.muster.server.redis;
 import io.muster.node.flow.Credits;
 import io.muster.node.flow.Credits.Fill;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keeps the commands of all connections to what the heap can spare. A command's length is known only at its end, so half-read
- * ones could fill any total and wait for each other. One connection at a time may therefore go past it. Owned by the
- * connection's thread.
+ * ones could fill any total and wait for each other. One connection at a time may therefore go past it, and past the
+ * total for open transactions. It waits for no other connection, so the turn always moves on. Owned by the connection's thread.
  */
 final class InputCredit {
     /** More than one read can bring of the commands behind the one that has ended. */
     private static final int MOST_BYTES_AFTER_TURN = 1 << 20;
+
+    /** So many clients that stall in their turns are probably waiting for those in line. */
+    private static final int MOST_STALLS_AHEAD = 2;
 
     private final Shared shared;
     private final Executor thread;
     private final Runnable onTurn;
     private long takenBytes;
     private long lastHeldBytes;
+    private long openBytes;
+    private long stallsBeforeLine;
     private boolean wantsTurn;
     private boolean inLine;
     private boolean hasTurn;
 
-    record Shared(Credits bytes, Credits turn) {
+    record Shared(Credits bytes, Credits open, Credits turn, AtomicLong stalls) {
         /** A command takes up to four times its length, and the copies of one long call need most of a small heap's rest. */
-        static Shared forHeap(long heapBytes) {
-            return new Shared(new Credits(Math.max(4 << 20, heapBytes / 16 - (12 << 20))), new Credits(1));
+        static Shared forHeap(long heapBytes, long portBytes) {
+            return new Shared(
+                    new Credits(Math.max(4 << 20, heapBytes / 16 - (12 << 20))),
+                    new Credits(Math.clamp(heapBytes / 4 - (48 << 20), 16 << 20, portBytes - (32 << 20))),
+                    new Credits(1),
+                    new AtomicLong());
         }
     }
 
@@ -58,11 +68,41 @@ final class InputCredit {
         return room;
     }
 
-    /** Between two commands, as in an open transaction, the turn ends unless much is held. */
-    void onPause() {
+    /** Counts the part of what is held that is an open transaction, which has no copies yet. */
+    void holdOpen(long bytes) {
+        shared.open.take(bytes - openBytes);
+        openBytes = bytes;
+    }
+
+    /** Whether what is held may be copied into a call. */
+    boolean mayCopy() {
+        return hasTurn || !shared.bytes.isAbove(Fill.ALL);
+    }
+
+    /** Between two commands, returns whether the next may be read without the turn. That then ends, unless much is held. */
+    boolean tryPause() {
+        if (lacksRoomToStayOpen()) {
+            return false;
+        }
         long heldBytes = lastHeldBytes;
         lastHeldBytes = Long.MAX_VALUE;
         hold(heldBytes, heldBytes);
+        return true;
+    }
+
+    void onStall() {
+        if (hasTurn) {
+            shared.stalls.incrementAndGet();
+        }
+    }
+
+    /** Otherwise each transaction in line could stall in its turn, and together keep long commands out for minutes. */
+    boolean transactionWaitsInVain() {
+        return inLine && lacksRoomToStayOpen() && shared.stalls.get() - stallsBeforeLine >= MOST_STALLS_AHEAD;
+    }
+
+    private boolean lacksRoomToStayOpen() {
+        return openBytes > 0 && shared.open.isAbove(Fill.ALL);
     }
 
     boolean keepsOthersFromTurn() {
@@ -78,6 +118,7 @@ final class InputCredit {
         wantsTurn = true;
         if (!inLine) {
             inLine = true;
+            stallsBeforeLine = shared.stalls.get();
             shared.turn.request(1, Fill.ALL, () -> thread.execute(this::beginTurn));
         }
     }

@@ -192,6 +192,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         port.memory().giveBack(reservedBytes + reservedReplyBytes);
         port.commands().giveBack(reservedBytes);
         input.hold(0, 0);
+        input.holdOpen(0);
         reservedBytes = reservedReplyBytes = 0;
         if (nextCheck != null) {
             nextCheck.cancel(false);
@@ -216,11 +217,16 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         if (inputEnded) {
             conversation.takeNoMore("the client has closed its side of the connection");
         }
+        if (input.transactionWaitsInVain() && !conversation.isAtLongExec()) {
+            conversation.refuseTransaction();
+        }
+        boolean execWaits;
         do {
             if (replies.size() >= FLUSH_BYTES) {
                 flush();
             }
-        } while (!ending && hasRoomForReplies() && conversation.step());
+            execWaits = conversation.isAtLongExec() && !input.mayCopy();
+        } while (!ending && !execWaits && hasRoomForReplies() && conversation.step());
         if (ending) {
             return;
         }
@@ -232,6 +238,10 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         } else {
             flushSoon();
             channel.config().setAutoRead(!ending && wantsInput() && hasHeapToReadOn() && reserveAwaitedWord());
+            if (execWaits && !ending && hasRoomForReplies()) {
+                input.askForTurn();
+                awaitMemory(false);
+            }
         }
         watch();
         watchWait();
@@ -260,10 +270,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
     /** A connection with commands under way looks again as they are answered. Those behind a wait have their own bound. */
     private boolean hasHeapToReadOn() {
         // An open transaction frees its memory only by its next command.
-        boolean pauses = decoder.heldBytes() + decoder.awaitedBytes() == 0 && conversation.isIdle();
-        if (pauses) {
-            input.onPause();
-        }
+        boolean pauses = decoder.heldBytes() + decoder.awaitedBytes() == 0 && conversation.isIdle() && input.tryPause();
         boolean room = pauses || conversation.mayBeWaiting() || input.tryGrowTo(countedBytes(decoder.awaitedBytes()));
         if (!room && conversation.isIdle()) {
             // What is left of its last command's reservation could keep the turn from ever coming.
@@ -425,6 +432,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
     /** Covers what is held now, and keeps what has been reserved for the rest of a word. */
     private boolean reserve() {
         input.hold(countedBytes(0), countedBytes(decoder.awaitedBytes()));
+        input.holdOpen(Math.max(0, conversation.transactionBytes() - UNCOUNTED_BYTES));
         long wanted = Math.clamp(reservedBytes, countedBytes(0), countedBytes(decoder.awaitedBytes()));
         long unsent = unsentBytes();
         long more = wanted - reservedBytes + unsent - reservedReplyBytes;
@@ -474,8 +482,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
 
     /** Long commands and replies are admitted a few at a time, so one that stalls must soon make way for those that wait. */
     private void checkProgress() {
-        if (reservedReplyBytes > 0) {
-            advance(); // Some may have been read, here or on the connections that made memory scarce.
+        if (reservedReplyBytes > 0 || (input.hasTurn() && conversation.transactionBytes() > 0)) {
+            advance(); // Replies may have been read or transactions ended, here or on other connections.
         }
         nextCheck = null;
         if (!channel.isActive() || !needsProgress()) {
@@ -486,10 +494,24 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         boolean holdsUpReplies =
                 slowOutput.hasStalled(progress(), unsentBytes() > READ_AHEAD_BYTES) && putOff != repliesPutOffBefore;
         repliesPutOffBefore = putOff;
-        if (silence.hasStalled(progress(), true) || holdsUpReplies || (stalledInput && areOthersWaiting())) {
+        if (silence.hasStalled(progress(), true) || holdsUpReplies) {
             channel.close();
+        } else if (stalledInput && areOthersWaiting()) {
+            giveWay();
         } else {
             nextCheck = thread.after(CHECK_MILLIS, this::checkProgress);
+        }
+    }
+
+    private void giveWay() {
+        input.onStall();
+        if (!ending
+                && conversation.transactionBytes() > 0
+                && decoder.heldBytes() + decoder.awaitedBytes() <= UNCOUNTED_BYTES) {
+            conversation.refuseTransaction();
+            advance();
+        } else {
+            channel.close();
         }
     }
 }

@@ -41,7 +41,7 @@ public record RedisPort(
                 authenticate,
                 new Credits(Math.max(LEAST_BYTES, memoryBytes / 8)),
                 new Credits(Math.max(LEAST_BYTES, memoryBytes / 8) / 2),
-                InputCredit.Shared.forHeap(memoryBytes),
+                InputCredit.Shared.forHeap(memoryBytes, Math.max(LEAST_BYTES, memoryBytes / 8)),
                 new Credits(Math.max(LEAST_BYTES, memoryBytes / 8) / 2),
                 new AtomicInteger(),
                 new AtomicLong(),

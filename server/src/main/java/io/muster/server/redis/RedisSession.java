@@ -212,7 +212,23 @@ final class RedisSession {
     }
 
     long heldBytes() {
-        return queuedBytes() + (transaction == null ? 0 : transaction.weight());
+        return queuedBytes() + transactionBytes();
+    }
+
+    long transactionBytes() {
+        return transaction == null ? 0 : transaction.weight();
+    }
+
+    /** Whether the next step would send off a transaction that is long enough to count. */
+    boolean isAtLongExec() {
+        RedisRequest next = queue.peek();
+        return transactionBytes() > RedisConnection.UNCOUNTED_BYTES && next != null && next.keyword.equals("exec");
+    }
+
+    void refuseTransaction() {
+        if (transaction != null) {
+            transaction.refuse();
+        }
     }
 
     void close() {
@@ -244,7 +260,7 @@ final class RedisSession {
             // An HTTP request, which a web page can make a browser send here with commands in its body.
             case "post", "host:" -> hasQuit = true;
             case "multi" -> begin(request);
-            case "exec" -> send(end(request));
+            case "exec" -> send(end(request), request);
             case "discard" -> {
                 end(request);
                 reply().ok();
@@ -308,13 +324,13 @@ final class RedisSession {
         return ended;
     }
 
-    private void send(Transaction ended) {
+    private void send(Transaction ended, RedisRequest exec) {
         List<RedisScript.Step> steps = ended.steps();
         if (steps.isEmpty()) {
             reply().array(0);
             return;
         }
-        callBytes = ended.weight();
+        callBytes = ended.weight() + exec.weight; // Holding any less would end the turn.
         caller.call(new RedisScript(reply().version(), true, steps), RedisScript.METHOD, (status, result) -> {
             if (status == Status.OK) {
                 reply().array(steps.size());

@@ -13,8 +13,10 @@ final class Transaction {
     private int slot = RedisRequest.NO_SLOT;
     private long weight;
     private boolean spoiled;
+    private boolean refused;
 
     void add(RedisRequest request) {
+        requireNotRefused();
         if (request.step == null) {
             throw spoil(Objects.requireNonNullElseGet(
                     request.problem,
@@ -37,10 +39,24 @@ final class Transaction {
     }
 
     List<RedisScript.Step> steps() {
+        requireNotRefused();
         if (spoiled) {
             throw new RedisError("EXECABORT Transaction discarded because of previous errors.");
         }
         return steps;
+    }
+
+    /** Frees its commands. It stays open, or those that follow would run by themselves. */
+    void refuse() {
+        refused = true;
+        steps.clear();
+        weight = 0;
+    }
+
+    private void requireNotRefused() {
+        if (refused) {
+            throw new RedisError("OOM this node has no room to keep the transaction open; none of it will run");
+        }
     }
 
     private RedisError spoil(RedisError error) {
