@@ -40,6 +40,29 @@ def test_closing_withdraws_another_threads_take(client, run, name):
         assert rerun.queue(queue).take() == "job"
 
 
+def test_closing_is_clean_after_calls_that_never_found_room(client):
+    run = client.namespaces.create("closing-over-quota", quota=1 << 20)
+    with muster.Client(namespace=run) as filler:
+        filler.semaphore("gpus").init(1)
+        filler.value("filler").set(bytes(1_100_000))
+    with muster.Client(namespace=run, name="probe") as probe, pytest.raises(muster.MusterError, match="NO_ROOM"):
+        eventually(lambda: not probe.counter("c").add())
+    with muster.Client(namespace=run, name="worker") as worker:
+        for caller in (worker.step("one"), worker, worker):
+            worker.resume()
+            with pytest.raises(muster.MusterError, match="NO_ROOM"):
+                caller.semaphore("gpus").acquire(1)
+        worker.checkpoint(b"")
+        client.namespaces.set_quota(run, None)
+
+        def acquires():
+            with contextlib.suppress(muster.OutcomeUnknownError):
+                return worker.semaphore("gpus").acquire(1)
+
+        eventually(acquires)
+    client.namespaces.drop(run)
+
+
 def test_closing_asks_after_an_acquire_that_found_no_room(client, run):
     client.semaphore("crowded").init(1)
     worker = muster.Client(namespace=run, name="crowded-out")

@@ -31,7 +31,7 @@ def leaves_open_what_it_took(call: Call, status: Status) -> bool:
     if status in RELAYS_REFUSALS:
         return call.retry
     if status is Status.NO_ROOM:  # That is not recorded, so another copy may yet find room.
-        return True
+        return not (call.withdrawing and call.found_no_room)  # Its withdrawal shows that none has.
     is_ours = call.withdrawing or call.was_given_up or not call.is_named()
     return status >= FIRST_UNKNOWN and status is not Status.DROPPED and is_ours
 

@@ -306,7 +306,8 @@ class RequestTracker:
         try:
             if call.survey.is_done_after(*result.value):
                 self.program.survey_ended()
-                given_up = self.program.unsettled()
+                refused = [kept for kept in self.ledger.calls() if kept.found_no_room and kept.positions]
+                given_up = [*self.program.unsettled(), *refused]  # A resume makes the program forget its calls.
                 following = self.program.checkpoint(request, after_survey=True)
                 following.nonce = call.survey.ballot.to_bytes(4, "little")
                 for unmade in given_up:
@@ -377,6 +378,7 @@ class RequestTracker:
 
     def _end(self, call: Call, result: Result | None) -> None:
         self._calls.remove(call)
+        call.found_no_room = result is not None and result.status is Status.NO_ROOM
         if call.kind == "resume":
             self.program.resumed(result)
         elif call.survey is not None:
@@ -385,7 +387,6 @@ class RequestTracker:
             self.program.end_step(call.as_step, result is not None and outcomes.uses_up_position(call, result.status))
         elif call.identity == "program order":
             settled = result is not None and outcomes.uses_up_position(call, result.status)
-            call.found_no_room = result is not None and result.status is Status.NO_ROOM
             self.is_dropped |= result is not None and result.status is Status.DROPPED and bool(call.links)
             self.program.ended(call, settled)
             for follower in call.followers:

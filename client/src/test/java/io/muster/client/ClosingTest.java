@@ -86,6 +86,19 @@ class ClosingTest {
     }
 
     @Test
+    void aWithdrawalWithoutRoomIsReportedUnlessItsCallHadNoneEither() {
+        Muster ada = threeNodes().clientName("ada").build(cluster);
+        ada.step("refused").queue("full").takeAsync();
+        cluster.next().refuse(Status.NO_ROOM);
+        ada.step("unanswered").queue("jobs").takeAsync();
+        cluster.next();
+        ada.close();
+        cluster.next().refuse(Status.NO_ROOM);
+        cluster.next().refuse(Status.NO_ROOM);
+        assertThat(cluster.reported).singleElement().asString().contains("jobs").doesNotContain("full");
+    }
+
+    @Test
     void aTakeThatFoundNoRoomIsNotWithdrawnOnceItIsRepeatedOrACheckpointGivesItUp() {
         Muster ada = threeNodes().clientName("ada").build(cluster);
         ada.queue("jobs").takeAsync();

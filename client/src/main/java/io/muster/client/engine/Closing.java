@@ -207,7 +207,8 @@ final class Closing {
         if (!call.withdrawing && result.status() == Status.NO_ROOM && call.mayTake()) {
             leftWaiting.put(call.place(), call); // That is not recorded, so another copy may yet find room.
         } else if (call.kind == Request.Kind.CHECKPOINT && result.status() == Status.OK) {
-            leftWaiting.values().removeIf(left -> left.foundNoRoom); // No copy gets past the checkpoint's fence.
+            // No copy gets past the checkpoint's fence.
+            leftWaiting.values().removeIf(left -> left.foundNoRoom && left.identity == Call.Identity.PROGRAM_ORDER);
         }
         if (!call.withdrawing
                 || (call.request == null && !call.payload.current().takesOrPolls())) {
@@ -216,9 +217,14 @@ final class Closing {
         boolean isServed = result.status() == Status.OK || result.status() == Status.CONFIRM;
         if (call.request == null && isServed && !call.tookNothing(result)) {
             keptForRerun(call);
-        } else if (leavesDoubt(call, result)) {
+        } else if (leavesDoubt(call, result) && !stillHasNoRoom(call, result)) {
             notWithdrawn(call, result.message());
         }
+    }
+
+    /** Its withdrawal then shows that no copy has run. */
+    private static boolean stillHasNoRoom(Call call, Result result) {
+        return call.foundNoRoom && result.status() == Status.NO_ROOM;
     }
 
     private static boolean leavesDoubt(Call call, Result result) {

@@ -352,6 +352,7 @@ final class RequestTracker {
 
     private void end(Call call, @Nullable Result result) {
         calls.remove(call);
+        call.foundNoRoom = result != null && result.status() == Status.NO_ROOM;
         if (call.kind == Kind.RESUME) {
             program.resumed(result);
         } else if (call.fence != null) {
@@ -360,7 +361,6 @@ final class RequestTracker {
             program.endStep(call.asStep, result != null && result.settles(call));
         } else if (call.identity == Identity.PROGRAM_ORDER) {
             boolean settled = result != null && result.settles(call);
-            call.foundNoRoom = result != null && result.status() == Status.NO_ROOM;
             program.ended(call, settled);
             isDropped |= result != null && result.status() == Status.DROPPED && call.payload instanceof Chain;
             if (!settled) {

@@ -269,6 +269,11 @@ public enum LogRules {
         return isSince(4);
     }
 
+    /** Before, withdrawing a call that had never run counted as going past its position. */
+    public boolean tellsWithdrawalsFromChanges() {
+        return isSince(4);
+    }
+
     /** Before, the end of any other wait cut short the time for which a lapsed wait's client is remembered. */
     public boolean keepsLapsedClients() {
         return isSince(4);

@@ -237,7 +237,7 @@ final class ExactlyOnce {
         CallView call = envelope.call();
         host.account.begin(call, space.overQuota, Client.bytesOfRecord(call, client == null));
         if (call.isWithdrawal()) {
-            if (!host.account.admitWithdrawal()) {
+            if (!host.account.admitWithdrawal(call)) {
                 return false;
             }
             host.complete(Withdrawals.resultOf(call)); // Recorded, in case an earlier copy is still on its way.
@@ -302,7 +302,9 @@ final class ExactlyOnce {
             if (call.hasPriorSteps()) {
                 EqualReads.link(client, envelope, record);
             }
-            client.ran(call);
+            if (!call.isWithdrawal() || !host.rules().tellsWithdrawalsFromChanges()) {
+                client.ran(call);
+            }
             space.clients.table.reweigh(client.key, client);
         }
         host.account.settle();

@@ -172,8 +172,15 @@ final class RoomAccount {
         }
     }
 
-    /** Returns whether the withdrawal that was begun may be recorded. If not, it has been put off. */
-    boolean admitWithdrawal() {
+    /** Returns whether the withdrawal that was begun may be recorded. A named client's stays, so it needs the room that its take would. */
+    boolean admitWithdrawal(CallView call) {
+        if (named && rules().boundsEveryRecord()) {
+            try {
+                admit(call.kind() == CallHeader.POSITIONAL ? Purpose.FREEING : Purpose.ORDINARY);
+            } catch (Refusal shortage) {
+                return false;
+            }
+        }
         wasPutOff = mustWaitForFloor();
         return !wasPutOff;
     }

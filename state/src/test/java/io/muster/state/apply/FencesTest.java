@@ -56,6 +56,14 @@ class FencesTest {
     }
 
     @Test
+    void withdrawingACallThatNeverRanDoesNotGoPastACheckpointInItsPlace() {
+        CallView take = WithdrawalsTest.attempt(change(1, 2, 1).call("queue", "jobs", "take"), 0);
+        assertThat(group.call(WithdrawalsTest.withdrawal(take))).isEqualTo(Status.WITHDRAWN);
+
+        assertThat(group.call(change(3, 3, 1).add("c"))).isEqualTo(1L);
+    }
+
+    @Test
     void aFenceLetsOnlyReplaysAndTheCheckpointThrough() {
         group.call(change(1, 1, 1).add("c"));
         assertThat(fence()).isEqualTo(changes(1));

@@ -12,6 +12,7 @@ import io.muster.protocol.Position;
 import io.muster.protocol.Status;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
+import io.muster.state.core.Room;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,19 @@ class WithdrawalsTest {
         assertThat(group.call(withdrawal(take))).isEqualTo(Status.WITHDRAWN);
         assertThat(group.call(take)).isEqualTo(Status.WITHDRAWN);
         assertThat(put("another")).isEqualTo(2L);
+    }
+
+    @Test
+    void withoutRoomANamedWithdrawalEndsAWaitButMakesNoNewRecord() {
+        group.send(attempt(0));
+        group.state.allow(new Room(0, -(8 << 20), -(4 << 20), false));
+        assertThat(group.call(withdrawal(attempt(0)))).isEqualTo(Status.WITHDRAWN);
+        long before = group.state.view().bytes();
+
+        CallView unknown = attempt(named("other", 1).call("queue", "jobs", "take"), 0);
+
+        assertThat(group.call(withdrawal(unknown))).isEqualTo(Status.NO_ROOM);
+        assertThat(group.state.view().bytes()).isEqualTo(before);
     }
 
     @Test
@@ -250,7 +264,7 @@ class WithdrawalsTest {
         return group.call(generated(9, ++producerCalls).call("queue", "jobs", "put", item));
     }
 
-    private static CallView withdrawal(CallView call) {
+    static CallView withdrawal(CallView call) {
         byte[] copy = call.bytes().clone();
         copy[0] |= CallHeader.WITHDRAW;
         return new CallView().wrap(copy, 0, copy.length);
