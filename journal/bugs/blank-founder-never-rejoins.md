@@ -10,6 +10,9 @@
 **Fix.** If most of the directory's voters are running, the founder takes its number from their map, as one with `--join` does. That gives it no vote.
 Those are the very nodes that would have admitted it before.
 
+**What failed.** At first only the addresses that the founder had been given counted. The independent test of the fixes to recovery showed that this misses a directory which has moved to
+later nodes, so the founder now asks the voters that the map names. That was checked on real processes, and has no test of its own.
+
 **Cost.** None.
 
 **Test.** `LateFounderTest`.

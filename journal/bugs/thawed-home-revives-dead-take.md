@@ -25,7 +25,10 @@ has gone, that call's copies are withdrawals. The protocol and the log's rules a
 - Handing every call back after a silence would add a trip, and reorder calls, for clients that were only idle.
 
 **What is still open.** A copy is judged as it leaves its relay. One that is held up after that still runs: in a node that is paused at that very
-instant, in a paused junction, or in a proxy between nodes. So does a client's first copy that the network holds for under six seconds.
+instant, in a paused junction, or in a proxy between nodes. So does a client's first copy that the network holds for under six seconds, or that lies unread through a pause of
+under two. A lower threshold would stop the takes of a node that is merely overloaded, and was not tried. `aHomeTakesNothingForTheDeadAfterAShortPause` is expected to fail.
+
+**What failed.** The first version held back `renew` too, so live workers lost their leases. The independent test of this fix found that, and `aRenewalIsNotHeldUpAfterTheThaw` shows it.
 
 **Cost.** After such a pause, those calls wait for half a second to about two seconds, and a wait may lose its place in line a little sooner.
 A Redis client that has shut its sending half may get `WITHDRAWN` for a deployed call that a pause or a long failover held up.

@@ -101,15 +101,23 @@ final class Joiner {
             // This gives it a number and no vote. `status` can then show that its disk is lost, and what to do.
             Joining former = Joining.fromMap(map, address);
             if (former == null
-                    || !(mayGoByMap
-                            || Founder.joinsByMap(
-                                    map,
-                                    former.node(),
-                                    members.stream().map(Address::toString).toList()))
+                    || !(mayGoByMap || Founder.joinsByMap(map, former.node(), voter -> isRunning(voter, map)))
                     || e.status() == Status.DENIED) {
                 throw e;
             }
             return former;
+        }
+    }
+
+    private boolean isRunning(int node, ClusterMap map) {
+        String at = map.addressOf(node);
+        if (at == null || at.equals(address)) {
+            return false;
+        }
+        try (Muster member = clientOf(List.of(Address.parse(at)))) {
+            return mapOf(member).clusterId().equals(map.clusterId());
+        } catch (MusterException _) {
+            return false;
         }
     }
 

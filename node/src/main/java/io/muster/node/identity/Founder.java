@@ -16,8 +16,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -98,17 +98,13 @@ public final class Founder {
      * A late founder waits for the directory to admit it, unless that may need this one. So it does if it has under three
      * voters, or if most are running and have all restarted.
      */
-    public static boolean joinsByMap(ClusterMap map, int node, List<String> running) {
+    public static boolean joinsByMap(ClusterMap map, int node, Predicate<Integer> isRunning) {
         GroupPlacement directory = map.group(Slots.DIRECTORY);
         return directory != null
                 && directory.target().contains(node)
                 && (directory.target().size() < ClusterMap.REPLICAS
                         || (directory.moving() && directory.leaving().isEmpty())
-                        || 2
-                                        * directory.target().stream()
-                                                .map(map::addressOf)
-                                                .filter(running::contains)
-                                                .count()
+                        || 2 * directory.target().stream().filter(isRunning).count()
                                 > directory.target().size());
     }
 
@@ -117,7 +113,7 @@ public final class Founder {
         return self.encode();
     }
 
-    /** The addresses to ask in the next poll. Anybody but the first founder asks two new ones, so a large founding stays cheap. */
+    /** The addresses to ask in the next poll. Anybody but the first founder asks two, so a large founding stays cheap. */
     public List<String> whomToAsk() {
         List<Member> others = firstMap.members().stream()
                 .filter(member -> member.id() != self.node())
@@ -127,9 +123,7 @@ public final class Founder {
                         .filter(member -> !tokens.containsKey(member.id()))
                         .toList()
                 : List.of(others.getFirst(), others.get(poll % others.size()));
-        return Stream.concat(asked.stream().map(Member::address), membersOfNamesake.stream())
-                .distinct()
-                .toList();
+        return asked.stream().map(Member::address).distinct().toList();
     }
 
     /** Takes the statements of those that answered, by address. Nodes that are no founders may be among them. */

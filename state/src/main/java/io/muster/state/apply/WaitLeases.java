@@ -50,6 +50,8 @@ public final class WaitLeases {
 
     private static final Set<String> SERVING_METHODS = Set.of("put", "release", "init");
 
+    private static final Set<String> TAKING_METHODS = Set.of("take", "poll", "acquire", "reacquire");
+
     private static final int LAPSED_PER_CALL = 2048;
     private static final int CALLS_PER_CHECK = 1024;
     private static final String QUEUE = "queue";
@@ -73,8 +75,8 @@ public final class WaitLeases {
     /** For a copy of a call that has a lease. */
     public static boolean mayTake(CallView copy) {
         return !copy.isWithdrawal()
-                && !(isOnQueueOrSemaphore(copy)
-                        && SERVING_METHODS.contains(copy.method().toString()));
+                && (!isOnQueueOrSemaphore(copy)
+                        || TAKING_METHODS.contains(copy.method().toString()));
     }
 
     private static boolean isOnQueueOrSemaphore(CallView call) {

@@ -97,13 +97,18 @@ final class FirstStart {
                 onceSynced(machine::restart);
             } else if (outcome == Founder.Outcome.TOO_LATE
                     && (cluster.health().primaryOf(Slots.DIRECTORY) >= 0
-                            || Founder.joinsByMap(cluster.newestMap(), machine.id(), founder.membersOfNamesake()))) {
+                            || Founder.joinsByMap(cluster.newestMap(), machine.id(), this::answers))) {
                 cluster.world().count(machine, "founder came too late, and joined");
                 join(cluster.newestMap());
             } else {
                 life.after(ROUND_GAP * Math.min(++rounds, 50), () -> ask(founder));
             }
         });
+    }
+
+    private boolean answers(int node) {
+        Machine voter = cluster.machineOf(node);
+        return voter.running() != null && voter.foundingStatement() != null && cluster.isInTodaysCluster(voter);
     }
 
     private void onceSynced(Runnable then) {

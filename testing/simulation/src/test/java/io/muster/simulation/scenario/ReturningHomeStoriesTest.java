@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node comes back from a pause or a cut, with calls of clients that may have died meanwhile. */
 class ReturningHomeStoriesTest extends Story {
@@ -98,6 +99,36 @@ class ReturningHomeStoriesTest extends Story {
 
         List<Answer> takes = callEach(takers, "take");
         within(200 * MILLISECOND, () -> takes.stream().allMatch(Answer::isGiven));
+    }
+
+    @Test
+    void aRenewalIsNotHeldUpAfterTheThaw() {
+        SimulatedClient holder = clientOnlyOf(b);
+        resultOf(holder.follow(holder.muster().callAsync("semaphore", "gpus", "init", 1)));
+        var lease = holder.muster().awaitAsync("semaphore", "gpus", "acquire", 1, 3450);
+        within(SECOND, lease::isDone);
+        Runnable thaw = b.pause();
+        world.runFor(2900 * MILLISECOND);
+        Answer renewal = holder.follow(holder.muster().callAsync("semaphore", "gpus", "renew", lease.join(), 5000));
+        world.runFor(100 * MILLISECOND);
+
+        thaw.run();
+        assertReturns(renewal, true);
+    }
+
+    @Test
+    @ExpectedToFail("so short a pause is common on a busy node, whose takes must go on")
+    void aHomeTakesNothingForTheDeadAfterAShortPause() {
+        List<SimulatedClient> takers = clientsOnlyOf(b);
+        Runnable thaw = b.pause();
+        callEach(takers, "take");
+        world.runFor(100 * MILLISECOND);
+        takers.forEach(SimulatedClient::kill);
+        world.runFor(1500 * MILLISECOND);
+        putInEach();
+
+        thaw.run();
+        assertThatEachItemStays();
     }
 
     private List<SimulatedClient> clientsOnlyOf(Machine home) {
