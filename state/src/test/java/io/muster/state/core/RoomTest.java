@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RoomTest {
     private static final int MIB = 1 << 20;
@@ -286,6 +287,30 @@ class RoomTest {
         group.send(logged().call("$range", "0", "over-quota", new long[] {7, 7, 7}));
         assertThat(checkpoint(group.restored(), "c", 1, 100)).isEqualTo(Status.NO_ROOM);
         assertThat(checkpoint(group, "a", 200, MIB)).isNull();
+    }
+
+    @Test
+    void aNamedWorkerCanDrainAQueueThatIsOverItsQuota() {
+        group.call(generated(1, 1).in(7).call("queue", "q", "put", 5));
+        group.send(logged().call("$range", "0", "over-quota", new long[] {7, 7, 7}));
+
+        assertThat(claimForTake(0)).isNotInstanceOf(Status.class);
+        assertThat(group.call(Caller.step("w", "job-0").in(7).call("queue", "q", "take")))
+                .isEqualTo(5L);
+    }
+
+    @Test
+    @ExpectedToFail("a claim's group cannot know whether the take will free anything")
+    void theClaimsOfTakesKeepNearTheQuota() {
+        group.send(logged().call("$range", "0", "over-quota", new long[] {7, 7, 7}));
+
+        assertThat(IntStream.range(0, 50_000).anyMatch(job -> claimForTake(job) == Status.NO_ROOM))
+                .isTrue();
+    }
+
+    /** The call that a relay makes before a step's take. */
+    private Object claimForTake(int job) {
+        return group.call(Caller.step("claimant", "job-" + job).in(7).call("counter", "absent", "delete"));
     }
 
     private static Object checkpoint(Replica replica, String worker, long sequence, int bytes) {
