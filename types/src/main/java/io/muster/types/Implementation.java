@@ -94,7 +94,8 @@ final class Implementation {
             return new Outcome(result, state);
         }
         // Storing initial values, or the same ones in this version's form, is no change that the wait made.
-        boolean onlyWatched = signature.blocking()
+        // A plain method's call may have begun as a wait under an earlier version.
+        boolean onlyWatched = (signature.blocking() || instance.hadOtherFields)
                 && Arrays.equals(after, fields.restore(construct(), state).save());
         return new Outcome(onlyWatched ? OutcomeMaker.markedAsWatch(result) : result, after);
     }

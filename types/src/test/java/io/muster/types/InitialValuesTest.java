@@ -9,6 +9,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Values;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,6 +102,36 @@ class InitialValuesTest {
         assertThat(first.result()).isEqualTo(OutcomeMaker.markedAsWatch(Values.result(0)));
         assertThat(first.state()).isNotEmpty();
         assertThat(poke(jar, Program.BLANK, 1).result()).isEqualTo(Values.result(0));
+    }
+
+    @Test
+    void soDoesAPlainMethodWhichMayHaveBeenAWaitBeforeADeploy() throws IOException {
+        TypeJar jar = counting("new", "long sum; long kept;");
+        for (byte[] state : new byte[][] {
+            Program.BLANK,
+            poke(counting("fewer", "long sum;"), Program.BLANK, 1).state(),
+            poke(counting("more", "long sum; long kept; long dropped;"), Program.BLANK, 1)
+                    .state()
+        }) {
+            assertThat(poke(jar, state, 0).result()).isEqualTo(OutcomeMaker.markedAsWatch(Values.result(0)));
+            assertThat(poke(jar, state, 1).result()).isEqualTo(Values.result(0));
+        }
+    }
+
+    @Test
+    @ExpectedToFail("only a second copy of the object, made for every change, would show it")
+    void evenIfTheDeployChangedOnlyHowAFieldIsStored() throws IOException {
+        byte[] state = poke(counting("old", "long sum; List<Long> f = List.of(1L, 1L);"), Program.BLANK, 1)
+                .state();
+
+        assertThat(poke(counting("new", "long sum; Set<Long> f;"), state, 0).result())
+                .isEqualTo(OutcomeMaker.markedAsWatch(Values.result(0)));
+    }
+
+    private TypeJar counting(String version, String fields) throws IOException {
+        return new TypeJar(Jars.probe(
+                Files.createDirectory(scratch.resolve(version)),
+                fields + "public long poke(long n) { sum += n; return 0; }"));
     }
 
     private byte[] afterFourCalls(String fields, String change) throws IOException {

@@ -167,8 +167,8 @@ public final class OutcomeMaker {
             }
             charge = cost;
         }
-        boolean onlyWatched = run.state() == state && code.effectOf(method) == Effect.UPDATES;
-        line.result = onlyWatched && result[0] == Status.OK.code() ? markedAsWatch(result) : result;
+        // Whatever its method is now, the call may have begun as a wait under an earlier version.
+        line.result = run.state() == state && result[0] == Status.OK.code() ? markedAsWatch(result) : result;
         line.sawState = state;
         if (run.state() != state) {
             state = run.state();
@@ -179,7 +179,7 @@ public final class OutcomeMaker {
         end(line, run.repeatable());
     }
 
-    /** A second value tells the client that a wait changed nothing, so that it never hands the result to a later one. */
+    /** A second value tells the client that a call changed nothing, so that it never hands the result to a later one. */
     public static byte[] markedAsWatch(byte[] result) {
         byte[] marked = Arrays.copyOf(result, result.length + 1);
         marked[result.length] = Values.TRUE;

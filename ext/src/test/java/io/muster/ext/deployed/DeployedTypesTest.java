@@ -161,6 +161,20 @@ class DeployedTypesTest {
     }
 
     @Test
+    void soDoesThatOfAWaitWhoseMethodHasStoppedBlocking() {
+        long version = 0;
+        for (String effect : List.of("changes", "reads")) {
+            deploy(++version);
+            long watch = primary.send(Caller.generated(1, version).call("pot", "p", "watch"));
+            assertThat(range("deploy", ++version, new byte[] {2}, Map.of("pot", Map.of("watch", effect))))
+                    .isInstanceOf(Map.class);
+            settle(1);
+
+            assertThat(primary.inbox.results.get(watch)).isEqualTo(OutcomeMaker.markedAsWatch(Values.result(0)));
+        }
+    }
+
+    @Test
     void aTasksWriteInAnOldLogNeverWaits() {
         deploy(1);
         String set = "$tasks/7/level";
