@@ -1,12 +1,12 @@
 package io.muster.node.flow;
 
 import io.muster.replication.Log;
-import io.muster.replication.Membership;
 import io.muster.replication.RaftMessage;
 import io.muster.replication.Replica;
 import io.muster.state.core.Room;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What a primary has heard of the room on its followers. */
 public final class FollowerOffers {
@@ -48,27 +48,28 @@ public final class FollowerOffers {
         return least;
     }
 
-    /** The same for long deletes. It is 0 while a member is silent, as that one would get them all at once. */
+    /** The same for long deletes. It is 0 unless every member is taking the log, as another would get them all at once. */
     public long leastForDeletes(long own, Replica replica, long since) {
-        Membership members = replica.log().membership();
-        long least = own;
-        int offers = 1;
-        for (Heard heard : latest) {
-            if (heard.at > since && members.has(heard.node)) {
-                least = Math.min(least, heard.forDeletes);
-                offers++;
-            }
-        }
-        return offers < members.everyone().size() ? 0 : least;
+        return areAllTakingLog(replica, since)
+                ? takingLog(replica, since).mapToLong(Heard::forDeletes).reduce(own, Math::min)
+                : 0;
     }
 
-    /** The most of the log that a follower which is taking it has yet to write. */
-    public long mostLackingBytes(Replica replica, long since) {
+    /** Whether every follower is known to have written all of the log but less than these bytes. */
+    public boolean allLackLessThan(long bytes, Replica replica, long since) {
+        return bytes > 0
+                && areAllTakingLog(replica, since)
+                && takingLog(replica, since).allMatch(heard -> replica.log().bytesAfter(heard.index) < bytes);
+    }
+
+    private boolean areAllTakingLog(Replica replica, long since) {
+        return takingLog(replica, since).count() + 1
+                >= replica.log().membership().everyone().size();
+    }
+
+    private Stream<Heard> takingLog(Replica replica, long since) {
         Log log = replica.log();
         return latest.stream()
-                .filter(heard -> heard.at > since && heard.isIn(log))
-                .mapToLong(heard -> log.bytesAfter(heard.index))
-                .max()
-                .orElse(0);
+                .filter(heard -> heard.at > since && log.membership().has(heard.node) && heard.isIn(log));
     }
 }

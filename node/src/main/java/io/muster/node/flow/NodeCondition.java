@@ -109,8 +109,13 @@ public final class NodeCondition {
 
     /** What the log could take at once, beside the next snapshots and the other calls that come before it is trimmed. */
     public long spareDiskBytes() {
-        long free = Math.max(0, freeDiskBytes - unsavedBytes - largestSnapshot);
-        return free - Math.min(free / 2, settings.snapshotAfterBytes() / SEGMENTS_PER_LOG);
+        if (stalled) {
+            return 0; // It trims no log, and its free space is old news.
+        }
+        long free = Math.max(0, freeDiskBytes - store.unsyncedBytes() - unsavedBytes - largestSnapshot);
+        // With the log counted in, what is kept does not shrink as deletes are taken.
+        long kept = Math.min(free / 2 + store.logBytes() / 2, settings.snapshotAfterBytes() / SEGMENTS_PER_LOG);
+        return Math.max(0, free - kept);
     }
 
     /** Another program may have left less than the whole reserve, and a node with little data can still do with that. */

@@ -58,10 +58,12 @@ final class LongDeletes {
             Primary primary = each.group.primary();
             if (primary != null
                     && !each.group.retired
-                    && primary.queuedBytes()
-                                    + services.store().unsyncedBytes()
-                                    + primary.offers.mostLackingBytes(each.group.replica, now - offersLastMillis())
-                            >= SLIGHT_BACKLOG_BYTES) {
+                    && !primary.offers.allLackLessThan(
+                            SLIGHT_BACKLOG_BYTES
+                                    - primary.queuedBytes()
+                                    - services.store().unsyncedBytes(),
+                            each.group.replica,
+                            now - offersLastMillis())) {
                 each.unwrittenAt = now;
             }
         }

@@ -154,6 +154,24 @@ class SmallDisksStoriesTest extends Story {
     }
 
     @Test
+    void longDeletesDoNotPileUpForAStalledDisk() {
+        lowerTheDisks();
+        c.drive().stall(100 * SECOND);
+        List<Status> statuses = IntStream.range(0, 8)
+                .mapToObj(_ -> {
+                    world.runFor(2 * SECOND);
+                    return statusOf(sendRedis("HDEL", 1200));
+                })
+                .toList();
+        c.drive().endStall();
+        world.runFor(5 * SECOND);
+
+        assertThat(c.running()).isNotNull();
+        assertThat(statuses.subList(1, 8)).containsOnly(Status.FULL);
+        assertThat(statusOf(sendRedis("HDEL", 1200))).isEqualTo(Status.OK);
+    }
+
+    @Test
     void aLongReadIsServed() {
         lowerTheDisks();
 
