@@ -14,7 +14,7 @@ The Redis port's calls still stay with the relay. Its pipelines of 3,000 deletes
 The same run now returns all 200 permits, `close` ends within 0.1 s, and the node still stops at 152 MiB.
 
 **What stays.** The 150 `put`s add data, so they get `FULL`, and `close` throws with those items, as the manual says. A group cannot tell them from other `put`s.
-A combined merge that is put off for its floor is still sent again as it was.
+Combined merges needed [a fix of their own](overfull-combined-merges-unanswered.md).
 
 **Cost.** Calls that are put off make a trip to their client and back, up to four times a second once its pauses have grown.
 

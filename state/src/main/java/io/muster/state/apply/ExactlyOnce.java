@@ -184,7 +184,8 @@ final class ExactlyOnce {
             host.releaseResult();
             return Combined.RAN;
         }
-        boolean putOff = host.account.wasPutOff();
+        // A total would come again with the same floors, so its members go back to their clients.
+        boolean putOff = host.account.wasPutOff() && !host.account.isHeldByFloor();
         host.account.cancel();
         return putOff ? Combined.PUT_OFF : Combined.REFUSED;
     }

@@ -10,6 +10,7 @@ import io.muster.simulation.cluster.SimulatedClient;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,13 +30,7 @@ class OverfullNodesTest extends Story {
     @ParameterizedTest
     @CsvSource({"queue, poll, OK", "value, await, FULL"})
     void everyCallOfABurstIsAnswered(String type, String method, Status expected) {
-        SimulatedClient client = cluster.connect("client", null);
-        for (int i = 0; i < 10; i++) {
-            resultOf(client.follow(client.muster().callAsync("value", "data" + i, "set", new byte[100_000])));
-        }
-        resultOf(client.follow(client.muster().callAsync("queue", "queue", "put", 1)));
-        limit.set(bytesOn(a) / 2);
-        world.runFor(SECOND);
+        SimulatedClient client = clientOfOverfullNodes();
         long before = bytesOn(a);
 
         List<Answer> answers = IntStream.range(0, 1000)
@@ -44,5 +39,28 @@ class OverfullNodesTest extends Story {
 
         assertThat(answers).map(answer -> resultOf(answer).status()).containsOnly(expected);
         assertThat(bytesOn(a)).isLessThan(before + 20_000);
+    }
+
+    @Test
+    void soIsEveryMergeThatIsCombined() {
+        SimulatedClient client = clientOfOverfullNodes();
+
+        List<Answer> answers = IntStream.range(0, 1000)
+                .mapToObj(i ->
+                        client.follow(client.muster().callAsync("map", "sums", "merge", "k" + i / 10, new double[100])))
+                .toList();
+
+        assertThat(answers).map(answer -> resultOf(answer).status()).containsOnly(Status.FULL);
+    }
+
+    private SimulatedClient clientOfOverfullNodes() {
+        SimulatedClient client = cluster.connect("client", null);
+        for (int i = 0; i < 10; i++) {
+            resultOf(client.follow(client.muster().callAsync("value", "data" + i, "set", new byte[100_000])));
+        }
+        resultOf(client.follow(client.muster().callAsync("queue", "queue", "put", 1)));
+        limit.set(bytesOn(a) / 2);
+        world.runFor(SECOND);
+        return client;
     }
 }
