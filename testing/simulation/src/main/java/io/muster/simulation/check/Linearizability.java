@@ -45,15 +45,26 @@ final class Linearizability {
      * One way to search. Calls mostly take effect in the order of their answers, and otherwise of their sending.
      *
      * @param promptly whether a call of unknown outcome that has an end, such as a refusal, is tried only until then
+     * @param eagerly whether what a replica was seen to do is tried first, however many such steps come in a row
      * @param detourLimit how many calls of unknown outcome may be placed in a row; few are almost always enough
      */
-    private record Strategy(ToLongFunction<Exchange> likelyAt, boolean promptly, int detourLimit, int maxPositions) {}
+    private record Strategy(
+            ToLongFunction<Exchange> likelyAt, boolean promptly, boolean eagerly, int detourLimit, int maxPositions) {
+        Strategy(ToLongFunction<Exchange> likelyAt, boolean promptly, int detourLimit, int maxPositions) {
+            this(likelyAt, promptly, false, detourLimit, maxPositions);
+        }
+
+        boolean placesFirst(Exchange call) {
+            return eagerly && call.isUnknown() && call.sent() == call.answered();
+        }
+    }
 
     private static final ToLongFunction<Exchange> BY_ANSWER = Exchange::answered;
 
     private static final List<Strategy> STRATEGIES = List.of(
             new Strategy(BY_ANSWER, false, 2, MAX_POSITIONS / 100),
             new Strategy(Exchange::sent, true, 2, MAX_POSITIONS / 100),
+            new Strategy(BY_ANSWER, true, true, 2, MAX_POSITIONS / 100),
             new Strategy(Linearizability::chainsBySending, true, 2, MAX_POSITIONS / 20),
             new Strategy(BY_ANSWER, true, 2, MAX_POSITIONS / 4),
             new Strategy(BY_ANSWER, true, 4, MAX_POSITIONS / 4),
@@ -148,9 +159,8 @@ final class Linearizability {
 
         Search(Position start, Strategy strategy) {
             this.strategy = strategy;
-            movesByFirstOpen = overlapping.stream()
-                    .map(moves -> inOrder(moves, strategy.likelyAt))
-                    .toList();
+            movesByFirstOpen =
+                    overlapping.stream().map(moves -> inOrder(moves, strategy)).toList();
             isExhaustive = !strategy.promptly;
             long latestSent = Long.MIN_VALUE;
             for (int firstOpen = 0; firstOpen <= overlapping.size(); firstOpen++) {
@@ -211,7 +221,9 @@ final class Linearizability {
             if (next == null) {
                 return;
             }
-            if (calls.get(call).isUnknown() && answered(next).equals(answered(detour.end))) {
+            if (calls.get(call).isUnknown()
+                    && !strategy.placesFirst(calls.get(call))
+                    && answered(next).equals(answered(detour.end))) {
                 if (detour.steps.size() == strategy.detourLimit) {
                     isExhaustive = false;
                 } else if (fork.detourEnds.add(next)) {
@@ -235,12 +247,12 @@ final class Linearizability {
         return call.identity() == null ? call.answered() : call.sent();
     }
 
-    /** Reads stay first, and calls of unknown outcome last. */
-    private int[] inOrder(int[] moves, ToLongFunction<Exchange> likelyAt) {
-        Comparator<Exchange> order = comparing(
-                        (Exchange call) -> !call.request().isRead())
+    /** After those that the strategy places first come the reads, and calls of unknown outcome are last. */
+    private int[] inOrder(int[] moves, Strategy strategy) {
+        Comparator<Exchange> order = comparing((Exchange call) -> !strategy.placesFirst(call))
+                .thenComparing(call -> !call.request().isRead())
                 .thenComparing(Exchange::isUnknown)
-                .thenComparingLong(likelyAt);
+                .thenComparingLong(strategy.likelyAt);
         return IntStream.of(moves)
                 .boxed()
                 .sorted(comparing(calls::get, order))

@@ -159,6 +159,30 @@ class HistoryTest {
         isBrokenBy(() -> fail(send(total(1)), Status.FAILED), "not linearizable");
     }
 
+    /** Seed 401018672. */
+    @Test
+    void oneAnswerMayTakeALongRowOfShortagesToExplain() {
+        refuseAndForget(60);
+        assertThatCode(history::check).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aRowOfShortagesExcusesNoMoreThanItsSteps() {
+        refuseAndForget(4);
+        isBrokenBy(() -> fail(send(total(2)), Status.FAILED), "not linearizable");
+    }
+
+    /** The repeats open no round, so all but the last two rounds had been forgotten before them. */
+    private void refuseAndForget(int rounds) {
+        for (int round = 0; round < rounds; round++) {
+            fail(send(contribution(0, round, 1)), Status.FULL);
+            ranShort(new Shortage.Refusal(0, round));
+            ranShort(new Shortage.Forgetting(Math.max(0, round - 1)));
+        }
+        IntStream.range(0, rounds - 2).forEach(round -> call(contribution(0, round, 1), null));
+        call(ModelRequest.of("allreduce", "sums", "status"), Map.of("waiting", 0L));
+    }
+
     @Test
     void aContributionOfUnknownOutcomeHasFailedItsRoundOnlyIfAReplicaRefusedIt() {
         send(contribution(0, 0, 1));
