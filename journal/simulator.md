@@ -244,7 +244,7 @@ That took only the seeds of 14,697 which draw one or two nodes, little memory or
 
 ## The campaign from seed 400,000,000
 
-These seeds failed on d3cae1ed. Each that is mended passes there once its own fix, and nothing else, is added.
+Of 66,718 seeds on d3cae1ed, these eight failed. Each passes there once its own fix, and nothing else, is added.
 
 | Seed | Cause |
 |---|---|
@@ -254,3 +254,13 @@ These seeds failed on d3cae1ed. Each that is mended passes there once its own fi
 | 400040556 | The simulator's. Both nodes of two swapped addresses, and one came back as a founder without an identity, which asked only at the address that was now its own. The manual requires `--join` when all addresses change, and the simulated operator now gives it in this case too. |
 | 400054409 | The check's, mended: [an expired acquire and the next one were counted as one call](bugs/acquire-after-expiry-counted-once.md). |
 | 400062075 | The check's, mended: [a drained node's removal was looked for in the next cluster's map](bugs/disk-watch-reads-the-next-clusters-map.md). |
+
+## The campaign from seed 401,000,000
+
+These seeds failed on 277d9835.
+
+| Seed | Cause |
+|---|---|
+| 401019285, 401022098 | **Open:** [a bystander refused a folder that had just been let in](bugs/bystander-refuses-a-folder-just-let-in.md). |
+| 401034939 | **Open:** [a dead rerun's late request took back a released lease](bugs/dead-reruns-late-reacquire-keeps-permits.md). |
+| 401018672 | The check's, mended: [a row of shortages left the search undecided](bugs/row-of-shortages-leaves-search-undecided.md). The history is linearizable. |

@@ -2,6 +2,7 @@ package io.muster.simulation.scenario;
 
 import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.cluster.SimulatedNetwork.between;
+import static io.muster.simulation.cluster.SimulatedNetwork.oneWay;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +11,7 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.RunningNode;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.model.ModelRequest;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fourth node, which shares no group with the others, has accepted a folder that was left behind. */
 class BystanderStoriesTest extends Story {
@@ -119,6 +122,60 @@ class BystanderStoriesTest extends Story {
         rebootBesideAnOldDiskAndMeetTheBystander(b);
     }
 
+    /** Seed 401022098. */
+    @Test
+    @ExpectedToFail("B has yet to note that all its partners accept it, so the bystander's refusal stands")
+    void norIfAnotherDiskIsLostAsSoonAsTheClusterIsHealthy() {
+        goBackOverWritesThatOnlyTheBystanderSaw();
+
+        rebootBesideAnEmptyDisk();
+    }
+
+    @Test
+    void norIfItIsLostFiveSecondsLater() {
+        goBackOverWritesThatOnlyTheBystanderSaw();
+        world.runFor(5 * SECOND);
+
+        rebootBesideAnEmptyDisk();
+    }
+
+    private void rebootBesideAnEmptyDisk() {
+        wipe(c);
+        b.cutPower();
+        Stream.of(b, c).forEach(Machine::start);
+        world.runFor(5 * SECOND);
+        cluster.operator().trustDisk(b);
+
+        untilHealthy();
+        assertReturns(send(GET), 3);
+    }
+
+    /** Seed 401019285. */
+    @Test
+    @ExpectedToFail("B has yet to note that all its partners accept it, so the bystander's refusal stands")
+    void norIfANodeDiesJustThenAndTheBystanderTakesItsPlace() {
+        goBackOverWritesThatOnlyTheBystanderSaw();
+
+        replaceADeadNodeByTheBystander();
+    }
+
+    @Test
+    void norIfItDiesFiveSecondsLater() {
+        goBackOverWritesThatOnlyTheBystanderSaw();
+        world.runFor(5 * SECOND);
+
+        replaceADeadNodeByTheBystander();
+    }
+
+    private void replaceADeadNodeByTheBystander() {
+        c.abandon();
+        cluster.operator().drain(c);
+        within(MINUTE, () -> replicaOn(b).lost() || !replicaOn(a).voters().contains(c.id()));
+        world.runFor(5 * SECOND);
+
+        assertReturns(send(ADD), 4);
+    }
+
     @Test
     void aBystanderStillRefusesAFolderWhosePartnersHaveNotAcceptedItSince() {
         world.runFor(10 * SECOND);
@@ -159,6 +216,22 @@ class BystanderStoriesTest extends Story {
         world.runFor(10 * SECOND);
 
         assertThat(read.state() == Future.State.SUCCESS ? read.resultNow() : 3).isEqualTo(3);
+    }
+
+    private void goBackOverWritesThatOnlyTheBystanderSaw() {
+        add(3);
+        MemoryDisk.Copy snapshot = b.drive().disk().copy();
+        Cut unheard = network.drop(oneWay(b, a).or(oneWay(b, c)));
+        call(ModelRequest.of("counter", TAG + "other", "add", 1));
+        world.runFor(SECOND / 10);
+        restart(bystander); // It then greets every node.
+        world.runFor(SECOND / 2);
+        b.cutPower();
+        b.drive().disk().restoreSnapshot(snapshot);
+        unheard.heal();
+        b.start();
+        untilHealthy();
+        assertThat(cluster.newestMap().member(b.id()).firstEpoch()).isZero();
     }
 
     private Machine letTheBystanderMeetOnlyTheOldFolder() {
