@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WithdrawalsTest {
     private final Replica group = new Replica();
@@ -53,6 +54,17 @@ class WithdrawalsTest {
 
         assertThat(group.call(withdrawal(unknown))).isEqualTo(Status.NO_ROOM);
         assertThat(group.state.view().bytes()).isEqualTo(before);
+    }
+
+    @Test
+    @ExpectedToFail("only a record could bind the copy, and there was no room for one")
+    void aNamedWithdrawalThatFoundNoRoomKeepsALateCopyFromRunning() {
+        put("item");
+        group.state.allow(new Room(0, -(8 << 20), -(4 << 20), false));
+        group.call(withdrawal(attempt(0)));
+        group.state.allow(Room.UNLIMITED);
+
+        assertThat(group.call(attempt(0))).isEqualTo(Status.WITHDRAWN);
     }
 
     @Test

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MovingStoriesTest extends Story {
     private static final int CHILD = Slots.COUNT / 2;
@@ -184,6 +185,19 @@ class MovingStoriesTest extends Story {
 
     @Test
     void norIfTheParentHasSinceMovedAway() {
+        loseADiskAfterTheParentHasMoved(() -> {});
+    }
+
+    @Test
+    @ExpectedToFail("nothing on its disk then says that it was marked when it held the children's slots")
+    void norIfItThenRestartsOnceMore() {
+        loseADiskAfterTheParentHasMoved(() -> {
+            world.runFor(SECOND);
+            restart(c);
+        });
+    }
+
+    private void loseADiskAfterTheParentHasMoved(Runnable afterRemoval) {
         add(1);
         Stream.generate(cluster.operator()::join).limit(3).forEach(_ -> within(MINUTE, cluster.operator()::isIdle));
         c.crash();
@@ -204,6 +218,7 @@ class MovingStoriesTest extends Story {
         restart(a);
         c.start();
         within(MINUTE, () -> c.replica(GROUP).isEmpty());
+        afterRemoval.run();
         b.start();
 
         assertReturns(send(GET), 1);
