@@ -11,7 +11,7 @@ This is what 3,000 calls of a named client added to the results of a namespace t
 | Call | 0.3.0 | Now |
 |---|---|---|
 | A step's `take` of an absent queue, with a key of 1,000 bytes | Nothing | 3.6 MiB |
-| `take` or `poll` of an absent queue, with no step | Nothing | Under 0.1 MiB |
+| `take` or `poll` of absent queues, with no step (100 got `NO_ROOM`, and the rest `CONFLICT`) | Nothing | Under 0.1 MiB |
 | `take` or `poll` of an emptied queue | 0.2 MiB | 0.2 MiB |
 
 **What was tried.** Refusing such records over a quota bounds them, but a named worker can then no longer drain a queue: `RoomTest.aNamedWorkerCanDrainAQueueThatIsOverItsQuota` failed.
