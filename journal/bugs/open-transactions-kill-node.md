@@ -17,7 +17,7 @@ With 87 MiB of data on each node, the 24 clients all finished, and of the 100 th
 
 **What else was considered.** Waiting alone deadlocks clients that wait for each other. Refusing at once would fail clients that only need slowing.
 
-**Cost.** Transactions that must be open together and pass the total are refused, even on an empty node that could have held them: 11 of those 100 on a heap of 512 MiB, where all had finished.
+**Cost.** Transactions that must be open together and pass the total are refused, even on an empty node that could have held them: 11 of those 100 on a heap of 512 MiB, where no node had died.
 Past the bound on input, long transactions run one at a time, so one whose group is slow holds up the rest.
 
 **Tests.** `RedisConnectionTest`: `aLongTransactionPastTheBoundOnInputRunsOnlyInItsTurn` and `aTransactionThatStaysOpenPastTheTotalIsRefusedWholeWhenAnotherWaits`.

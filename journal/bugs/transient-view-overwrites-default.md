@@ -10,4 +10,4 @@
 
 **Cost.** States of 0.3.0 have no mark, and nothing in them tells a default from a live view. Such a type needs a change before the upgrade, which the changelog gives.
 
-**Test.** The case of `InitialValuesTest` whose default is `unmodifiableList(f)`.
+**Test.** The cases of `InitialValuesTest` whose default is an `unmodifiableList`. A record counts as replaced once it holds none of its initial containers.

@@ -8,6 +8,9 @@
 
 **Fix.** A set's map is followed, and so is every part of a transient field.
 
-**Cost.** None that was seen. The search runs once for each class.
+**What failed.** The first version walked each transient field once for every stored container. The independent test of that fix showed that a table of 200,000 lists then
+kept its jar from loading. Each is now walked once. That was checked on real nodes, and has no test, since it would be a timed one.
+
+**Cost.** The search runs once for each class, and grows with its transient tables.
 
 **Test.** Three cases of `InitialValuesTest`.

@@ -36,14 +36,17 @@ final class InitialValues {
                         .forEach(container -> containers.putIfAbsent(container, field));
             }
         }
+        IdentityHashMap<Object, Set<Field>> layers = new IdentityHashMap<>();
+        for (Map.Entry<Object, Field> container : containers.entrySet()) {
+            for (Object layer : Reach.layersOf(container.getKey())) {
+                layers.computeIfAbsent(layer, _ -> new HashSet<>()).add(container.getValue());
+            }
+        }
         Set<Field> dependent = new HashSet<>();
         for (Field field : fields) {
             if (Modifier.isTransient(field.getModifiers())) {
-                for (Map.Entry<Object, Field> container : containers.entrySet()) {
-                    if (Reach.hasViewOf(field.get(constructed), container.getKey(), constructed)) {
-                        viewed.add(container.getValue());
-                    }
-                }
+                Reach.viewedBy(field.get(constructed), layers.keySet(), constructed)
+                        .forEach(layer -> viewed.addAll(layers.getOrDefault(layer, Set.of())));
             }
             List<Object> reached = Reach.from(
                     unstoredPartOf(field, constructed),
@@ -88,9 +91,7 @@ final class InitialValues {
     }
 
     boolean isOnlyViewed(Field field) {
-        return viewed.contains(field)
-                && !referredTo.contains(field)
-                && !field.getType().isRecord();
+        return viewed.contains(field) && !referredTo.contains(field);
     }
 
     /** Returns the initial container with the stored one's contents, or else the stored one, which a method must have made. */
@@ -140,6 +141,13 @@ final class InitialValues {
                 .getDeclaredConstructor(fields.stream().map(Field::getType).toArray(Class<?>[]::new));
         constructor.setAccessible(true);
         return constructor.newInstance(components.toArray());
+    }
+
+    /** Itself, or those of a record, by identity. */
+    static Set<Object> containersOf(@Nullable Object value) throws IllegalAccessException {
+        Set<Object> containers = Collections.newSetFromMap(new IdentityHashMap<>());
+        containers.addAll(Reach.from(value, InitialValues::isContainer));
+        return containers;
     }
 
     private static boolean isContainer(Object value) {

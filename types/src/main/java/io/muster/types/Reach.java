@@ -18,6 +18,18 @@ import org.jspecify.annotations.Nullable;
  * whose packages {@link CodeProcess} opens.
  */
 final class Reach {
+    private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+            List<Field> fields = new ArrayList<>();
+            for (Class<?> level = type; level != null; level = level.getSuperclass()) {
+                fields.addAll(0, Arrays.asList(level.getDeclaredFields()));
+            }
+            fields.removeIf(field -> Modifier.isStatic(field.getModifiers()) || !field.trySetAccessible());
+            return List.copyOf(fields);
+        }
+    };
+
     private Reach() {}
 
     /** Looks no further than each object that is sought. */
@@ -44,9 +56,9 @@ final class Reach {
         return found;
     }
 
-    /** Whether it, or a part of it, shows the container's own contents, as opposed to being the container or being wrapped by it. */
-    static boolean hasViewOf(@Nullable Object start, Object container, Object owner) throws IllegalAccessException {
-        Set<Object> layers = layersOf(container);
+    /** Those of the stored containers' layers that it, or a part of it, wraps. Being one or holding one does not count. */
+    static List<Object> viewedBy(@Nullable Object start, Set<Object> layers, Object owner)
+            throws IllegalAccessException {
         List<Object> parts = new ArrayList<>();
         from(start, part -> {
             boolean isEnd = part == owner || layers.contains(part);
@@ -55,15 +67,14 @@ final class Reach {
             }
             return isEnd;
         });
+        List<Object> viewed = new ArrayList<>();
         for (Object part : parts) {
-            if (!Collections.disjoint(layers, layersOf(part))) {
-                return true;
-            }
+            layersOf(part).stream().filter(layers::contains).forEach(viewed::add);
         }
-        return false;
+        return viewed;
     }
 
-    private static Set<Object> layersOf(@Nullable Object container) throws IllegalAccessException {
+    static Set<Object> layersOf(@Nullable Object container) throws IllegalAccessException {
         Set<Object> layers = Collections.newSetFromMap(new IdentityHashMap<>());
         addLayers(container, layers);
         return layers;
@@ -88,11 +99,6 @@ final class Reach {
 
     /** Those that can be read, in the order in which a constructor sets them. */
     static List<Field> fieldsOf(Object object) {
-        List<Field> fields = new ArrayList<>();
-        for (Class<?> level = object.getClass(); level != null; level = level.getSuperclass()) {
-            fields.addAll(0, Arrays.asList(level.getDeclaredFields()));
-        }
-        fields.removeIf(field -> Modifier.isStatic(field.getModifiers()) || !field.trySetAccessible());
-        return fields;
+        return FIELDS.get(object.getClass());
     }
 }

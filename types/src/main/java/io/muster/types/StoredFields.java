@@ -15,6 +15,7 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -119,7 +120,7 @@ final class StoredFields {
 
         private final Map<Field, Order> initialOrders = new HashMap<>();
         private final Set<Field> tied = new HashSet<>();
-        private final Map<Field, @Nullable Object> viewed = new HashMap<>();
+        private final Map<Field, Set<Object>> viewed = new HashMap<>();
 
         private Instance(Object object, InitialValues initial, Map<String, @Nullable Object> values)
                 throws ReflectiveOperationException {
@@ -140,7 +141,7 @@ final class StoredFields {
                     initialOrders.put(field, order);
                 }
                 if (initial.isOnlyViewed(field)) {
-                    viewed.put(field, constructed.get(field));
+                    viewed.put(field, InitialValues.containersOf(constructed.get(field)));
                 }
                 boolean wasReplaced = viewed.containsKey(field) && values.containsKey(field.getName() + REPLACED);
                 if (values.containsKey(field.getName()) && !values.containsKey(field.getName() + REORDERED)) {
@@ -201,7 +202,7 @@ final class StoredFields {
                 if (isReordered(stored.field)) {
                     Values.write(out.bool(true).text(stored.field.getName() + REORDERED), true);
                 }
-                if (viewed.containsKey(stored.field) && viewed.get(stored.field) != stored.field.get(object)) {
+                if (isReplaced(stored.field)) {
                     Values.write(out.bool(true).text(stored.field.getName() + REPLACED), true);
                 }
             }
@@ -217,6 +218,11 @@ final class StoredFields {
                 return value;
             }
             return value instanceof Map<?, ?> map ? new LinkedHashMap<>(map) : new ArrayList<>((Collection<?>) value);
+        }
+
+        private boolean isReplaced(Field field) throws IllegalAccessException {
+            Set<Object> initial = viewed.get(field);
+            return initial != null && Collections.disjoint(initial, InitialValues.containersOf(field.get(object)));
         }
 
         private boolean isReordered(Field field) throws IllegalAccessException {

@@ -59,6 +59,8 @@ class InitialValuesTest {
     Set<Long> f = new TreeSet<>(); transient Set<Long> v = ((NavigableSet<Long>) f).descendingSet(); | v.add(n); | 1235
     Set<Long> f = new TreeSet<>(); transient java.util.function.Consumer<Long> add = ((NavigableSet<Long>) f).descendingSet()::add; | add.accept(n); | 1235
     Map<Long, Long> m = new TreeMap<>(); transient Map<String, Set<Long>> views = Map.of("keys", m.keySet()); List<Long> f; | m.put(n, n); f = List.copyOf(views.get("keys")); | 1235
+    record Box(List<Long> all) {} Box b = new Box(new ArrayList<>()); transient List<Long> none = Collections.unmodifiableList(b.all()); List<Long> f; | b = new Box(new ArrayList<>(n == 3 ? none : b.all())); b.all().add(n); f = b.all(); | 32
+    record Box(List<Long> all, long last) {} Box b = new Box(new ArrayList<>(), 0); transient List<Long> f = Collections.unmodifiableList(b.all()); | b = new Box(b.all(), n); b.all().add(n); | 5132
     Set<Long> f = new TreeSet<>(); | f = new LinkedHashSet<>(f); f.add(n); | 5132
     Set<Long> f = new TreeSet<>(Comparator.reverseOrder()); | f = n == 1 ? new TreeSet<>(List.copyOf(f)) : f; f.add(n); | 1235
     """)
