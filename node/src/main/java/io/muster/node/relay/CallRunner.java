@@ -161,6 +161,13 @@ final class CallRunner {
 
     void onReply(long tag, byte[] bytes, int offset, int length) {
         PendingCall found = pending.find(tag);
+        if (found instanceof ClientCall stub && stub.isStub) {
+            Status news = Status.of(bytes[offset]);
+            if (news == Status.RESEND || news.outcome() != Status.Outcome.SEND_AGAIN) {
+                pending.remove(stub); // It does not wait, so it has no lease.
+            }
+            found = null;
+        }
         if (found == null) {
             if (bytes[offset] == Status.NO_ROOM.code()) {
                 relay.resender.onLateRefusal(tag);

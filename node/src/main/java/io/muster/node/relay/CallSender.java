@@ -163,6 +163,13 @@ final class CallSender {
         batches.addRenewal(call, groupOf(call.slot));
     }
 
+    void sendStub(ClientCall stub) {
+        stub.group = groupOf(stub.slot);
+        stub.deferred = false;
+        stub.resendAt = home.nowMillis() + LAST_RESEND_MILLIS + guardDelay(stub);
+        sendRenewal(stub);
+    }
+
     /** A second copy spoils the sum that its first is in, so a primary that is only slow must not get one from every node. */
     private static boolean isLargeTotal(PendingCall call) {
         return call instanceof PendingTotal && call.length >= LARGE_TOTAL_BYTES;

@@ -13,6 +13,9 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     /** An array of up to this length is written over by a later call. */
     static final int REUSED_BYTES = 256;
 
+    /** A stub's entry in {@link WaitStubs}. */
+    private static final int STUB_ENTRY_BYTES = 80;
+
     private @Nullable Session session;
     long requestId;
 
@@ -29,6 +32,9 @@ sealed class ClientCall extends PendingCall permits ClientChain {
 
     /** For a long call of a deployed type, its length without its arguments. Otherwise 0. Only a leased call's is current. */
     int briefLength;
+
+    /** Whether it has been handed back, and stays without its arguments only to renew its lease. Nobody gets its reply. */
+    boolean isStub;
 
     /** When its group is to be told that its connection has ended. */
     long lapseAt = Long.MAX_VALUE;
@@ -104,6 +110,16 @@ sealed class ClientCall extends PendingCall permits ClientChain {
         keepOnly(lengthWithoutArguments);
         bytes[offset] |= (byte) CallHeader.WITHDRAW;
         refusal = ifNotMade;
+    }
+
+    final void becomeStub() {
+        keepOnly(briefLength);
+        isStub = session().mayHaveStubs = true;
+    }
+
+    @Override
+    int weight() {
+        return super.weight() + (isStub ? STUB_ENTRY_BYTES : 0);
     }
 
     /** It has no group, since the node itself answers it, or its parts do. */
@@ -208,7 +224,7 @@ sealed class ClientCall extends PendingCall permits ClientChain {
         forgetSending();
         session = null;
         lapseAt = Long.MAX_VALUE;
-        doubted = false;
+        doubted = isStub = false;
         heldFor = null;
         partIndex = -1;
         if (borrowed || bytes.length > REUSED_BYTES) {

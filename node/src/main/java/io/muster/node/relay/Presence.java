@@ -18,6 +18,8 @@ final class Presence {
     private final boolean pings;
     private long firstHeardAt = Long.MAX_VALUE;
     private long heardAt;
+    private int partBytes;
+    private long partGrewAt = -SILENT_MILLIS;
     private long backAt = -CATCH_UP_MILLIS;
 
     Presence(RelayNode home, boolean pings) {
@@ -37,6 +39,15 @@ final class Presence {
     /** Whether the client may have vanished. */
     boolean isSilent(long now) {
         return pings && now - heardAt >= SILENT_MILLIS;
+    }
+
+    /** Whether an unfinished frame, of which so much has come, has lately been seen to grow. */
+    boolean isUploading(int receivedBytes, long now) {
+        if (receivedBytes != partBytes) {
+            partBytes = receivedBytes;
+            partGrewAt = receivedBytes > 0 ? now : heardAt;
+        }
+        return now - partGrewAt < SILENT_MILLIS;
     }
 
     /** Whether all that it has said may be from before this node's pause ended. A client calls only after its welcome. */

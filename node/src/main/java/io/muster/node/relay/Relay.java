@@ -211,7 +211,7 @@ public final class Relay {
         cohortTracker.vacate(session);
         intake.forget(session);
         handedBack.forget(session);
-        if (session.awaitsAnswers() && !session.isTrusted()) {
+        if ((session.awaitsAnswers() || session.mayHaveStubs) && !session.isTrusted()) {
             resender.onCallsAbandoned();
         }
     }

@@ -152,14 +152,16 @@ final class Resender {
     private void parkStalled(PendingCall call) {
         long tag = call.tag;
         waiting.park(call);
-        if (pending.find(tag) == null) {
+        if (pending.find(tag) == null || (call instanceof ClientCall own && own.isStub)) {
             lateRefusals.onDropped(tag, call.group, call.receivedAt);
         }
     }
 
     /** A wait whose connection has ended would take an item that nobody gets, so its group is soon told. */
     private void letGo(PendingCall found) {
-        if (found instanceof ClientCall call && mayLapse(call)) {
+        if (found instanceof ClientCall stub && stub.isStub) {
+            castDoubt(stub); // The rest of its lease is left for an upload on another connection.
+        } else if (found instanceof ClientCall call && mayLapse(call)) {
             long now = home.nowMillis();
             call.lapseAt = Math.min(call.lapseAt, now + RECONNECT_MILLIS);
             if (now < call.lapseAt) {
@@ -202,7 +204,7 @@ final class Resender {
         long now = home.nowMillis();
         if (call.slot < 0) {
             return false;
-        } else if (own != null && own.leaseHolder != 0 && own.session().presence.isSilent(now)) {
+        } else if (own != null && own.leaseHolder != 0 && isSilent(own, now)) {
             castDoubt(own);
             return false; // A copy would renew its lease.
         } else if (own != null && sender.holdsBack(own)) {
@@ -210,6 +212,13 @@ final class Resender {
         } else if (own != null && own.doubted) {
             own.doubted = false;
             call.resendAt = now;
+        }
+        if (own != null && own.isStub) {
+            own.session().reassureIfUploading(now);
+            if (now >= own.resendAt || renewsLease(own, now)) {
+                sender.sendStub(own);
+            }
+            return false;
         }
         // A wait has no result to fetch, and must not use up the turns of the calls that do.
         boolean mayHaveResult = call.deferred || call.share != Share.WAITING;
@@ -224,6 +233,12 @@ final class Resender {
         }
         sender.sendAgain(call);
         return true;
+    }
+
+    /** The pings of a stub's client are behind its upload. */
+    private static boolean isSilent(ClientCall call, long now) {
+        Session session = call.session();
+        return !(call.isStub && session.isUploading(now)) && session.presence.isSilent(now);
     }
 
     /** One copy of any of a client's leased calls renews all that it has in the group. */

@@ -32,6 +32,9 @@ public final class Session {
     /** Whether the client waits to be told that there is room for its bulk. */
     boolean wantsRoom;
 
+    /** Whether a wait of its may have a stub, which outlasts the answer that recalls the wait. */
+    boolean mayHaveStubs;
+
     /** The credit for its next bulk call. */
     @Nullable
     Loan grant;
@@ -56,6 +59,7 @@ public final class Session {
     private byte @Nullable [] progressTold;
     private @Nullable ByteWriter gathered;
     private @Nullable Loan unsentBulk;
+    private long nextUploadPongAt;
     private int unanswered;
     private boolean closed;
     private boolean toldToMove;
@@ -179,6 +183,18 @@ public final class Session {
     void grantRoom() {
         wantsRoom = false;
         sendFrame(Frames.ROOM, _ -> {});
+    }
+
+    boolean isUploading(long now) {
+        return presence.isUploading(connection.unfinishedFrameBytes(), now);
+    }
+
+    /** The client's pings are behind its upload. Unanswered, it would leave this connection and begin again on another. */
+    void reassureIfUploading(long now) {
+        if (now >= nextUploadPongAt && connection.unfinishedFrameBytes() > 0 && isUploading(now)) {
+            nextUploadPongAt = now + REASSURE_EVERY_MILLIS;
+            pong(false);
+        }
     }
 
     boolean isLongUnattended() {

@@ -70,7 +70,7 @@ final class WaitingCalls {
 
     /** A part takes its chain with it. The members of a total find out for themselves that it has gone. */
     private void handBack(PendingCall call) {
-        if (call instanceof ClientCall own) {
+        if (call instanceof ClientCall own && !own.isStub) {
             ClientChain chain = own instanceof ClientChain itself ? itself : pending.chainOf(own);
             if (chain != null) {
                 own.session().sendHeldReplies(chain);
@@ -80,6 +80,13 @@ final class WaitingCalls {
             }
             if (chain != null && own.isPart()) {
                 pending.remove(chain);
+            }
+            if (own.hasBriefCopies() && own.slot >= 0 && !own.isPart() && !own.isMember()) {
+                pending.reduceToStub(own); // Its client may need longer than a lease to upload it again.
+                if (hasRoomFor(own)) {
+                    pending.charge(own, Share.WAITING);
+                    return;
+                }
             }
         }
         pending.remove(call);

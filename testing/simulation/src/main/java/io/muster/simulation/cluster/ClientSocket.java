@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * it breaks. What a client wrote before it gave up on a stalled connection may still arrive, much later.
  */
 public final class ClientSocket implements Link {
+    private static final int PACKET_BYTES = 1000;
+
     private final Cluster cluster;
     private final World world;
     private final SimulatedProcess client;
@@ -27,6 +29,7 @@ public final class ClientSocket implements Link {
     private final Stream toClient = new Stream();
     private @Nullable NodeEnd nodeEnd;
     private boolean closedAtClient;
+    private long nanosPerCallByte;
 
     ClientSocket(
             Cluster cluster, SimulatedProcess client, Machine machine, Listener listener, LateResumptions resumptions) {
@@ -52,6 +55,11 @@ public final class ClientSocket implements Link {
         toNode.stall(duration);
     }
 
+    /** Slows down what the client sends from now on. */
+    public void limitCalls(long bytesPerSecond) {
+        nanosPerCallByte = SECOND / bytesPerSecond;
+    }
+
     /** Holds up what the node sends. */
     public void stallReplies(long duration) {
         toClient.stall(duration);
@@ -72,8 +80,12 @@ public final class ClientSocket implements Link {
             resumptions.sent(frame);
             cluster.history().giveBacks.sent(client.toString(), frame);
             cluster.history().chainedCalls.sent(client.toString(), frame);
+            for (int sent = PACKET_BYTES; nanosPerCallByte > 0 && sent < frame.length; sent += PACKET_BYTES) {
+                toNode.send(this::receivePacket);
+            }
             toNode.send(() -> {
                 if (nodeEnd != null) {
+                    nodeEnd.unfinishedFrameBytes = 0;
                     nodeEnd.receive(frame);
                 }
             });
@@ -106,6 +118,13 @@ public final class ClientSocket implements Link {
         }
     }
 
+    private void receivePacket() {
+        toNode.stall(PACKET_BYTES * nanosPerCallByte);
+        if (nodeEnd != null) {
+            nodeEnd.unfinishedFrameBytes += PACKET_BYTES;
+        }
+    }
+
     private void closeAtNode() {
         if (nodeEnd != null) {
             nodeEnd.closed();
@@ -124,6 +143,7 @@ public final class ClientSocket implements Link {
         private final RunningNode node;
         private final RunningNode.RelayThread relay;
         private @Nullable Session session;
+        private int unfinishedFrameBytes;
 
         NodeEnd(RunningNode node) {
             this.node = node;
@@ -164,6 +184,11 @@ public final class ClientSocket implements Link {
                     tellClient(() -> listener.received(bytes, cut + 1, length - cut - 1));
                 }
             }
+        }
+
+        @Override
+        public int unfinishedFrameBytes() {
+            return unfinishedFrameBytes;
         }
 
         @Override
