@@ -257,7 +257,7 @@ Of 66,718 seeds on d3cae1ed, these eight failed. Each passes there once its own 
 
 ## The campaign from seed 401,000,000
 
-These seeds failed on 277d9835.
+Of 60,219 seeds on 277d9835, these four failed.
 
 | Seed | Cause |
 |---|---|

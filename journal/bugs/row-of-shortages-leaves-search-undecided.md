@@ -10,4 +10,4 @@ those fourteen steps at the instant at which a replica saw it. But the search to
 **Fix.** One more strategy tries such steps first. It changes only the order of the search: an order that it finds has passed every step of the
 model, and an undecided history still fails. The seed passes on 277d9835 with this alone.
 
-**Tests.** `HistoryTest.oneAnswerMayTakeALongRowOfShortagesToExplain`. `aRowOfShortagesExcusesNoMoreThanItsSteps` shows that a wrong answer is still caught.
+**Tests.** `HistoryTest.oneAnswerMayTakeALongRowOfShortagesToExplain` is undecided without the fix. `aRowOfShortagesExcusesNoMoreThanItsSteps` shows that a wrong answer is still caught.
