@@ -40,6 +40,40 @@ def test_closing_withdraws_another_threads_take(client, run, name):
         assert rerun.queue(queue).take() == "job"
 
 
+@pytest.mark.parametrize(
+    "first",
+    [
+        "release",
+        "renew",
+        pytest.param(
+            "acquire",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the withdrawal stops at a lease that must be confirmed"
+            ),
+        ),
+    ],
+)
+def test_closing_withdraws_a_take_that_follows_a_call_on_a_lease(client, run, first):
+    name = f"behind-{first}"
+    client.semaphore(f"{name}-gpus").init(2)
+    worker = muster.Client(namespace=run, name=name)
+    lease = worker.semaphore(f"{name}-gpus").acquire()
+
+    def wait():
+        with pytest.raises(muster.OutcomeUnknownError), worker.chain() as chain:
+            arguments = {"release": [lease], "renew": [lease, 600], "acquire": []}[first]
+            getattr(chain.semaphore(f"{name}-gpus"), first)(*arguments)
+            chain.queue(name).take()
+
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(wait)
+        eventually(lambda: has_waiter(client, name))
+        with pytest.raises(muster.OutcomeUnknownError) if first == "acquire" else contextlib.nullcontext():
+            worker.close()
+        waiting.result()
+    assert not has_waiter(client, name)
+
+
 def test_closing_is_clean_after_calls_that_never_found_room(client):
     run = client.namespaces.create("closing-over-quota", quota=1 << 20)
     with muster.Client(namespace=run) as filler:

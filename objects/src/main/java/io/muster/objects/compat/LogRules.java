@@ -274,6 +274,11 @@ public enum LogRules {
         return isSince(4);
     }
 
+    /** Before, the withdrawal of a recorded {@code release} or {@code renew} was answered with {@code CONFIRM}. */
+    public boolean withdrawsPastLeaseCalls() {
+        return isSince(4);
+    }
+
     /** Before, the end of any other wait cut short the time for which a lapsed wait's client is remembered. */
     public boolean keepsLapsedClients() {
         return isSince(4);

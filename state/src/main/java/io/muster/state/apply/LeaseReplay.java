@@ -2,6 +2,7 @@ package io.muster.state.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Holder;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
@@ -24,13 +25,16 @@ record LeaseReplay(Replies replies, boolean renewal) implements Replies {
     }
 
     /** Where the recorded result of this call should go. */
-    static Replies of(CallView call, Replies replies) {
+    static Replies of(CallView call, LogRules rules, Replies replies) {
         if (!concerns(call)) {
             return replies;
         }
+        // A chain stops at CONFIRM, and its withdrawal must reach the takes behind.
+        boolean goesOn = call.isWithdrawal() && rules.withdrawsPastLeaseCalls();
         return switch (call.method().toString()) {
-            case "acquire", "release" -> new LeaseReplay(replies, false);
-            case "renew" -> new LeaseReplay(replies, true);
+            case "acquire" -> new LeaseReplay(replies, false);
+            case "release" -> goesOn ? replies : new LeaseReplay(replies, false);
+            case "renew" -> goesOn ? replies : new LeaseReplay(replies, true);
             default -> replies;
         };
     }
