@@ -119,6 +119,25 @@ class ClosingTest {
     }
 
     @Test
+    void bothTriesOfATakeAreWithdrawnIfAResumeCameBetween() {
+        Muster ada = threeNodes().clientName("ada").build(cluster);
+        var take = ada.step("first").queue("jobs").takeAsync();
+        int first = cluster.next().call().view().attempt();
+        take.cancel(false);
+        ada.resumeAsync();
+        cluster.next().answer(null);
+        take = ada.step("first").queue("jobs").takeAsync();
+        int second = cluster.next().call().view().attempt();
+        take.cancel(false);
+
+        ada.close();
+
+        assertThat(List.of(cluster.next(), cluster.next()))
+                .map(withdrawal -> withdrawal.call().view().attempt())
+                .containsExactly(second, first);
+    }
+
+    @Test
     void aTakeThatWasRepeatedIsNotWithdrawn() {
         Muster ada = threeNodes().clientName("ada").build(cluster);
         var take = ada.step("first").queue("jobs").takeAsync();

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sees that a client which closes keeps nothing from others, or else says what it may have kept. */
 final class Closing {
+    /** By a withdrawal, its own included. */
+    private static final int ATTEMPTS_BOUND = 256;
+
     /** Enough for a failover. What a named client's call has taken is kept for its rerun. */
     private static final long WITHDRAWAL_LIMIT = 2 * SECONDS;
 
@@ -26,7 +29,7 @@ final class Closing {
     private final long deadline;
 
     /** Named calls whose callers gave up or found no room, and which may still wait in their objects. */
-    private final Map<Object, Call> leftWaiting = new LinkedHashMap<>();
+    private final Map<Object, List<Call>> leftWaiting = new LinkedHashMap<>();
 
     /** Named calls that were given up while a lease that this client may have taken was being confirmed. */
     private final Map<Object, Call> unconfirmed = new LinkedHashMap<>();
@@ -61,11 +64,22 @@ final class Closing {
     /** A call that is being confirmed may hold a lease, and its question may take another. */
     void gaveUp(Call call) {
         if (call.isNamed() && call.mayTake()) {
-            (call.confirmation == null ? leftWaiting : unconfirmed).put(call.place(), call);
+            if (call.confirmation == null) {
+                leave(call);
+            } else {
+                unconfirmed.put(call.place(), call);
+            }
         }
         if (call.confirmation != null && call.confirmation.question.mayTake()) {
             questions.put(call.confirmation.question, call.place());
         }
+    }
+
+    /** An earlier try is kept too, unless this one's withdrawal will bind it. */
+    private void leave(Call call) {
+        List<Call> tries = leftWaiting.computeIfAbsent(call.place(), place -> new ArrayList<>(1));
+        tries.removeIf(earlier -> Integer.compareUnsigned(call.nonce - earlier.nonce, ATTEMPTS_BOUND) < 0);
+        tries.add(call);
     }
 
     /** A first copy that finds a record has taken nothing. Any other that went unanswered may have, as may a question. */
@@ -106,6 +120,7 @@ final class Closing {
         beganAt = now;
         List<Call> left = new ArrayList<>(calls.all());
         leftWaiting.values().stream()
+                .flatMap(List::stream)
                 .filter(call -> call.stage == Call.Stage.OVER)
                 .forEach(left::add);
         // The last goes first, or its turn for a semaphore's permits could come as those before it leave.
@@ -205,10 +220,13 @@ final class Closing {
     /** What a named call took is in its record, where another run may have found it already. */
     private void namedCallAnswered(Call call, Result result) {
         if (!call.withdrawing && result.status() == Status.NO_ROOM && call.mayTake()) {
-            leftWaiting.put(call.place(), call); // That is not recorded, so another copy may yet find room.
+            leave(call); // That is not recorded, so another copy may yet find room.
         } else if (call.kind == Request.Kind.CHECKPOINT && result.status() == Status.OK) {
             // No copy gets past the checkpoint's fence.
-            leftWaiting.values().removeIf(left -> left.foundNoRoom && left.identity == Call.Identity.PROGRAM_ORDER);
+            leftWaiting
+                    .values()
+                    .removeIf(tries ->
+                            tries.getLast().foundNoRoom && tries.getLast().identity == Call.Identity.PROGRAM_ORDER);
         }
         if (!call.withdrawing
                 || (call.request == null && !call.payload.current().takesOrPolls())) {
