@@ -6,10 +6,8 @@
 
 **Cause.** A withdrawal sends the chain again. The recorded `release` was answered with `CONFIRM`, at which a chain stops, so the take never heard.
 
-**Fix.** The withdrawal of a `release` or `renew` gets the recorded result, and the chain goes on. Neither client hands such a chain's results to a caller, since they are unconfirmed.
-
-**What is left.** A chain still stops at an `acquire`, whose `CONFIRM` is how both clients learn that they may hold a lease. `close` throws for that lease, and the take behind it stays. No fix was tried for that.
+**Fix.** The withdrawal of any call on a lease gets the recorded result, and the chain goes on. Neither client hands such a chain's results to a caller, since they are unconfirmed.
 
 **Cost.** If such a chain is served just as another thread closes its client, only a rerun gets the item, and `close` says so.
 
-**Test.** `test_closing_withdraws_a_take_that_follows_a_call_on_a_lease`, whose case with `acquire` is expected to fail. The clients' guard has no test.
+**Test.** `test_closing_withdraws_a_take_that_follows_a_call_on_a_lease`. The clients' guard has no test.

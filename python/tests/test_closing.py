@@ -40,19 +40,7 @@ def test_closing_withdraws_another_threads_take(client, run, name):
         assert rerun.queue(queue).take() == "job"
 
 
-@pytest.mark.parametrize(
-    "first",
-    [
-        "release",
-        "renew",
-        pytest.param(
-            "acquire",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the withdrawal stops at a lease that must be confirmed"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("first", ["release", "renew", "acquire"])
 def test_closing_withdraws_a_take_that_follows_a_call_on_a_lease(client, run, first):
     name = f"behind-{first}"
     client.semaphore(f"{name}-gpus").init(2)
@@ -60,7 +48,7 @@ def test_closing_withdraws_a_take_that_follows_a_call_on_a_lease(client, run, fi
     lease = worker.semaphore(f"{name}-gpus").acquire()
 
     def wait():
-        with pytest.raises(muster.OutcomeUnknownError), worker.chain() as chain:
+        with worker.chain() as chain:
             arguments = {"release": [lease], "renew": [lease, 600], "acquire": []}[first]
             getattr(chain.semaphore(f"{name}-gpus"), first)(*arguments)
             chain.queue(name).take()
@@ -70,7 +58,7 @@ def test_closing_withdraws_a_take_that_follows_a_call_on_a_lease(client, run, fi
         eventually(lambda: has_waiter(client, name))
         with pytest.raises(muster.OutcomeUnknownError) if first == "acquire" else contextlib.nullcontext():
             worker.close()
-        waiting.result()
+        assert isinstance(waiting.exception(), muster.OutcomeUnknownError)
     assert not has_waiter(client, name)
 
 

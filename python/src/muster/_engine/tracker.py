@@ -255,7 +255,8 @@ class RequestTracker:
         call.in_doubt |= call.is_named() and result.status is Status.WITHDRAWN
         is_stale = call.resumed and not result.status and call.is_judged_by_result() and call.took_nothing(result)
         # A withdrawal gets the results of calls on leases as they were recorded, perhaps for an earlier run.
-        is_stale |= call.is_named() and not result.status and any(link.effect in ON_LEASE for link in call.links)
+        on_lease = any(link.effect in (*ON_LEASE, "acquire") for link in call.links or [call.current()])
+        is_stale |= call.is_named() and not result.status and on_lease
         if call.request is not None and (is_stale or confirmation.is_needed(call, result)):
             self.fail(call.request, "the client was closed")  # Its caller gets no lease, so closing must see to that.
         self._settle(call, result)

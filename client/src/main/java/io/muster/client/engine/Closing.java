@@ -78,7 +78,8 @@ final class Closing {
     /** An earlier try is kept too, unless this one's withdrawal will bind it. */
     private void leave(Call call) {
         List<Call> tries = leftWaiting.computeIfAbsent(call.place(), place -> new ArrayList<>(1));
-        tries.removeIf(earlier -> Integer.compareUnsigned(call.nonce - earlier.nonce, ATTEMPTS_BOUND) < 0);
+        tries.removeIf(
+                earlier -> Integer.compareUnsigned((int) (call.attempt() - earlier.attempt()), ATTEMPTS_BOUND) < 0);
         tries.add(call);
     }
 
@@ -225,8 +226,8 @@ final class Closing {
             // No copy gets past the checkpoint's fence.
             leftWaiting
                     .values()
-                    .removeIf(tries ->
-                            tries.getLast().foundNoRoom && tries.getLast().identity == Call.Identity.PROGRAM_ORDER);
+                    .removeIf(tries -> tries.stream()
+                            .anyMatch(left -> left.foundNoRoom && left.identity == Call.Identity.PROGRAM_ORDER));
         }
         if (!call.withdrawing
                 || (call.request == null && !call.payload.current().takesOrPolls())) {

@@ -208,7 +208,8 @@ final class RequestTracker {
     /** A withdrawal gets such results as they were recorded, perhaps for an earlier run. */
     private static boolean actsOnLease(Request<?> request) {
         return request.parts().stream()
-                .anyMatch(part -> part.payload.current().effect.actsOnLease());
+                .map(part -> part.payload.current().effect)
+                .anyMatch(effect -> effect.actsOnLease() || effect == MethodEffect.ACQUIRE);
     }
 
     /** The result may be the call's own, if that came first. A named call's withdrawal does not bind a rerun. */

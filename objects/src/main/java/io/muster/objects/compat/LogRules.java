@@ -274,7 +274,7 @@ public enum LogRules {
         return isSince(4);
     }
 
-    /** Before, the withdrawal of a recorded {@code release} or {@code renew} was answered with {@code CONFIRM}. */
+    /** Before, the withdrawal of a recorded call on a lease was answered with {@code CONFIRM}. */
     public boolean withdrawsPastLeaseCalls() {
         return isSince(4);
     }

@@ -26,15 +26,14 @@ record LeaseReplay(Replies replies, boolean renewal) implements Replies {
 
     /** Where the recorded result of this call should go. */
     static Replies of(CallView call, LogRules rules, Replies replies) {
-        if (!concerns(call)) {
+        // A chain stops at CONFIRM, and its withdrawal must reach the takes behind.
+        if (!concerns(call) || (call.isWithdrawal() && rules.withdrawsPastLeaseCalls())) {
             return replies;
         }
-        // A chain stops at CONFIRM, and its withdrawal must reach the takes behind.
-        boolean goesOn = call.isWithdrawal() && rules.withdrawsPastLeaseCalls();
         return switch (call.method().toString()) {
             case "acquire" -> new LeaseReplay(replies, false);
-            case "release" -> goesOn ? replies : new LeaseReplay(replies, false);
-            case "renew" -> goesOn ? replies : new LeaseReplay(replies, true);
+            case "release" -> new LeaseReplay(replies, false);
+            case "renew" -> new LeaseReplay(replies, true);
             default -> replies;
         };
     }
