@@ -282,8 +282,21 @@ class RedisConnectionTest {
         }
     }
 
+    @Test
+    void transactionsWithinTheirTotalMayStayOpenTogether() throws Exception {
+        try (Socket first = openTransaction(5_000_000);
+                Socket _ = openTransaction(5_000_000)) {
+            first.getOutputStream().write("SET k v\r\n".getBytes(UTF_8));
+            assertThat(first.getInputStream().readNBytes(9)).asString(UTF_8).isEqualTo("+QUEUED\r\n");
+        }
+    }
+
     private Socket openTransaction() throws IOException {
-        String begin = "MULTI\r\n*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$910000\r\n" + "x".repeat(910_000) + "\r\n";
+        return openTransaction(910_000);
+    }
+
+    private Socket openTransaction(int bytes) throws IOException {
+        String begin = "MULTI\r\n*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$" + bytes + "\r\n" + "x".repeat(bytes) + "\r\n";
         Socket socket = new Socket(client.getInetAddress(), client.getPort());
         socket.getOutputStream().write(begin.getBytes(UTF_8));
         assertThat(socket.getInputStream().readNBytes(14)).asString(UTF_8).isEqualTo("+OK\r\n+QUEUED\r\n");

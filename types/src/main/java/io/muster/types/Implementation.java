@@ -93,6 +93,7 @@ final class Implementation {
         if (Arrays.equals(after, state)) {
             return new Outcome(result, state);
         }
+        meter.restartClock();
         // Storing initial values, or the same ones in this version's form, is no change that the wait made.
         // A plain method's call may have begun as a wait under an earlier version.
         boolean onlyWatched = (signature.blocking() || instance.hadOtherFields)

@@ -15,7 +15,6 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -222,7 +221,8 @@ final class StoredFields {
 
         private boolean isReplaced(Field field) throws IllegalAccessException {
             Set<Object> initial = viewed.get(field);
-            return initial != null && Collections.disjoint(initial, InitialValues.containersOf(field.get(object)));
+            return initial != null
+                    && !InitialValues.containersOf(field.get(object)).containsAll(initial);
         }
 
         private boolean isReordered(Field field) throws IllegalAccessException {

@@ -61,6 +61,7 @@ class InitialValuesTest {
     Map<Long, Long> m = new TreeMap<>(); transient Map<String, Set<Long>> views = Map.of("keys", m.keySet()); List<Long> f; | m.put(n, n); f = List.copyOf(views.get("keys")); | 1235
     record Box(List<Long> all) {} Box b = new Box(new ArrayList<>()); transient List<Long> none = Collections.unmodifiableList(b.all()); List<Long> f; | b = new Box(new ArrayList<>(n == 3 ? none : b.all())); b.all().add(n); f = b.all(); | 32
     record Box(List<Long> all, long last) {} Box b = new Box(new ArrayList<>(), 0); transient List<Long> f = Collections.unmodifiableList(b.all()); | b = new Box(b.all(), n); b.all().add(n); | 5132
+    record Box(List<Long> all, List<Long> log) {} Box b = new Box(new ArrayList<>(), new ArrayList<>()); transient List<Long> none = Collections.unmodifiableList(b.all()); List<Long> f; | b = new Box(new ArrayList<>(n == 3 ? none : b.all()), b.log()); b.all().add(n); f = b.all(); | 32
     Set<Long> f = new TreeSet<>(); | f = new LinkedHashSet<>(f); f.add(n); | 5132
     Set<Long> f = new TreeSet<>(Comparator.reverseOrder()); | f = n == 1 ? new TreeSet<>(List.copyOf(f)) : f; f.add(n); | 1235
     """)
@@ -73,6 +74,15 @@ class InitialValuesTest {
     void aSecondNameForAFieldSeesItsContents() throws IOException {
         assertThat(afterFourCalls("List<Long> f = new ArrayList<>(); transient List<Long> same = f;", "same.add(n);"))
                 .isEqualTo(Values.result(5132));
+    }
+
+    @Test
+    @ExpectedToFail("only a field's own collection is filled again")
+    void aViewOfACollectionInsideAMapSeesItsContents() throws IOException {
+        String fields = "Map<String, List<Long>> m = new TreeMap<>(Map.of(\"a\", new ArrayList<>()));"
+                + "transient List<Long> f = Collections.unmodifiableList(m.get(\"a\"));";
+
+        assertThat(afterFourCalls(fields, "m.get(\"a\").add(n);")).isEqualTo(Values.result(5132));
     }
 
     @Test
