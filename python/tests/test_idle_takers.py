@@ -48,3 +48,13 @@ def test_an_idle_client_hears_what_its_given_up_take_got(run, client, proxy):
         [take] = idle._session.driver().engine.tracker.ledger.calls()
         eventually(take.has_taken)
         assert idle.queue("jobs").take() == "job"
+
+
+def test_an_idle_client_keeps_the_connection_that_will_bring_another_waits_result(run):
+    with muster.Client(namespace=run) as idle:
+        idle.queue("jobs").poll()
+        for wait in (idle.with_deadline(0.5).barrier("b", 2).wait, idle.with_deadline(0.5).queue("jobs").take):
+            with pytest.raises(muster.OutcomeUnknownError):
+                wait()
+        time.sleep(4)
+        assert idle._session.driver().engine.home.current is not None

@@ -105,6 +105,27 @@ class IdentityIT extends LocalClusterFixture {
     }
 
     @Test
+    void aBlankFounderRejoinsAfterEveryProcessHasStopped() throws Exception {
+        List<String> addresses =
+                Stream.generate(IdentityIT::spareAddress).limit(3).toList();
+        String[] founders = {"--cluster-id", "forest", "--founders", String.join(",", addresses)};
+        startAll(addresses, "a", founders);
+        try (Muster muster = clientOf(addresses)) {
+            assertThat(muster.counter("trees").incrementAndGet()).isEqualTo(1);
+
+            killNodes();
+            FileDisk.removeMark(scratch.resolve("a2"));
+            PathUtils.deleteDirectory(scratch.resolve("a2"));
+            startAll(addresses, "a", founders);
+
+            new Shell(scratch)
+                    .run("status --wait 2m --cluster", addresses.getFirst())
+                    .succeeds();
+            assertThat(muster.counter("trees").incrementAndGet()).isEqualTo(2);
+        }
+    }
+
+    @Test
     void aSoleFounderThatIsPreparedAgainRejoinsAndNoOtherBlankNodeTakesItsPlace() throws Exception {
         List<String> addresses =
                 Stream.generate(IdentityIT::spareAddress).limit(3).toList();

@@ -40,7 +40,8 @@ class ReleasedDataIT {
     enum Release {
         V0_1_0("0.1.0", "127.12.0.%d:10500"),
         V0_2_0("0.2.0", "127.12.1.%d:15000"),
-        FORMAT_3("format-3", "127.12.1.%d:15000");
+        FORMAT_3("format-3", "127.12.1.%d:15000"),
+        FORMAT_4("format-4", "127.12.1.%d:15000");
 
         private final String version;
         private final String addresses;
@@ -111,7 +112,8 @@ class ReleasedDataIT {
         "V0_1_0, forced, 3",
         "V0_1_0, ceded, 6",
         "V0_2_0, ordinary, 3",
-        "FORMAT_3, ordinary, 3"
+        "FORMAT_3, ordinary, 3",
+        "FORMAT_4, ordinary, 3"
     })
     void aClusterAnswersAsItsReleaseDid(Release release, String name, int size) throws Exception {
         ReleasedFolders.unpack(release.file(name + ".zip"), folder.resolve("unpacked"));
@@ -133,7 +135,7 @@ class ReleasedDataIT {
                 }
                 IOStream.adapt(nodes.parallelStream())
                         .forEach(node -> node.start(JvmFlags.forOneOf(size, false), List.of()));
-                if (release == Release.FORMAT_3) {
+                if (release.compareTo(Release.FORMAT_3) >= 0) {
                     vouchForCopies(addresses);
                 }
                 new Shell(folder).run("status --wait 60s --cluster", addresses).succeeds();
@@ -164,7 +166,13 @@ class ReleasedDataIT {
 
     /** The lone folder has all its calls in its log. The ceded ones disagree, since one of them missed a force. */
     @ParameterizedTest
-    @CsvSource({"V0_1_0, ordinary, 1", "V0_1_0, ceded, 6", "V0_2_0, ordinary, 3", "FORMAT_3, ordinary, 3"})
+    @CsvSource({
+        "V0_1_0, ordinary, 1",
+        "V0_1_0, ceded, 6",
+        "V0_2_0, ordinary, 3",
+        "FORMAT_3, ordinary, 3",
+        "FORMAT_4, ordinary, 3"
+    })
     void salvagedFoldersGiveWhatTheirBackupGave(Release release, String name, int count) throws Exception {
         ReleasedFolders.unpack(release.file(name + ".zip"), folder.resolve("unpacked"));
         Path file = folder.resolve("salvaged");

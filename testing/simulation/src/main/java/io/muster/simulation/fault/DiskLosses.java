@@ -213,13 +213,14 @@ final class DiskLosses {
                 && !hasHarmedDiskLostData
                 && !isSoleVoterHarmed
                 && folders.size() == 1
-                && cluster.members().stream()
-                        .flatMap(member -> member.replicas().stream())
-                        .anyMatch(replica -> replica.voters().size() == 2
-                                && !replica.learners().isEmpty())
                 && folders.getFirst().replicas().stream()
-                        .anyMatch(
-                                replica -> replica.copied() && replica.voters().size() == 2)) {
+                        .anyMatch(own -> own.copied()
+                                && own.voters().size() == 2
+                                && cluster.members().stream()
+                                        .flatMap(member -> member.replicas().stream())
+                                        .anyMatch(replica -> replica.group() == own.group()
+                                                && replica.voters().size() == 2
+                                                && !replica.learners().isEmpty()))) {
             cluster.operator().trustDisk(folders.getFirst());
         }
     }

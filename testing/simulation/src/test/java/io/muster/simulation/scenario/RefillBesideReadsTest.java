@@ -26,7 +26,9 @@ class RefillBesideReadsTest extends Story {
 
     /** The model is too slow for a map of this size. */
     @Override
-    void everyPromiseWasKept() {}
+    void everyPromiseWasKept() {
+        cluster.compareReplicas();
+    }
 
     @Test
     void aRefillGetsSeveralChunksBetweenTwoLongReads() {

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The heaps have far more room than the disks, which must be able to save whatever the nodes take. */
 class SmallDisksStoriesTest extends Story {
@@ -132,6 +133,16 @@ class SmallDisksStoriesTest extends Story {
     @Test
     void soIsOneOfSeveralMegabytes() {
         assertThat(statusOfDeleting(3000)).isEqualTo(Status.OK);
+    }
+
+    @Test
+    @ExpectedToFail("nobody knows what the absent replica's disk can spare")
+    void soIsOneWhileAReplicaIsDown() {
+        lowerTheDisks();
+        c.crash();
+        world.runFor(5 * SECOND);
+
+        assertThat(statusOf(sendRedis("HDEL", 3000))).isEqualTo(Status.OK);
     }
 
     @Test

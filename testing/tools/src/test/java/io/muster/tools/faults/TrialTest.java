@@ -32,6 +32,10 @@ class TrialTest {
 
         assertThat(Trial.isRightlyRefused(repeat, List.of(first, repeat))).isTrue();
         assertThat(Trial.isRightlyRefused(repeat, List.of(repeat))).isFalse();
+        Exchange delete = new Exchange(
+                "ada", false, null, ModelRequest.of("allreduce", first.request().name(), "delete"), 20, 21, OK);
+        assertThat(Trial.isRightlyRefused(repeat, List.of(first, delete, repeat)))
+                .isFalse();
         assertThat(Trial.isRightlyRefused(repeat, List.of(first, arrival("ada", 0, 20, OK), repeat)))
                 .isFalse();
         assertThat(List.of(
