@@ -15,4 +15,4 @@ later nodes, so the founder now asks the voters that the map names. That was che
 
 **Cost.** None.
 
-**Test.** `LateFounderTest`.
+**Tests.** `LateFounderTest` and `IdentityIT.aBlankFounderRejoinsAfterEveryProcessHasStopped`.

@@ -8,6 +8,10 @@
 
 **Fix.** An earlier try that the later one would not bind is withdrawn as well.
 
+**What is left.** A group remembers 64 replaced withdrawals, and a relay keeps every try. So with 100 tries, each after a resume, the independent test of the last fixes still lost
+5 of 6 items in both clients, where Java had lost 1. 0.3.0 lost none. A relay could drop a session's earlier copies of a call that it withdraws, which was not tried.
+`WithdrawalsTest.aHundredUnrelatedTriesAllStayWithdrawn` is expected to fail.
+
 **Cost.** One more call at `close` for each such try.
 
 **Test.** `ClosingTest.bothTriesOfATakeAreWithdrawnIfAResumeCameBetween`.

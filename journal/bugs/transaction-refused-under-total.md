@@ -8,6 +8,7 @@
 
 **Fix.** The turn ends between two commands whenever [the total](open-transactions-kill-node.md) has room.
 
-**Cost.** None was measured.
+**Cost.** A paused transaction now counts against the bound on input. On a heap of 256 MiB, one of 5 MB makes all other commands of over 16 KiB take turns. In the independent test of this fix, 16 writers
+then made 750 such commands in 3 s instead of 4,078, and an allreduce of 20 Redis parties took 9.6 s instead of 0.2.
 
 **Test.** `RedisConnectionTest.transactionsWithinTheirTotalMayStayOpenTogether`.

@@ -13,5 +13,5 @@
 **Test.** The cases of `InitialValuesTest` whose default is an `unmodifiableList`.
 
 **Records.** One counts as replaced once it lacks any of its initial containers. Waiting until it lacked all of them overwrote defaults, as the independent test of the last fixes showed.
-So a view of its other containers then has its initial contents, as in 0.3.0, and so does a view into a record whose constructor copies, or into a map.
+So a view of its other containers then has its initial contents, as in 0.3.0, and so does a view into a record whose constructor copies or that holds an unchangeable collection, or into a map.
 `aViewOfACollectionInsideAMapSeesItsContents` is expected to fail. A mark for each container was not tried.

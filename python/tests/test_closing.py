@@ -62,6 +62,32 @@ def test_closing_withdraws_a_take_that_follows_a_call_on_a_lease(client, run, fi
     assert not has_waiter(client, name)
 
 
+def test_closing_hands_a_reruns_chain_no_lease_of_its_earlier_run(client, run):
+    client.semaphore("earlier-gpus").init(1)
+    client.queue("earlier-jobs").put("job")
+    with muster.Client(namespace=run, name="earlier") as first:
+        with first.chain() as chain:
+            lease = chain.semaphore("earlier-gpus").acquire()
+            chain.queue("earlier-jobs").take()
+        first.semaphore("earlier-gpus").release(lease.result())
+    leases = []
+
+    async def rerun():
+        worker = muster.AsyncClient(namespace=run, name="earlier")
+        await worker.resume()
+
+        async def work():
+            async with worker.chain() as chain:
+                leases.append(chain.semaphore("earlier-gpus").acquire())
+                chain.queue("earlier-jobs").take()
+
+        await asyncio.gather(work(), worker.aclose(), return_exceptions=True)
+
+    asyncio.run(rerun())
+    with pytest.raises(muster.OutcomeUnknownError):
+        leases[0].result()
+
+
 def test_closing_is_clean_after_calls_that_never_found_room(client):
     run = client.namespaces.create("closing-over-quota", quota=1 << 20)
     with muster.Client(namespace=run) as filler:

@@ -26,8 +26,9 @@ record LeaseReplay(Replies replies, boolean renewal) implements Replies {
 
     /** Where the recorded result of this call should go. */
     static Replies of(CallView call, LogRules rules, Replies replies) {
-        // A chain stops at CONFIRM, and its withdrawal must reach the takes behind.
-        if (!concerns(call) || (call.isWithdrawal() && rules.withdrawsPastLeaseCalls())) {
+        // A chain stops at CONFIRM, and its withdrawal must reach the takes behind. One with no attempt is a relay
+        // asking for a record.
+        if (!concerns(call) || (call.isWithdrawal() && call.hasAttempt() && rules.withdrawsPastLeaseCalls())) {
             return replies;
         }
         return switch (call.method().toString()) {

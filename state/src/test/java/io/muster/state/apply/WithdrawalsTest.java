@@ -68,6 +68,27 @@ class WithdrawalsTest {
     }
 
     @Test
+    void aRelayThatAsksForTheRecordOfARenewalIsToldToHaveItConfirmed() {
+        group.call(named("w", 1).call("semaphore", "gpus", "init", 1));
+        Object lease = group.call(named("w", 2).call("semaphore", "gpus", "acquire", 1));
+        CallView renew = Caller.step("w", "renewal").call("semaphore", "gpus", "renew", lease, 1000);
+        group.call(renew);
+
+        assertThat(group.call(withdrawal(renew))).isEqualTo(Status.CONFIRM);
+    }
+
+    @Test
+    @ExpectedToFail("a group keeps only the last 64 withdrawals of a client that others have replaced")
+    void aHundredUnrelatedTriesAllStayWithdrawn() {
+        for (int tried = 0; tried < 100; tried++) {
+            group.call(withdrawal(attempt(1000 * tried)));
+        }
+        put("item");
+
+        assertThat(group.call(attempt(0))).isEqualTo(Status.WITHDRAWN);
+    }
+
+    @Test
     void aWithdrawalThatComesTooLateGetsTheItem() {
         group.send(take);
         put("item");
