@@ -88,13 +88,22 @@ def test_closing_hands_a_reruns_chain_no_lease_of_its_earlier_run(client, run):
         leases[0].result()
 
 
+def every_group_holds_to_quota(client, run):
+    start = 0
+    while start < 1 << 20:
+        usage = client.object("$range", str(start)).read("usage")
+        if run.generation not in list(usage["over"]):
+            return False
+        start = usage["end"]
+    return True
+
+
 def test_closing_is_clean_after_calls_that_never_found_room(client):
     run = client.namespaces.create("closing-over-quota", quota=1 << 20)
     with muster.Client(namespace=run) as filler:
         filler.semaphore("gpus").init(1)
         filler.value("filler").set(bytes(1_100_000))
-    with muster.Client(namespace=run, name="probe") as probe, pytest.raises(muster.MusterError, match="NO_ROOM"):
-        eventually(lambda: not probe.counter("c").add())
+    eventually(lambda: every_group_holds_to_quota(client, run))
     with muster.Client(namespace=run, name="worker") as worker:
         for caller in (worker.step("one"), worker, worker):
             worker.resume()
