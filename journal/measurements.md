@@ -454,11 +454,15 @@ Each build took turns with 38ae9627 on an otherwise idle machine of 32 cores, wi
 | 1bcb7d91 | 149, 142, 143 | 70, 64, 68 | 15, 16, 20 |
 | 38ae9627, later | 343, 142, 149 | 242, 65, 63 | 37, 25, 10 |
 | e1164435 | 162, 145, 140 | 80, 73, 69 | 39, 20, 17 |
-| 38ae9627, last | 569, 205, 194 | 175, 89, 98 | 218, 37, 42 |
+| 38ae9627, third | 569, 205, 194 | 175, 89, 98 | 218, 37, 42 |
 | d8f920f1 | 211, 161, 151 | 195, 82, 77 | 97, 44, 27 |
+| 38ae9627, fourth | 308, 142, 148 | 77, 67, 66 | 34, 12, 13 |
+| 853e773c | 167, 147, 141 | 87, 77, 71 | 28, 13, 22 |
 
 In the later series, the host withheld CPU during the first run of each. The small round of e1164435 was about a tenth slower in both undisturbed
 pairs, and the cause has not been looked for.
 
-In the last series the host withheld CPU in every run, and more from 38ae9627 (712, 228 and 299 s) than from d8f920f1 (426, 108 and 27 s). It shows no large loss, but
-supports no comparison, so the manual keeps the earlier figures.
+In the third series the host withheld CPU in every run, and more from 38ae9627 (712, 228 and 299 s) than from d8f920f1 (426, 108 and 27 s). It shows no large loss, but
+supports no comparison.
+
+In the fourth, it withheld 32 and 13 s from the first pair, and under 6 s from each other run. The small round was again about a tenth slower. The manual has these figures.

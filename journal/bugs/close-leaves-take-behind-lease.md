@@ -6,11 +6,13 @@
 
 **Cause.** A withdrawal sends the chain again. The recorded `release` was answered with `CONFIRM`, at which a chain stops, so the take never heard.
 
-**Fix.** The withdrawal of any call on a lease gets the recorded result, and the chain goes on. Neither client hands such a chain's results to a caller, since they are unconfirmed.
+**It is open. What was tried.** In c426eb49 and 6f5e0c37, the withdrawal of a call on a lease got its recorded result, so that the chain went on. That withdrew the take in both clients.
+But such a result is unconfirmed, and the independent test of the last fixes found two ways in which it reached a caller: through a relay that asks for a record, and through the calls of a Python chain.
+Commit ea4b280f closed those, and the independent test of that commit found two more: a Python chain that had been given up, and Java's side-by-side calls. That was 118 wrong results in 1,680 stories.
 
-**What failed.** The independent test of the last fixes found two ways in which the first version did hand one over. A relay asks for a record by a withdrawal too, so only those with an attempt now skip `CONFIRM`.
-And the calls of a Python chain could still be asked for their results, so such a chain now ends for its caller when closing begins.
+All three commits were undone, since a lease that is believed and not held is worse than an item that waits for a rerun. A client could instead withdraw only the calls behind the `CONFIRM`. That was not tried.
 
-**Cost.** If such a chain is served just as another thread closes its client, only a rerun gets the item, and `close` says so.
+**A related gap.** Java's `close` sees only the deciding answer of side-by-side calls, so it does not report an item that another of them polled. No fix was tried, and it has no test of its own.
 
-**Test.** `test_closing_withdraws_a_take_that_follows_a_call_on_a_lease`. `test_closing_hands_a_reruns_chain_no_lease_of_its_earlier_run` and `WithdrawalsTest.aRelayThatAsksForTheRecordOfARenewalIsToldToHaveItConfirmed` show those two. Java's guard has no test.
+**Tests.** `test_closing_withdraws_a_take_that_follows_a_call_on_a_lease` is expected to fail. `test_closing_hands_a_reruns_chain_no_lease_of_its_earlier_run` and
+`WithdrawalsTest.aRelayThatAsksForTheRecordOfARenewalIsToldToHaveItConfirmed` catch the first two faults of the attempt.

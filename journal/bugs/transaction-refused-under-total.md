@@ -6,9 +6,10 @@
 
 **Cause.** A transaction of over 1 MiB kept the turn between its commands, and was refused for stalling in it.
 
-**Fix.** The turn ends between two commands whenever [the total](open-transactions-kill-node.md) has room.
+**It is open. What was tried.** In 45695387, the turn ended between two commands whenever [the total](open-transactions-kill-node.md) had room. Both transactions then succeeded, but each counted against the bound on input, so
+all other commands of over 16 KiB took turns. In the independent test of that change, 16 writers made 750 such commands in 3 s instead of 4,078, an allreduce of 20 Redis parties took 9.6 s instead of 0.2, and a slow sender was closed.
+A paused transaction was also still refused beside commands of 16 MB. The change was undone.
 
-**Cost.** A paused transaction now counts against the bound on input. On a heap of 256 MiB, one of 5 MB makes all other commands of over 16 KiB take turns. In the independent test of this fix, 16 writers
-then made 750 such commands in 3 s instead of 4,078, and an allreduce of 20 Redis parties took 9.6 s instead of 0.2.
+Leaving a paused transaction out of that bound until its `EXEC` was not tried.
 
-**Test.** `RedisConnectionTest.transactionsWithinTheirTotalMayStayOpenTogether`.
+**Test.** `RedisConnectionTest.transactionsWithinTheirTotalMayStayOpenTogether` is expected to fail.

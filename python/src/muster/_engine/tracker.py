@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-from copy import copy
-
 from .._errors import FIRST_UNKNOWN, DidNotHappenError, MisuseError, MusterError, OutcomeUnknownError, Status
 from .._typing import Any
 from .._wire import frames
@@ -180,11 +178,6 @@ class RequestTracker:
         for call in list(self._calls.by_request_id.values()):
             if call.request is not None and (call.question is not None or not call.may_take()):
                 self.fail(call.request, "the client was closed")
-            elif call.request is not None and call.progress is not None and _is_named_and_on_lease(call):
-                so_far = copy(call.progress)
-                so_far.results = dict(so_far.results)
-                call.request.progress = so_far
-                self.fail(call.request, "the client was closed")
         self.closing.withdraw_all()
 
     def unfinished(self) -> list[Request[Any]]:
@@ -261,7 +254,6 @@ class RequestTracker:
         """The result may be the call's own, if that came first. A named call's withdrawal does not bind a rerun."""
         call.in_doubt |= call.is_named() and result.status is Status.WITHDRAWN
         is_stale = call.resumed and not result.status and call.is_judged_by_result() and call.took_nothing(result)
-        is_stale |= not result.status and _is_named_and_on_lease(call)
         if call.request is not None and (is_stale or confirmation.is_needed(call, result)):
             self.fail(call.request, "the client was closed")  # Its caller gets no lease, so closing must see to that.
         self._settle(call, result)
@@ -484,8 +476,3 @@ def _came_to_nothing_for_another(call: Call, request: Request[Any], result: Resu
         had_own_limit = call.is_ending or (call.extends_limit and not is_early)
         return call.resumed and not had_own_limit
     return call.identity == "program order" and request.wait_limit_at == NEVER
-
-
-def _is_named_and_on_lease(call: Call) -> bool:
-    """Its withdrawal gets results as they were recorded, perhaps for an earlier run, so no caller may see them."""
-    return call.is_named() and any(link.effect in (*ON_LEASE, "acquire") for link in call.links or [call.current()])

@@ -205,19 +205,10 @@ final class RequestTracker {
                 || (result.status() == Status.CONFIRM && closing.isWithdrawingQuestionOf(call));
     }
 
-    /** A withdrawal gets such results as they were recorded, perhaps for an earlier run. */
-    private static boolean actsOnLease(Request<?> request) {
-        return request.parts().stream()
-                .map(part -> part.payload.current().effect)
-                .anyMatch(effect -> effect.actsOnLease() || effect == MethodEffect.ACQUIRE);
-    }
-
     /** The result may be the call's own, if that came first. A named call's withdrawal does not bind a rerun. */
     private void withdrawalAnswered(Call call, Result result) {
         call.inDoubt |= call.isNamed() && result.status() == Status.WITHDRAWN;
-        if (call.request != null
-                && (Confirmation.isNeeded(call, result)
-                        || (call.isNamed() && result.status() == Status.OK && actsOnLease(call.request)))) {
+        if (call.request != null && Confirmation.isNeeded(call, result)) {
             fail(call.request, "the client was closed"); // Its caller gets no lease, so closing must see to that.
         }
         if (call.stage == Call.Stage.OVER) {

@@ -274,11 +274,6 @@ public enum LogRules {
         return isSince(4);
     }
 
-    /** Before, the withdrawal of a recorded call on a lease was answered with {@code CONFIRM}. */
-    public boolean withdrawsPastLeaseCalls() {
-        return isSince(4);
-    }
-
     /** Before, the end of any other wait cut short the time for which a lapsed wait's client is remembered. */
     public boolean keepsLapsedClients() {
         return isSince(4);

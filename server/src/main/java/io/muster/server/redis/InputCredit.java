@@ -48,8 +48,9 @@ final class InputCredit {
     /** Counts what the connection holds, and keeps what has been granted for the word that would bring it to the second figure. */
     void hold(long heldBytes, long withWordBytes) {
         wantsTurn = false;
-        if (withWordBytes == 0 || heldBytes < Math.min(lastHeldBytes, MOST_BYTES_AFTER_TURN)) {
-            endTurn();
+        if (hasTurn && (withWordBytes == 0 || heldBytes < Math.min(lastHeldBytes, MOST_BYTES_AFTER_TURN))) {
+            hasTurn = false;
+            shared.turn.giveBack(1);
         }
         lastHeldBytes = heldBytes;
         long bytes = hasTurn ? 0 : Math.clamp(takenBytes, heldBytes, withWordBytes);
@@ -78,21 +79,15 @@ final class InputCredit {
         return hasTurn || !shared.bytes.isAbove(Fill.ALL);
     }
 
-    /** Between two commands, returns whether the next may be read without the turn. That then ends. */
+    /** Between two commands, returns whether the next may be read without the turn. That then ends, unless much is held. */
     boolean tryPause() {
         if (lacksRoomToStayOpen()) {
             return false;
         }
-        endTurn();
-        hold(lastHeldBytes, lastHeldBytes);
+        long heldBytes = lastHeldBytes;
+        lastHeldBytes = Long.MAX_VALUE;
+        hold(heldBytes, heldBytes);
         return true;
-    }
-
-    private void endTurn() {
-        if (hasTurn) {
-            hasTurn = false;
-            shared.turn.giveBack(1);
-        }
     }
 
     void onStall() {

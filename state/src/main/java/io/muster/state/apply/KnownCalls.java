@@ -173,9 +173,7 @@ final class KnownCalls {
             boolean isOld =
                     client.isPositional() && record.isOld() && host.rules().marksRecords();
             record.answer(
-                    copy,
-                    client.results,
-                    LeaseReplay.of(copy.call(), host.rules(), isOld ? new OldRefusals(replies) : replies));
+                    copy, client.results, LeaseReplay.of(copy.call(), isOld ? new OldRefusals(replies) : replies));
         }
     }
 

@@ -2,7 +2,6 @@ package io.muster.state.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Holder;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
@@ -25,15 +24,12 @@ record LeaseReplay(Replies replies, boolean renewal) implements Replies {
     }
 
     /** Where the recorded result of this call should go. */
-    static Replies of(CallView call, LogRules rules, Replies replies) {
-        // A chain stops at CONFIRM, and its withdrawal must reach the takes behind. One with no attempt is a relay
-        // asking for a record.
-        if (!concerns(call) || (call.isWithdrawal() && call.hasAttempt() && rules.withdrawsPastLeaseCalls())) {
+    static Replies of(CallView call, Replies replies) {
+        if (!concerns(call)) {
             return replies;
         }
         return switch (call.method().toString()) {
-            case "acquire" -> new LeaseReplay(replies, false);
-            case "release" -> new LeaseReplay(replies, false);
+            case "acquire", "release" -> new LeaseReplay(replies, false);
             case "renew" -> new LeaseReplay(replies, true);
             default -> replies;
         };
