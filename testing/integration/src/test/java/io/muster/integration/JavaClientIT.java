@@ -2,6 +2,7 @@ package io.muster.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.muster.cli.common.ThisProgram;
 import io.muster.cli.local.LocalCluster;
@@ -11,6 +12,7 @@ import io.muster.client.Counter;
 import io.muster.client.DidNotHappenException;
 import io.muster.client.Latch;
 import io.muster.client.Muster;
+import io.muster.client.MusterException;
 import io.muster.client.Namespace;
 import io.muster.client.SharedMap;
 import io.muster.client.SharedMap.Merge;
@@ -228,7 +230,13 @@ class JavaClientIT {
                 Muster timely = cluster.client().namespace(fresh).connect();
                 Muster unsure = cluster.client().namespace("nightly").build()) {
             assertRefused(() -> unsure.counter("trees").incrementAndGet(), Status.FAILED);
-            assertRefused(() -> late.counter("trees").incrementAndGet(), Status.NO_NAMESPACE);
+            // A call that its node happened to send twice has an unknown outcome.
+            List<MusterException> refusals = Stream.generate(
+                            () -> catchThrowableOfType(MusterException.class, late.counter("trees")::incrementAndGet))
+                    .limit(5)
+                    .toList();
+            assertThat(refusals).map(MusterException::status).containsOnly(Status.NO_NAMESPACE);
+            assertThat(refusals).hasAtLeastOneElementOfType(DidNotHappenException.class);
             assertThat(timely.counter("trees").incrementAndGet()).isEqualTo(1);
         }
     }
