@@ -264,3 +264,7 @@ Of 60,219 seeds on 277d9835, these four failed.
 | 401019285, 401022098 | **Open:** [a bystander refused a folder that had just been let in](bugs/bystander-refuses-a-folder-just-let-in.md). |
 | 401034939 | **Open:** [a dead rerun's late request took back a released lease](bugs/dead-reruns-late-reacquire-keeps-permits.md). |
 | 401018672 | The check's, mended: [a row of shortages left the search undecided](bugs/row-of-shortages-leaves-search-undecided.md). The history is linearizable. |
+
+## The campaign from seed 402,000,000
+
+All 43,439 seeds passed on ea6b5bec, and the run was then stopped. No build has passed 100,000, and the two open bugs above are still in this one.
