@@ -321,6 +321,10 @@ class LinksTest {
         }
         assertThat(highDescriptors()).isEqualTo(1);
 
+        // A busy link also dials a bulk one, and a reset lets a dial go on.
+        ada.sendBulk(bob, (byte) 2);
+        assertThat(bob.nextPacket()).containsExactly(2);
+
         ada.reset(bob);
         awaitConnections(0, ada, bob);
         assertThat(highDescriptors()).isZero();
