@@ -20,7 +20,13 @@ public final class CallHeader {
     /** A client's name, a sequence number that its user chose, and a floor. */
     public static final int NAMED = 5;
 
-    public static final int LAST_KIND = NAMED;
+    /** A client's name, and a {@link CallNumber} in the one series of all its calls. */
+    public static final int NUMBERED = 6;
+
+    public static final int LAST_KIND = NUMBERED;
+
+    /** What stands for {@link #NUMBERED} in the flags. Logs hold all eight plain kinds, but never this one with the top bit. */
+    private static final int NUMBERED_IN_FLAGS = NAMED_V1 | 128;
 
     /** What stands for {@link #POSITIONAL} in the flags. Its own number there marks version 2's, which had one more field. */
     private static final int POSITIONAL_IN_FLAGS = 6;
@@ -70,7 +76,11 @@ public final class CallHeader {
 
     static int kindIn(int flags) {
         int kind = kindBitsIn(flags);
-        return kind == POSITIONAL_IN_FLAGS || kind == AFTER_STEPS_IN_FLAGS ? POSITIONAL : kind;
+        return switch (kind) {
+            case NUMBERED_IN_FLAGS -> NUMBERED;
+            case POSITIONAL_IN_FLAGS, AFTER_STEPS_IN_FLAGS -> POSITIONAL;
+            default -> kind;
+        };
     }
 
     static boolean hasPriorSteps(int flags) {
@@ -82,6 +92,9 @@ public final class CallHeader {
     }
 
     private static int kindBitsIn(int flags) {
+        if ((flags & (NUMBERED_IN_FLAGS | LOW_KIND_BITS | HIGH_KIND_BIT)) == NUMBERED_IN_FLAGS) {
+            return NUMBERED_IN_FLAGS;
+        }
         return (flags & LOW_KIND_BITS) + ((flags & HIGH_KIND_BIT) == 0 ? 0 : LOW_KIND_BITS + 1);
     }
 
@@ -111,6 +124,12 @@ public final class CallHeader {
         out.blob(client).varint(sequence).varint(sequence - floor);
     }
 
+    public static void numbered(
+            ByteWriter out, int flags, long namespace, long waitLimitMillis, byte[] client, CallNumber number) {
+        begin(out, NUMBERED_IN_FLAGS, flags, namespace, waitLimitMillis);
+        number.write(out.blob(client));
+    }
+
     public static void positional(
             ByteWriter out, int flags, long namespace, long waitLimitMillis, byte[] client, Position position) {
         int kind = position.steps().isEmpty() ? POSITIONAL_IN_FLAGS : AFTER_STEPS_IN_FLAGS;
@@ -134,7 +153,8 @@ public final class CallHeader {
     }
 
     private static void begin(ByteWriter out, int kind, int flags, long namespace, long waitLimitMillis) {
-        int kindBits = (kind & LOW_KIND_BITS) | (kind > LOW_KIND_BITS ? HIGH_KIND_BIT : 0);
+        int kindBits =
+                kind == NUMBERED_IN_FLAGS ? kind : (kind & LOW_KIND_BITS) | (kind > LOW_KIND_BITS ? HIGH_KIND_BIT : 0);
         out.u8(kindBits | flags).varint(namespace).varint(waitLimitMillis + 1);
     }
 }

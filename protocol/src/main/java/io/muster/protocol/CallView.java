@@ -20,6 +20,8 @@ public final class CallView {
     private long sequence;
     private long floor;
     private long stamp;
+    private long turnAndBits;
+    private long context;
     private long place;
     private int nonce;
     private long ordinal;
@@ -130,7 +132,7 @@ public final class CallView {
     }
 
     private void readIdentity() {
-        sequence = floor = stamp = place = 0;
+        sequence = floor = stamp = place = turnAndBits = context = 0;
         nonce = 0;
         if (kind == CallHeader.UNRECORDED) {
             return;
@@ -156,8 +158,18 @@ public final class CallView {
         floor = sequence - in.varint();
         if (kind == CallHeader.GENERATED) {
             stamp = in.varint();
+        } else if (kind == CallHeader.NUMBERED) {
+            readTurn();
         } else if (kind == CallHeader.POSITIONAL) {
             readPosition();
+        }
+    }
+
+    private void readTurn() {
+        turnAndBits = in.varint();
+        context = (turnAndBits & CallNumber.HAS_CONTEXT) == 0 ? 0 : in.i64();
+        if (floor < 1 || sequence >= CallNumber.LIMIT || turnAndBits < 0 || turnAndBits >= CallNumber.LIMIT) {
+            throw new MalformedException("the call's number, floor or turn is out of range");
         }
     }
 
@@ -255,6 +267,21 @@ public final class CallView {
 
     public long stamp() {
         return stamp;
+    }
+
+    /** As {@link CallNumber#turn}, or 0 if the call is of another kind. */
+    public long turn() {
+        return turnAndBits >>> CallNumber.TURN_SHIFT;
+    }
+
+    /** As {@link CallNumber#besideNext}. */
+    public boolean isBesideNext() {
+        return (turnAndBits & CallNumber.BESIDE_NEXT) != 0;
+    }
+
+    /** As {@link CallNumber#context}. */
+    public long context() {
+        return context;
     }
 
     public int nonce() {

@@ -27,6 +27,10 @@ public enum Status {
     MALFORMED(14, Outcome.DID_NOT_HAPPEN),
     /** The call's client took it back. For a named client this is not final: a later copy runs afresh. */
     WITHDRAWN(15, Outcome.DID_NOT_HAPPEN),
+    /** The lease has expired, or has been released or confirmed. */
+    LEASE_LOST(16, Outcome.DID_NOT_HAPPEN),
+    /** Another run of the named client made a different call with this number. */
+    DIVERGED(17, Outcome.DID_NOT_HAPPEN),
     /** The call is so old that its record, if it had one, has been freed. */
     EXPIRED(32, Outcome.UNKNOWN),
     /** The call's number is below its named client's checkpoint: another run of the worker is ahead. */
@@ -41,6 +45,8 @@ public enum Status {
     CONFIRM(37, Outcome.UNKNOWN),
     /** The step must be sent again with no place. The message is the one where it was first begun, or may have been. */
     ELSEWHERE(38, Outcome.UNKNOWN),
+    /** A numbered call has no record, and its run does not have the turn. Clients act on it, and never report it. */
+    NOT_YOURS(39, Outcome.UNKNOWN),
     /** The node did not pass this copy on: it is busy or starting, or a first attempt's stamp is stale. */
     NOT_SENT(64, Outcome.SEND_AGAIN),
     /** Between nodes only: the group is busy, or the namespace is sealed. */
@@ -101,6 +107,11 @@ public enum Status {
 
     public Outcome outcome() {
         return outcome;
+    }
+
+    /** Whether a named client's call that ends so has a record, and has used up its number or step key. */
+    public boolean isRecorded() {
+        return code <= FULL.code;
     }
 
     /** Whether {@link #OLD_MARK} can follow its message. A withdrawal may end in any byte. */

@@ -1,0 +1,64 @@
+package io.muster.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/** The calls by which a named client's run gets its turn and keeps its checkpoint, and the keys in a call's context. */
+public final class TurnCalls {
+    /** Its calls are unrecorded and {@link CallHeader#LOGGED}, in the client's namespace, and name the client. */
+    public static final String TYPE = "$turns";
+
+    /** Gives the turn 1 to a name's first run ever, and 0 to any other. */
+    public static final String BEGIN = "begin";
+
+    /** Given a call's number: a vector of a new turn, and of how many records there are from that number on. */
+    public static final String TAKE_OVER = "take-over";
+
+    public static final String CHECKPOINT_TYPE = "checkpoint";
+
+    /** With a client's name after it, the object that holds its checkpoint. */
+    public static final String CHECKPOINT_PREFIX = "$checkpoint/";
+
+    /** Given NUMBER SERIAL KEYS STATE, under a generated id: false if a later checkpoint is stored. */
+    public static final String STORE = "store";
+
+    /** A read: null, or a list of what was stored. */
+    public static final String LOAD = "load";
+
+    /** The most keys between two numbered calls. */
+    public static final int MAX_KEYS = 1 << 20;
+
+    private static final byte[] TYPE_BYTES = TYPE.getBytes(UTF_8);
+
+    private TurnCalls() {}
+
+    public static boolean include(CallView call) {
+        return call.isSystem() && call.type().is(TYPE_BYTES);
+    }
+
+    public static long keyOfStep(String step) {
+        return key(0, step);
+    }
+
+    /** For a loop that ended because all the set's tasks were done. */
+    public static long keyOfFinishedTasks(String set) {
+        return key(1, set);
+    }
+
+    /** For a loop that ended because the set was aborted or deleted. */
+    public static long keyOfAbortedTasks(String set) {
+        return key(2, set);
+    }
+
+    private static long key(int kind, String name) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            digest.update((byte) kind);
+            return LittleEndian.getLong(digest.digest(name.getBytes(UTF_8)), 0);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform must have SHA-256", e);
+        }
+    }
+}
