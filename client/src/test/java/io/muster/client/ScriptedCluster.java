@@ -21,6 +21,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
 /** Nodes on simulated time. They welcome clients and answer pings by themselves, and the test answers the calls. */
@@ -37,6 +38,7 @@ final class ScriptedCluster implements Environment {
     /** Welcomes that are given in turn, as through a load balancer. */
     List<byte[]> backends = List.of();
 
+    IntSupplier nonces = new SplittableRandom(2)::nextInt;
     long answerDelayMillis;
     long wallClockOffsetMillis;
     boolean mayBlock;
@@ -209,6 +211,11 @@ final class ScriptedCluster implements Environment {
     @Override
     public long wallClockMillis() {
         return millis() + wallClockOffsetMillis;
+    }
+
+    @Override
+    public int nonce() {
+        return nonces.getAsInt();
     }
 
     @Override

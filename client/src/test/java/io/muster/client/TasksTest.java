@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.client.ScriptedCluster.Received;
 import io.muster.client.engine.Operations;
+import io.muster.client.net.SocketEnvironment;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -133,6 +134,18 @@ class TasksTest {
         sent(1).get(0).answer(null);
         ada.tasks("next", 3).runAsync(CompletableFuture::completedFuture);
         assertThat(argumentsOf(cluster.next()).get(8)).isEqualTo(new long[] {2});
+    }
+
+    @Test
+    void clonesOfASnapshotClaimAsDifferentWorkers() {
+        List<Object> workers = new ArrayList<>();
+        for (int clone = 0; clone < 2; clone++) {
+            ScriptedCluster restored = new ScriptedCluster(); // Its seeded generator is the same in both.
+            restored.nonces = new SocketEnvironment(List.of(), null)::nonce;
+            threeNodes().build(restored).tasks("t", 3).runAsync(CompletableFuture::completedFuture);
+            workers.add(argumentsOf(restored.next()).get(1));
+        }
+        assertThat(workers).doesNotHaveDuplicates();
     }
 
     private static List<Object> argumentsOf(Received received) {

@@ -170,7 +170,7 @@ public final class Engine {
     }
 
     public synchronized long nonce() {
-        return environment.random().nextLong();
+        return (long) environment.nonce() << Integer.SIZE | Integer.toUnsignedLong(environment.nonce());
     }
 
     public void checkMayBlock() {

@@ -15,11 +15,10 @@ public interface Environment {
         return System.currentTimeMillis();
     }
 
-    /** Differs among clones of a snapshot, as random numbers would not: no two make a call in the same nanosecond. */
-    default int nonce() {
-        return (int) System.nanoTime();
-    }
+    /** Differs among clones of a snapshot, so it can tell their calls and workers apart. */
+    int nonce();
 
+    /** For pauses and choices of nodes. Clones of a snapshot draw the same numbers. */
     RandomGenerator random();
 
     /** Starts to open a connection. Frames can be sent at once, and a failure is reported to the listener. */

@@ -6,6 +6,7 @@ import io.muster.client.engine.Link;
 import io.muster.client.engine.Suspects;
 import io.muster.protocol.net.HostResolver;
 import io.muster.protocol.net.Tls;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
@@ -40,6 +41,16 @@ public final class SocketEnvironment implements Environment {
     @Override
     public long nanoTime() {
         return Loop.now();
+    }
+
+    @Override
+    public int nonce() {
+        return Entropy.SOURCE.nextInt();
+    }
+
+    /** It reads the kernel's generator, which is reseeded in a clone. It takes 25 ms to load, so only when needed. */
+    private static final class Entropy {
+        static final SecureRandom SOURCE = new SecureRandom();
     }
 
     @Override
