@@ -38,7 +38,7 @@ public final class OwnObject<T> extends SharedObject {
     @SuppressWarnings({"unchecked", "NullAway"}) // The conversion is to the method's own return type.
     private <R> CompletableFuture<R> submit(Contract.Call call) {
         Contract.Signature signature = call.signature();
-        Kind kind = signature.readOnly() ? Kind.READ : signature.blocking() ? Kind.WAIT : Kind.CHANGE;
+        Kind kind = signature.blocking() ? Kind.WAIT : signature.readOnly() ? Kind.READ : Kind.CHANGE;
         Function<Object, R> convert = value -> (R) signature.result().fromValue(value);
         return caller.submit(caller.request(kind, convert, contract.name(), name(), call.method(), call.arguments()));
     }

@@ -83,7 +83,15 @@ public final class CodeProcess implements AutoCloseable {
 
     /** For each type in the jar, what its methods do. Throws {@link IllegalArgumentException} if it is refused. */
     public Map<String, ?> methodsOf(byte[] jar) {
+        for (Object flaw : flawsOf(jar).values()) {
+            throw new IllegalArgumentException(String.valueOf(flaw));
+        }
         return inspect(Pipe.LOAD, jar);
+    }
+
+    /** For each of the jar's types that cannot be called, why not. Throws as {@link #methodsOf} does if the jar does not load. */
+    public Map<String, ?> flawsOf(byte[] jar) {
+        return inspect(Pipe.FLAWS, jar);
     }
 
     /** The names of the fields that one of the jar's types stores. Throws as {@link #methodsOf} does. */

@@ -83,7 +83,11 @@ public final class CodeRunner {
                 jars.pollFirstEntry();
             }
             jars.put(id, loaded);
-            return kind == Pipe.FIELDS ? loaded.fields() : loaded.methods();
+            return switch (kind) {
+                case Pipe.FIELDS -> loaded.fields();
+                case Pipe.FLAWS -> loaded.flaws();
+                default -> loaded.methods();
+            };
         } catch (IllegalArgumentException e) {
             return String.valueOf(e.getMessage());
         }

@@ -18,38 +18,25 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a deployed class's constructor ties its fields together. A comparator or a transient field may refer to the very
+ * How a deployed class's constructor ties its fields together. A comparator may refer to the very
  * container that another field begins with, and would see nothing if that field were given a new one.
  */
 final class InitialValues {
     private final List<Field> inOrderOfNeed = new ArrayList<>();
     private final Set<Field> referredTo = new HashSet<>();
-    private final Set<Field> viewed = new HashSet<>();
 
     InitialValues(Object constructed) throws IllegalAccessException {
-        List<Field> fields = Reach.fieldsOf(constructed);
+        inOrderOfNeed.addAll(Reach.fieldsOf(constructed));
         IdentityHashMap<Object, Field> containers = new IdentityHashMap<>();
-        for (Field field : fields) {
-            if (!Modifier.isTransient(field.getModifiers())) {
-                inOrderOfNeed.add(field);
-                Reach.from(field.get(constructed), InitialValues::isContainer)
-                        .forEach(container -> containers.putIfAbsent(container, field));
-            }
-        }
-        IdentityHashMap<Object, Set<Field>> layers = new IdentityHashMap<>();
-        for (Map.Entry<Object, Field> container : containers.entrySet()) {
-            for (Object layer : Reach.layersOf(container.getKey())) {
-                layers.computeIfAbsent(layer, _ -> new HashSet<>()).add(container.getValue());
-            }
+        for (Field field : inOrderOfNeed) {
+            Reach.from(field.get(constructed), InitialValues::isContainer)
+                    .forEach(container -> containers.putIfAbsent(container, field));
         }
         Set<Field> dependent = new HashSet<>();
-        for (Field field : fields) {
-            if (Modifier.isTransient(field.getModifiers())) {
-                Reach.viewedBy(field.get(constructed), layers.keySet(), constructed)
-                        .forEach(layer -> viewed.addAll(layers.getOrDefault(layer, Set.of())));
-            }
+        for (Field field : inOrderOfNeed) {
+            Order order = Order.of(field.get(constructed));
             List<Object> reached = Reach.from(
-                    unstoredPartOf(field, constructed),
+                    order == null ? null : order.comparator(),
                     object -> containers.containsKey(object)
                             || constructed.getClass().isInstance(object));
             if (!reached.isEmpty()) {
@@ -63,35 +50,13 @@ final class InitialValues {
         inOrderOfNeed.sort(Comparator.comparing(dependent::contains));
     }
 
-    private static @Nullable Object unstoredPartOf(Field field, Object constructed) throws IllegalAccessException {
-        Object value = field.get(constructed);
-        Order order = Order.of(value);
-        if (Modifier.isTransient(field.getModifiers())) {
-            return Reach.from(value, part -> part == constructed || isFunction(part)).stream()
-                    .filter(InitialValues::isFunction) // Its data may be a default, and must stay.
-                    .toArray();
-        }
-        return order == null ? null : order.comparator();
-    }
-
-    private static boolean isFunction(Object value) {
-        return value instanceof Comparator
-                || value.getClass().isHidden()
-                || Arrays.stream(value.getClass().getInterfaces())
-                        .anyMatch(face -> face.isAnnotationPresent(FunctionalInterface.class));
-    }
-
-    /** The stored fields as they are declared, except that those whose comparators read others come last. */
+    /** The fields as they are declared, except that those whose comparators read others come last. */
     List<Field> inOrderOfNeed() {
         return inOrderOfNeed;
     }
 
     boolean isReferredTo(Field field) {
-        return referredTo.contains(field) || viewed.contains(field);
-    }
-
-    boolean isOnlyViewed(Field field) {
-        return viewed.contains(field) && !referredTo.contains(field);
+        return referredTo.contains(field);
     }
 
     /** Returns the initial container with the stored one's contents, or else the stored one, which a method must have made. */
@@ -141,13 +106,6 @@ final class InitialValues {
                 .getDeclaredConstructor(fields.stream().map(Field::getType).toArray(Class<?>[]::new));
         constructor.setAccessible(true);
         return constructor.newInstance(components.toArray());
-    }
-
-    /** Itself, or those of a record, by identity. */
-    static Set<Object> containersOf(@Nullable Object value) throws IllegalAccessException {
-        Set<Object> containers = Collections.newSetFromMap(new IdentityHashMap<>());
-        containers.addAll(Reach.from(value, InitialValues::isContainer));
-        return containers;
     }
 
     private static boolean isContainer(Object value) {

@@ -27,6 +27,9 @@ final class Pipe {
     /** The first request, whose empty reply shows that the process works. */
     static final int GREET = 3;
 
+    /** As {@link #LOAD}, but the reply says why any of its types cannot be called. */
+    static final int FLAWS = 4;
+
     private static final int MAX_MESSAGE_BYTES = 32 << 20;
 
     /** Waking a process costs several times what a small call does, so the next message is awaited actively at first. */

@@ -56,47 +56,6 @@ final class Reach {
         return found;
     }
 
-    /** Those of the stored containers' layers that it, or a part of it, wraps. Being one or holding one does not count. */
-    static List<Object> viewedBy(@Nullable Object start, Set<Object> layers, Object owner)
-            throws IllegalAccessException {
-        List<Object> parts = new ArrayList<>();
-        from(start, part -> {
-            boolean isEnd = part == owner || layers.contains(part);
-            if (!isEnd && (part instanceof Collection || part instanceof Map)) {
-                parts.add(part);
-            }
-            return isEnd;
-        });
-        List<Object> viewed = new ArrayList<>();
-        for (Object part : parts) {
-            layersOf(part).stream().filter(layers::contains).forEach(viewed::add);
-        }
-        return viewed;
-    }
-
-    static Set<Object> layersOf(@Nullable Object container) throws IllegalAccessException {
-        Set<Object> layers = Collections.newSetFromMap(new IdentityHashMap<>());
-        addLayers(container, layers);
-        return layers;
-    }
-
-    /** The JDK's collections keep what they wrap in fields of collection types, and cache their views in transient ones. A set's map is transient too. */
-    private static void addLayers(@Nullable Object layer, Set<Object> layers) throws IllegalAccessException {
-        if (layer == null || !layers.add(layer) || layer.getClass().getClassLoader() != null) {
-            return;
-        }
-        for (Field field : fieldsOf(layer)) {
-            Class<?> type = field.getType();
-            if ((!Modifier.isTransient(field.getModifiers())
-                            || (layer instanceof Set && Map.class.isAssignableFrom(type)))
-                    && (Collection.class.isAssignableFrom(type)
-                            || Map.class.isAssignableFrom(type)
-                            || type.isArray())) {
-                addLayers(field.get(layer), layers);
-            }
-        }
-    }
-
     /** Those that can be read, in the order in which a constructor sets them. */
     static List<Field> fieldsOf(Object object) {
         return FIELDS.get(object.getClass());

@@ -35,9 +35,6 @@ final class StoredFields {
     /** After a field's name, it marks that a method has given the field another order than its initial value has. */
     private static final String REORDERED = " reordered";
 
-    /** This marks that a method has given the field another container, so that views of the initial one no longer show it. */
-    private static final String REPLACED = " replaced";
-
     private final Map<String, StoredField> fields = new TreeMap<>();
     private final Map<String, Long> addedIn;
     private final long lastAddedIn;
@@ -46,6 +43,7 @@ final class StoredFields {
     private long knewThrough;
 
     private @Nullable InitialValues initialValues;
+    private @Nullable String transientField;
 
     StoredFields(Class<?> type, Map<String, Long> addedIn) {
         this.addedIn = addedIn;
@@ -55,10 +53,23 @@ final class StoredFields {
                 throw new IllegalArgumentException(type.getName() + " extends " + level.getName()
                         + ", whose contents cannot be stored: keep them in a field");
             }
-            Arrays.stream(level.getDeclaredFields())
-                    .filter(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0)
-                    .forEach(this::add);
+            for (Field field : level.getDeclaredFields()) {
+                if (Modifier.isStatic(field.getModifiers())) {
+                    continue;
+                }
+                if (!Modifier.isTransient(field.getModifiers())) {
+                    add(field);
+                } else if (level.getClassLoader() != null) { // The JDK's abstract classes only cache their views.
+                    transientField = level.getName() + "." + field.getName();
+                }
+            }
         }
+    }
+
+    /** The name of a field that would forget what a call gave it, if the class has one. */
+    @Nullable
+    String transientField() {
+        return transientField;
     }
 
     /** The components of records are stored by name too, and are listed as in {@code point.x}. */
@@ -108,7 +119,7 @@ final class StoredFields {
     }
 
     private boolean isDropped(String name) {
-        return !fields.containsKey(name) && !name.endsWith(REORDERED) && !name.endsWith(REPLACED);
+        return !fields.containsKey(name) && !name.endsWith(REORDERED);
     }
 
     /** An instance for one call. A field whose initial value is sorted takes that order, which may be the class's own code. */
@@ -119,7 +130,6 @@ final class StoredFields {
 
         private final Map<Field, Order> initialOrders = new HashMap<>();
         private final Set<Field> tied = new HashSet<>();
-        private final Map<Field, Set<Object>> viewed = new HashMap<>();
 
         private Instance(Object object, InitialValues initial, Map<String, @Nullable Object> values)
                 throws ReflectiveOperationException {
@@ -139,15 +149,11 @@ final class StoredFields {
                 if (order != null) {
                     initialOrders.put(field, order);
                 }
-                if (initial.isOnlyViewed(field)) {
-                    viewed.put(field, InitialValues.containersOf(constructed.get(field)));
-                }
-                boolean wasReplaced = viewed.containsKey(field) && values.containsKey(field.getName() + REPLACED);
                 if (values.containsKey(field.getName()) && !values.containsKey(field.getName() + REORDERED)) {
                     if (order != null) {
                         sort(field, order);
                     }
-                    if (initial.isReferredTo(field) && !tied.contains(field) && !wasReplaced) {
+                    if (initial.isReferredTo(field) && !tied.contains(field)) {
                         field.set(object, InitialValues.refill(constructed.get(field), field.get(object)));
                     }
                 }
@@ -201,9 +207,6 @@ final class StoredFields {
                 if (isReordered(stored.field)) {
                     Values.write(out.bool(true).text(stored.field.getName() + REORDERED), true);
                 }
-                if (isReplaced(stored.field)) {
-                    Values.write(out.bool(true).text(stored.field.getName() + REPLACED), true);
-                }
             }
             out.bool(false);
             return (lastAddedIn == 0 ? out : out.varint(lastAddedIn)).toArray();
@@ -217,12 +220,6 @@ final class StoredFields {
                 return value;
             }
             return value instanceof Map<?, ?> map ? new LinkedHashMap<>(map) : new ArrayList<>((Collection<?>) value);
-        }
-
-        private boolean isReplaced(Field field) throws IllegalAccessException {
-            Set<Object> initial = viewed.get(field);
-            return initial != null
-                    && !InitialValues.containersOf(field.get(object)).containsAll(initial);
         }
 
         private boolean isReordered(Field field) throws IllegalAccessException {

@@ -15,8 +15,9 @@ public final class TypeJar implements Program {
     public static final int MAX_BYTES = 1 << 20;
 
     private final Map<String, Implementation> types = new TreeMap<>();
+    private final Map<String, String> flaws = new TreeMap<>();
 
-    /** Throws {@link IllegalArgumentException}, saying why, if the jar cannot be deployed. */
+    /** Throws {@link IllegalArgumentException}, saying why, if the jar cannot be loaded. */
     public TypeJar(byte[] jar) {
         if (FieldHistory.startIn(jar) > MAX_BYTES) {
             throw new IllegalArgumentException("it is over the limit of " + MAX_BYTES + " bytes");
@@ -38,18 +39,27 @@ public final class TypeJar implements Program {
         }
     }
 
-    /** For each type, whether each method {@code reads}, {@code waits} or {@code changes}. */
+    /** For each type, whether each method {@code reads}, {@code watches}, {@code waits} or {@code changes}. */
     public Map<String, Map<String, String>> methods() {
         Map<String, Map<String, String>> all = new TreeMap<>();
         types.forEach((name, type) -> {
             Map<String, String> kinds = new TreeMap<>();
-            type.contract
-                    .methods()
-                    .forEach((method, signature) -> kinds.put(
-                            method, signature.readOnly() ? "reads" : signature.blocking() ? "waits" : "changes"));
+            type.contract.methods().forEach((method, signature) -> kinds.put(method, kindOf(signature)));
             all.put(name, kinds);
         });
         return all;
+    }
+
+    private static String kindOf(Contract.Signature signature) {
+        if (signature.blocking()) {
+            return signature.readOnly() ? "watches" : "waits";
+        }
+        return signature.readOnly() ? "reads" : "changes";
+    }
+
+    /** For each type that cannot be called, why not. Its jar still loads, so that the next version can be compared with it. */
+    Map<String, String> flaws() {
+        return flaws;
     }
 
     /** For each type, the names of the fields that it stores. */
@@ -61,6 +71,11 @@ public final class TypeJar implements Program {
 
     @Override
     public Run run(String type, byte[] state, String method, ByteReader arguments) {
+        String flaw = flaws.get(type);
+        if (flaw != null) {
+            return Program.failing("type '" + type + "' must be deployed again, as " + flaw)
+                    .run(type, state, method, arguments);
+        }
         long start = System.nanoTime();
         Meter meter = Meter.current();
         meter.reset();
@@ -88,8 +103,14 @@ public final class TypeJar implements Program {
             throw new IllegalArgumentException(
                     "one class must implement " + contract.face().getName() + ", not " + found.size());
         }
-        if (types.put(contract.name(), new Implementation(contract, found.getFirst(), history.of(contract.name())))
-                != null) {
+        Implementation type = new Implementation(contract, found.getFirst(), history.of(contract.name()));
+        if (type.fields.transientField() != null) {
+            flaws.put(
+                    contract.name(),
+                    type.fields.transientField() + " is transient, but every field must be stored: make a constant"
+                            + " static final, and make a view or a function in the method that uses it");
+        }
+        if (types.put(contract.name(), type) != null) {
             throw new IllegalArgumentException("two of its types are called " + contract.name());
         }
     }

@@ -1,11 +1,13 @@
 package io.muster.types;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.muster.ext.deployed.OutcomeMaker;
 import io.muster.ext.deployed.Program;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An object that is stored between calls answers as one instance of its class would. */
@@ -29,39 +32,13 @@ class InitialValuesTest {
     Set<Long> late = new HashSet<>(); Set<Long> f = new TreeSet<>(Comparator.<Long, Boolean>comparing(late::contains).thenComparing(x -> x)); | if (n < 3) late.add(n); f.add(n); | 3512
     record By(long[] all) implements Comparator<Long> { public int compare(Long a, Long b) { return Long.compare(all[a.intValue()], all[b.intValue()]); } } long[] w = new long[9]; Set<Long> f = new TreeSet<>(new By(w)); | w[(int) n] = -n; f.add(n); | 5321
     Set<Long> f = new TreeSet<>(Comparator.comparing(x -> this.votes.get("k" + x))); Map<String, Long> votes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER); | votes.put("K" + n, -n); f.add(n); | 5321
-    Map<Long, Long> m = new TreeMap<>(); transient Set<Long> f = m.keySet(); | m.put(n, n); | 1235
-    List<Long> f = List.of(); transient java.util.function.IntSupplier size = f::size; | f = new ArrayList<>(f); f.add(n); | 5132
     Set<Long> f = Collections.synchronizedSet(new TreeSet<>()); | f.add(n); | 1235
     Map<Long, Long> m = Collections.synchronizedMap(new TreeMap<Long, Long>(Comparator.reverseOrder())); List<Long> f; | m.put(n, n); f = List.copyOf(m.keySet()); | 5321
     Queue<Long> f = Collections.asLifoQueue(new ArrayDeque<>()); | f.add(n); | 2315
-    Queue<Long> f = Collections.asLifoQueue(new ArrayDeque<>()); transient java.util.function.IntSupplier size = f::size; | f.add(n); | 2315
-    Set<Long> f = new HashSet<>(); transient java.util.function.IntSupplier size = f::size; | f = n == 5 ? new TreeSet<>(Comparator.reverseOrder()) : f; f.add(n); | 5321
     Deque<Long> gaps = new LinkedList<>(); List<Long> f = new ArrayList<>(); | gaps.add(null); f.add((long) gaps.size()); | 1234
-    transient List<Long> none = new ArrayList<>(); List<Long> f = none; | f = new ArrayList<>(n == 3 ? none : f); f.add(n); | 32
     record Box(List<Long> came) {} Box b = new Box(new ArrayList<>()); Set<Long> f = new TreeSet<>(Comparator.comparing(b.came()::indexOf)); | b.came().add(n); f.add(n); | 5132
     Deque<Long> d = new ArrayDeque<>(); List<Long> f = new ArrayList<>(); | d.add(n); if (d instanceof ArrayDeque) f.add(n); | 5132
-    record Box(List<Long> all) {} transient Box none = new Box(new ArrayList<>()); Box b = none; List<Long> f; | b = new Box(new ArrayList<>((n == 3 ? none : b).all())); b.all().add(n); f = b.all(); | 32
-    transient Map<String, List<Long>> presets = Map.of("a", new ArrayList<>()); List<Long> f = presets.get("a"); | f = new ArrayList<>(n == 3 ? presets.get("a") : f); f.add(n); | 32
     List<Long> cost = Arrays.asList(new Long[6]); Set<Long> f = new TreeSet<>(Comparator.comparing(Long::intValue, Comparator.comparing(cost::get))); | cost.set((int) n, -n); f.add(n); | 5321
-    List<Long> all = new ArrayList<>(); transient List<Long> f = Collections.unmodifiableList(all); | all.add(n); | 5132
-    Map<Long, Long> m = new TreeMap<>(); transient Map<Long, Long> v = Collections.unmodifiableMap(m); List<Long> f; | m.put(n, n); f = List.copyOf(v.keySet()); | 1235
-    Map<Long, Long> m = Collections.synchronizedMap(new TreeMap<>()); transient Set<Long> f = m.keySet(); | m.put(n, n); | 1235
-    Map<Long, Boolean> m = new TreeMap<>(); transient Set<Long> f = Collections.newSetFromMap(m); | f.add(n); | 1235
-    NavigableMap<Long, Long> m = new TreeMap<>(); transient Collection<Long> f = m.headMap(4L).values(); | m.put(n, n); | 123
-    List<Long> all = new ArrayList<>(); transient List<Long> f = all.reversed(); | all.add(n); | 2315
-    List<Long> f = new ArrayList<>(); transient Map<String, java.util.function.Consumer<Long>> table = Map.of("add", f::add); | table.get("add").accept(n); | 5132
-    record Add(List<Long> to) implements java.util.function.LongConsumer { public void accept(long n) { to.add(n); } } List<Long> f = new ArrayList<>(); transient Add add = new Add(f); | add.accept(n); | 5132
-    transient Map<String, List<Long>> presets = new TreeMap<>(Map.of("a", new ArrayList<>())); transient Set<String> names = presets.keySet(); List<Long> f = presets.get("a"); | f = new ArrayList<>(n == 3 ? presets.get("a") : f); f.add(n); | 32
-    transient List<Long> none = Collections.synchronizedList(new ArrayList<>()); List<Long> f = none; | f = new ArrayList<>(n == 3 ? none : f); f.add(n); | 32
-    transient Set<Long> none = new HashSet<>(); Set<Long> f = Collections.synchronizedSet(none); | f = new LinkedHashSet<>(n == 3 ? none : f); f.add(n); | 32
-    List<Long> f = new ArrayList<>(); transient List<Long> none = f; | f = n == 3 ? none : f; f.add(n); | 32
-    List<Long> f = new ArrayList<>(); transient List<Long> none = Collections.unmodifiableList(f); | f = new ArrayList<>(n == 3 ? none : f); f.add(n); | 32
-    Set<Long> f = new TreeSet<>(); transient Set<Long> v = ((NavigableSet<Long>) f).descendingSet(); | v.add(n); | 1235
-    Set<Long> f = new TreeSet<>(); transient java.util.function.Consumer<Long> add = ((NavigableSet<Long>) f).descendingSet()::add; | add.accept(n); | 1235
-    Map<Long, Long> m = new TreeMap<>(); transient Map<String, Set<Long>> views = Map.of("keys", m.keySet()); List<Long> f; | m.put(n, n); f = List.copyOf(views.get("keys")); | 1235
-    record Box(List<Long> all) {} Box b = new Box(new ArrayList<>()); transient List<Long> none = Collections.unmodifiableList(b.all()); List<Long> f; | b = new Box(new ArrayList<>(n == 3 ? none : b.all())); b.all().add(n); f = b.all(); | 32
-    record Box(List<Long> all, long last) {} Box b = new Box(new ArrayList<>(), 0); transient List<Long> f = Collections.unmodifiableList(b.all()); | b = new Box(b.all(), n); b.all().add(n); | 5132
-    record Box(List<Long> all, List<Long> log) {} Box b = new Box(new ArrayList<>(), new ArrayList<>()); transient List<Long> none = Collections.unmodifiableList(b.all()); List<Long> f; | b = new Box(new ArrayList<>(n == 3 ? none : b.all()), b.log()); b.all().add(n); f = b.all(); | 32
     Set<Long> f = new TreeSet<>(); | f = new LinkedHashSet<>(f); f.add(n); | 5132
     Set<Long> f = new TreeSet<>(Comparator.reverseOrder()); | f = n == 1 ? new TreeSet<>(List.copyOf(f)) : f; f.add(n); | 1235
     """)
@@ -69,20 +46,31 @@ class InitialValuesTest {
         assertThat(afterFourCalls(fields, change)).isEqualTo(Values.result(digits));
     }
 
-    @Test
-    @ExpectedToFail("it cannot be told from a default, which must stay as it is")
-    void aSecondNameForAFieldSeesItsContents() throws IOException {
-        assertThat(afterFourCalls("List<Long> f = new ArrayList<>(); transient List<Long> same = f;", "same.add(n);"))
-                .isEqualTo(Values.result(5132));
-    }
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "transient List<Long> same = f;",
+                "transient List<Long> same = Collections.synchronizedList(f);",
+                "Map<String, List<Long>> m = new TreeMap<>(Map.of(\"a\", f)); transient List<Long> same = m.get(\"a\");"
+            })
+    void aTransientFieldIsRefusedAndOneThatWasDeployedFailsItsCallsAndKeepsItsObjects(String field) throws IOException {
+        String plain = "List<Long> f = new ArrayList<>(); public long poke(long n) { f.add(n); return f.size(); }";
+        byte[] mended = Jars.probe(scratch, plain);
+        byte[] flawed = Jars.probe(scratch, plain + field);
+        byte[] state = poke(new TypeJar(mended), Program.BLANK, 5).state();
 
-    @Test
-    @ExpectedToFail("only a field's own collection is filled again")
-    void aViewOfACollectionInsideAMapSeesItsContents() throws IOException {
-        String fields = "Map<String, List<Long>> m = new TreeMap<>(Map.of(\"a\", new ArrayList<>()));"
-                + "transient List<Long> f = Collections.unmodifiableList(m.get(\"a\"));";
+        try (CodeProcess process = new CodeProcess()) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> process.methodsOf(flawed))
+                    .withMessageContainingAll("Code.same is transient", "static final");
+            Program.Run refused = poke(process.load(flawed), state, 1);
+            assertThat(refused.result()).startsWith(Status.FAILED.code());
+            assertThat(refused.result()).asString(StandardCharsets.UTF_8).contains("Code.same is transient");
 
-        assertThat(afterFourCalls(fields, "m.get(\"a\").add(n);")).isEqualTo(Values.result(5132));
+            NewVersion next = new NewVersion(process, mended, 2);
+            assertThat(next.replace("probe", flawed)).isEmpty();
+            assertThat(poke(process.load(next.jar()), refused.state(), 1).result()).isEqualTo(Values.result(2));
+        }
     }
 
     @Test
@@ -101,6 +89,19 @@ class InitialValuesTest {
                 "m.put(\"a\", List.of(new TreeMap<>(Collections.reverseOrder())));");
 
         assertThat(new String(result, StandardCharsets.UTF_8)).contains("an order cannot be stored in an Object");
+    }
+
+    @Test
+    void aWaitThatOnlyWatchesChangesNothing() throws IOException {
+        TypeJar jar = new TypeJar(Jars.of(scratch, """
+            @SharedType("probe") interface Face { @Blocking @ReadOnly long poke(long n); }
+            class Code implements Face { long count; public long poke(long n) { Guard.waitUntil(n > 0); return ++count; } }
+            """));
+
+        assertThat(jar.methods().get("probe")).containsEntry("poke", "watches");
+        assertThat(poke(jar, Program.BLANK, 0).result()).isNull();
+        assertThat(poke(jar, Program.BLANK, 1).result()).isEqualTo(Values.result(1));
+        assertThat(poke(jar, Program.BLANK, 1).state()).isEmpty();
     }
 
     @Test
@@ -158,7 +159,7 @@ class InitialValuesTest {
         return poke(jar, state, 2).result();
     }
 
-    private static Program.Run poke(TypeJar jar, byte[] state, long n) {
+    private static Program.Run poke(Program jar, byte[] state, long n) {
         ByteWriter arguments = new ByteWriter();
         Values.write(arguments, n);
         return jar.run("probe", state, "poke", new ByteReader(arguments.toArray()));

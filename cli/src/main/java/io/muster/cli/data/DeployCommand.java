@@ -102,8 +102,8 @@ public final class DeployCommand implements Callable<Integer> {
 
     /** A field that was renamed would start afresh in every object. */
     private void compareFields(Muster muster, String type, NewVersion next) {
-        Object answer = muster.read(Operation.RANGE_TYPE, "0", "jar", type);
-        if (!(answer instanceof Map<?, ?> fields && fields.get("jar") instanceof byte[] jar) || jar.length == 0) {
+        byte[] jar = DeployedType.jarOf(muster, type);
+        if (jar.length == 0) {
             return;
         }
         try {

@@ -5,6 +5,8 @@ import io.muster.cli.common.Json;
 import io.muster.client.Muster;
 import io.muster.server.monitor.Ranges;
 import io.muster.state.core.Slots;
+import io.muster.types.CodeProcess;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -21,13 +23,21 @@ public final class TypesCommand implements Runnable {
 
     @Override
     public void run() {
-        try (Muster muster = cluster.client().connect()) {
-            List<DeployedType> types = DeployedType.in(new Ranges(muster).read(0, Slots.COUNT, "types"));
+        try (Muster muster = cluster.client().connect(); CodeProcess process = new CodeProcess()) {
+            List<DeployedType> types = DeployedType.in(new Ranges(muster).read(0, Slots.COUNT, "types")).stream().map(type -> type.with(flawOf(type.name(), muster, process))).toList();
             if (json) {
                 System.out.println(Json.line(Map.of("types", types)));
             } else {
                 types.forEach(type -> System.out.println(type.line()));
             }
+        }
+    }
+
+    private static @Nullable String flawOf(String type, Muster muster, CodeProcess process) {
+        try {
+            return (String) process.flawsOf(DeployedType.jarOf(muster, type)).get(type);
+        } catch (IllegalArgumentException doesNotLoad) {
+            return doesNotLoad.getMessage();
         }
     }
 }

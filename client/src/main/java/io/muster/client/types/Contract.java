@@ -101,9 +101,6 @@ public record Contract(Class<?> face, String name, Map<String, Signature> method
         if (method.getName().equals("delete")) {
             throw new IllegalArgumentException("every type has a delete of Muster's own");
         }
-        if (readOnly && blocking) {
-            throw new IllegalArgumentException("a wait goes through the log, so it cannot be @ReadOnly");
-        }
         List<Conversion> parameters = Arrays.stream(method.getGenericParameterTypes())
                 .map(Conversion::of)
                 .toList();

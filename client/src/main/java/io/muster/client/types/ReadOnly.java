@@ -6,7 +6,7 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
-/** Marks a method of a {@link SharedType} that may skip the log. Whatever it changes is thrown away. */
+/** Marks a method of a {@link SharedType} whose changes are thrown away. Unless it is {@link Blocking}, it may skip the log. */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)

@@ -20,5 +20,6 @@ public interface BestSplit {
 
     /** The best, once this many offers have been made. */
     @Blocking
+    @ReadOnly
     Split awaitBest(int offers);
 }

@@ -103,7 +103,7 @@ final class Deployments {
         if (kind == null) {
             throw new Refusal(Status.NO_SUCH_METHOD, "type '" + name + "' has no method '" + method + "'");
         }
-        return kind.equals("waits");
+        return kind.equals("watches") || kind.equals("waits");
     }
 
     List<Map<String, Object>> describe() {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One version of a deployed type. Its methods are listed beside the jar, so that no replicated decision depends on
  * loading it.
  *
- * @param methods each is {@code reads}, {@code waits} or {@code changes}
+ * @param methods each is {@code reads}, {@code watches}, {@code waits} or {@code changes}
  * @param fencedFor the method that was found not to be deterministic, or empty
  */
 public record UserType(String name, long version, byte[] jar, long hash, Map<String, String> methods, String fencedFor)
@@ -48,7 +48,7 @@ public record UserType(String name, long version, byte[] jar, long hash, Map<Str
         return switch (methods.get(method)) {
             case null -> null;
             case "reads" -> Effect.READS;
-            case "waits" -> Effect.UPDATES;
+            case "watches", "waits" -> Effect.UPDATES;
             default -> Effect.GROWS;
         };
     }

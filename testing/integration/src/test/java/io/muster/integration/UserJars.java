@@ -29,6 +29,7 @@ final class UserJars {
         long total();
 
         @Blocking
+        @ReadOnly
         long awaitTotal(long least);
     }
 
@@ -40,7 +41,7 @@ final class UserJars {
                 @SharedType("%s") public interface Ledger {
                     long add(long amount);
                     @ReadOnly long total();
-                    @Blocking long awaitTotal(long least);
+                    @Blocking @ReadOnly long awaitTotal(long least);
                 }
                 class Book implements Ledger {
                     long total;
