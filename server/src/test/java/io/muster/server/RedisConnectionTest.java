@@ -252,9 +252,7 @@ class RedisConnectionTest {
     @Test
     void aLongTransactionPastTheBoundOnInputRunsOnlyInItsTurn() throws Exception {
         List<Socket> sockets = new ArrayList<>();
-        for (int i = 0; i < 8; i++) {
-            sockets.add(openTransaction());
-        }
+        sockets.add(openTransaction(7_280_000));
         send(START_OF_LONG_SET); // It takes the turn, and has it until it is closed for stalling.
         while (port.commands().hasRoomFor(36 << 20, Fill.ALL)) {
             Thread.sleep(10);
@@ -284,12 +282,24 @@ class RedisConnectionTest {
     }
 
     @Test
-    @ExpectedToFail("a long transaction keeps the turn between its commands, and is refused for stalling in it")
     void transactionsWithinTheirTotalMayStayOpenTogether() throws Exception {
         try (Socket first = openTransaction(5_000_000);
                 Socket _ = openTransaction(5_000_000)) {
             first.getOutputStream().write("SET k v\r\n".getBytes(UTF_8));
             assertThat(first.getInputStream().readNBytes(9)).asString(UTF_8).isEqualTo("+QUEUED\r\n");
+        }
+    }
+
+    @Test
+    void pausedTransactionsMakeNoOtherCommandWaitForTheTurn() throws Exception {
+        try (Socket _ = openTransaction(5_000_000);
+                Socket _ = openTransaction(5_000_000)) {
+            send(START_OF_LONG_SET); // It would be closed for stalling in its turn, if another needed that.
+            while (port.commands().hasRoomFor(33 << 20, Fill.ALL)) {
+                Thread.sleep(10);
+            }
+            openTransaction().close();
+            assertThat(channel.isActive()).isTrue();
         }
     }
 

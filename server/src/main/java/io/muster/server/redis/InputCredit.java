@@ -45,10 +45,16 @@ final class InputCredit {
         this.onTurn = onTurn;
     }
 
-    /** Counts what the connection holds, and keeps what has been granted for the word that would bring it to the second figure. */
+    /** Counts an open transaction. It has no copies yet, so within their total it counts against nothing else. */
+    void holdOpen(long bytes) {
+        shared.open.take(bytes - openBytes);
+        openBytes = bytes;
+    }
+
+    /** Counts the connection's commands, and keeps what has been granted for the word that would bring them to the second figure. */
     void hold(long heldBytes, long withWordBytes) {
         wantsTurn = false;
-        if (hasTurn && (withWordBytes == 0 || heldBytes < Math.min(lastHeldBytes, MOST_BYTES_AFTER_TURN))) {
+        if (hasTurn && !lacksRoomToStayOpen() && (withWordBytes == 0 || heldBytes < Math.min(lastHeldBytes, MOST_BYTES_AFTER_TURN))) {
             hasTurn = false;
             shared.turn.giveBack(1);
         }
@@ -59,35 +65,22 @@ final class InputCredit {
     }
 
     /** Returns whether the connection may read on. */
-    boolean tryGrowTo(long withWordBytes) {
-        if (hasTurn || withWordBytes == 0 || (takenBytes == withWordBytes && takenBytes > lastHeldBytes)) {
+    boolean tryGrowTo(long withWordBytes, boolean inTransaction) {
+        if (hasTurn || (takenBytes == withWordBytes && takenBytes > lastHeldBytes)) {
             return true;
         }
-        boolean room = shared.bytes.tryTake(withWordBytes - takenBytes, Fill.ALL);
-        takenBytes = room ? withWordBytes : takenBytes;
+        return withWordBytes == 0 || (!(inTransaction && shared.open.isAbove(Fill.ALL)) && tryTakeUpTo(withWordBytes));
+    }
+
+    /** Returns whether so much, with the open transaction, may be copied into a call. */
+    boolean tryCopy(long bytes) {
+        return hasTurn || (bytes <= takenBytes ? !shared.bytes.isAbove(Fill.ALL) : tryTakeUpTo(bytes));
+    }
+
+    private boolean tryTakeUpTo(long bytes) {
+        boolean room = shared.bytes.tryTake(bytes - takenBytes, Fill.ALL);
+        takenBytes = room ? bytes : takenBytes;
         return room;
-    }
-
-    /** Counts the part of what is held that is an open transaction, which has no copies yet. */
-    void holdOpen(long bytes) {
-        shared.open.take(bytes - openBytes);
-        openBytes = bytes;
-    }
-
-    /** Whether what is held may be copied into a call. */
-    boolean mayCopy() {
-        return hasTurn || !shared.bytes.isAbove(Fill.ALL);
-    }
-
-    /** Between two commands, returns whether the next may be read without the turn. That then ends, unless much is held. */
-    boolean tryPause() {
-        if (lacksRoomToStayOpen()) {
-            return false;
-        }
-        long heldBytes = lastHeldBytes;
-        lastHeldBytes = Long.MAX_VALUE;
-        hold(heldBytes, heldBytes);
-        return true;
     }
 
     void onStall() {
@@ -101,7 +94,7 @@ final class InputCredit {
         return inLine && lacksRoomToStayOpen() && shared.stalls.get() - stallsBeforeLine >= MOST_STALLS_AHEAD;
     }
 
-    private boolean lacksRoomToStayOpen() {
+    boolean lacksRoomToStayOpen() {
         return openBytes > 0 && shared.open.isAbove(Fill.ALL);
     }
 

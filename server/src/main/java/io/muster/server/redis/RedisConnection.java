@@ -191,8 +191,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         port.departure().remove(this);
         port.memory().giveBack(reservedBytes + reservedReplyBytes);
         port.commands().giveBack(reservedBytes);
-        input.hold(0, 0);
         input.holdOpen(0);
+        input.hold(0, 0);
         reservedBytes = reservedReplyBytes = 0;
         if (nextCheck != null) {
             nextCheck.cancel(false);
@@ -225,7 +225,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
             if (replies.size() >= FLUSH_BYTES) {
                 flush();
             }
-            execWaits = conversation.isAtLongExec() && !input.mayCopy();
+            execWaits = conversation.isAtLongExec() && !input.tryCopy(countedBytes(0));
         } while (!ending && !execWaits && hasRoomForReplies() && conversation.step());
         if (ending) {
             return;
@@ -269,9 +269,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
 
     /** A connection with commands under way looks again as they are answered. Those behind a wait have their own bound. */
     private boolean hasHeapToReadOn() {
-        // An open transaction frees its memory only by its next command.
-        boolean pauses = decoder.heldBytes() + decoder.awaitedBytes() == 0 && conversation.isIdle() && input.tryPause();
-        boolean room = pauses || conversation.mayBeWaiting() || input.tryGrowTo(countedBytes(decoder.awaitedBytes()));
+        boolean room = conversation.mayBeWaiting() || input.tryGrowTo(commandBytes(decoder.awaitedBytes()), conversation.isInTransaction());
         if (!room && conversation.isIdle()) {
             // What is left of its last command's reservation could keep the turn from ever coming.
             long unused = reservedBytes - countedBytes(0);
@@ -431,8 +429,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
 
     /** Covers what is held now, and keeps what has been reserved for the rest of a word. */
     private boolean reserve() {
-        input.hold(countedBytes(0), countedBytes(decoder.awaitedBytes()));
         input.holdOpen(Math.max(0, conversation.transactionBytes() - UNCOUNTED_BYTES));
+        input.hold(commandBytes(0), commandBytes(decoder.awaitedBytes()));
         long wanted = Math.clamp(reservedBytes, countedBytes(0), countedBytes(decoder.awaitedBytes()));
         long unsent = unsentBytes();
         long more = wanted - reservedBytes + unsent - reservedReplyBytes;
@@ -451,6 +449,12 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
     private long countedBytes(int awaitedBytes) {
         long held = decoder.heldBytes() + conversation.heldBytes();
         return Math.max(0, held + awaitedBytes - UNCOUNTED_BYTES);
+    }
+
+    /** The same without an open transaction that is within their total. */
+    private long commandBytes(int awaitedBytes) {
+        long open = input.lacksRoomToStayOpen() ? 0 : conversation.transactionBytes();
+        return Math.max(0, countedBytes(awaitedBytes) - open);
     }
 
     /** Whether only the client can move things on, or it has gone or never said who it is. */
@@ -496,18 +500,20 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         repliesPutOffBefore = putOff;
         if (silence.hasStalled(progress(), true) || holdsUpReplies) {
             channel.close();
-        } else if (stalledInput && areOthersWaiting()) {
+        } else if (stalledInput && areOthersWaiting() && (input.hasTurn() || !isPausedInTransaction())) {
             giveWay();
         } else {
             nextCheck = thread.after(CHECK_MILLIS, this::checkProgress);
         }
     }
 
+    private boolean isPausedInTransaction() {
+        return conversation.transactionBytes() > 0 && decoder.heldBytes() + decoder.awaitedBytes() <= UNCOUNTED_BYTES;
+    }
+
     private void giveWay() {
         input.onStall();
-        if (!ending
-                && conversation.transactionBytes() > 0
-                && decoder.heldBytes() + decoder.awaitedBytes() <= UNCOUNTED_BYTES) {
+        if (!ending && isPausedInTransaction()) {
             conversation.refuseTransaction();
             advance();
         } else {

@@ -215,6 +215,10 @@ final class RedisSession {
         return queuedBytes() + transactionBytes();
     }
 
+    boolean isInTransaction() {
+        return transaction != null;
+    }
+
     long transactionBytes() {
         return transaction == null ? 0 : transaction.weight();
     }
