@@ -29,7 +29,9 @@ position and client has to be judged by which history it is from.
 - **The whole log, committed or not.** The commit index is saved only now and then, so acknowledged calls lie past it. The
   most advanced log among a majority has all of them, as in an election, and what else it has got no answer.
 - **When nothing is missing.** Only if most of the best copy's voters gave a folder with a record of that very group, never
-  marked as lost. A wiped node that has joined again is no witness.
+  marked as lost. A wiped node that has joined again is no witness. A majority was first enough even with no marks, and gave the all-clear
+  for a log that had lost whole frames beside one that had missed them (`SalvageStoriesTest`). Salvage now asks what a rebooted group does:
+  marks on a majority, or else every voter.
 - **Past the damage.** A node keeps the last state that it has whole, which is nothing if its first log file is gone. Salvage
   also tries each later stretch of the log and each snapshot by itself, and the loader refuses those with a gap.
 - **The directory may be older than the data.** It would then hand out a namespace's generation again, and the new namespace

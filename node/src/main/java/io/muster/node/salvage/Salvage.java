@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -211,27 +212,31 @@ public final class Salvage {
         if (outvoted.stream().anyMatch(copy -> copy.group() < end && start < copy.end())) {
             return new Range(start, end, Verdict.DISPUTED, List.of());
         }
-        long witnesses = best.voters().stream()
-                .filter(node -> hasAllOf(node, best.group()))
+        Predicate<Integer> isSound = node -> holdsOfAll(node, folder -> folder.hasAllOf(best.group()));
+        long proven = best.voters().stream()
+                .filter(node -> holdsOfAll(node, folder -> folder.provesAllOf(best.group())))
                 .count();
+        // As after a reboot, all the voters together make up for any one log that has lost its end unnoticed.
+        boolean isVouchedFor = 2 * proven > best.voters().size()
+                || (best.voters().size() > 1 && best.voters().stream().allMatch(isSound));
         boolean splitSince = start != best.group()
                 || end != best.end()
                 || map.groups().stream().anyMatch(group -> start < group.id() && group.id() < end);
-        boolean whole = !splitSince && 2 * witnesses > best.voters().size();
+        boolean whole = !splitSince && isVouchedFor;
         if (whole && restsOnGuess) {
             return new Range(start, end, Verdict.UNSURE, List.of());
         }
         NavigableSet<Integer> absent = new TreeSet<>(best.voters());
         absent.addAll(planned);
-        absent.removeIf(node -> hasAllOf(node, best.group()));
+        absent.removeIf(isSound);
         return new Range(start, end, whole ? Verdict.WHOLE : Verdict.PERHAPS_OLD, List.copyOf(absent));
     }
 
     /** Of several folders of one node, any that is not known to be old may be the one that it last ran on. */
-    private boolean hasAllOf(int node, int group) {
+    private boolean holdsOfAll(int node, Predicate<SurveyedFolder> test) {
         List<SurveyedFolder> own = folders.stream()
                 .filter(folder -> folder.identity().node() == node && !oldCopies.contains(folder))
                 .toList();
-        return !own.isEmpty() && own.stream().allMatch(folder -> folder.hasAllOf(group));
+        return !own.isEmpty() && own.stream().allMatch(test);
     }
 }

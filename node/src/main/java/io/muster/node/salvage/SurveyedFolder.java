@@ -23,6 +23,7 @@ final class SurveyedFolder {
     private final Map<String, Copy> outvoted = new TreeMap<>();
     private final List<String> damage = new ArrayList<>();
     private final Set<Integer> soundGroups = new HashSet<>();
+    private final Set<Integer> provenGroups = new HashSet<>();
 
     SurveyedFolder(String name, SalvageReader remains, NodeIdentity identity) throws IOException {
         this.name = name;
@@ -67,6 +68,11 @@ final class SurveyedFolder {
         return soundGroups.contains(group);
     }
 
+    /** Whether its mark shows that too. */
+    boolean provesAllOf(int group) {
+        return provenGroups.contains(group);
+    }
+
     void survey(GroupState.Factory states, Consumer<GroupState> onState) throws IOException {
         StoredReplicas latest = new StoredReplicas(identity, remains.latestWholeState(), states);
         List<String> failures = findCopies(latest, onState, copies::add);
@@ -78,6 +84,7 @@ final class SurveyedFolder {
             if (soundGroups.removeIf(group -> remains.mayHaveLostTheEndOf(latest.trustedLineageOf(group)))) {
                 damage.add("its node dropped a broken last write, which may have been acknowledged");
             }
+            soundGroups.stream().filter(group -> remains.provesLineage(latest.trustedLineageOf(group))).forEach(provenGroups::add);
             damage.addAll(failures);
         }
         if (!damage.isEmpty() || remains.hasFilesSetAside()) {

@@ -66,6 +66,11 @@ public final class SalvageReader {
         return files.contains(FileNames.torn(lineage));
     }
 
+    /** Only the mark can show that a log has lost no whole writes from its end since it had that lineage. */
+    public boolean provesLineage(long lineage) {
+        return mark != null && mark.lineage() == lineage && scan.latestWholeState().covers(mark);
+    }
+
     /** The latest readable record of each negative key. */
     public NavigableMap<Integer, byte[]> nodeRecords() throws IOException {
         NavigableMap<Integer, byte[]> records = IdentityCopy.read(disk, files);

@@ -17,6 +17,9 @@ import io.muster.storage.memory.MemoryDisk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.IdentityHashMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -25,6 +28,29 @@ import org.junit.jupiter.api.Test;
 class SalvageStoriesTest extends Story {
     private static final String LOW = tagIn(0, 1024) + "low";
     private static final String DIRECTORY_SNAPSHOT = "snapshot-" + Slots.DIRECTORY + "-";
+
+    private final IdentityHashMap<MemoryDisk.Copy, byte[]> marks = new IdentityHashMap<>();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLogThatNoMarkShowsToBeWholeVouchesOnlyBesideAllTheOthers(boolean startsAgain) {
+        c.crash();
+        MemoryDisk.Copy withoutLastFrames = folderOf(b);
+        add(5);
+        Stream.of(a, b).forEach(Machine::cutPower);
+        b.drive().disk().restoreSnapshot(withoutLastFrames);
+        if (startsAgain) {
+            b.start();
+            world.runFor(SECOND);
+        }
+
+        Salvaged two = salvage(folderOf(b), folderOf(c));
+        assertThat(two.counter(ADD.name())).isZero();
+        assertThat(two.verdictOn(ADD.name())).isEqualTo(Verdict.PERHAPS_OLD);
+        Salvaged all = salvage(folderOf(a), folderOf(b), folderOf(c));
+        assertThat(all.counter(ADD.name())).isEqualTo(5);
+        assertThat(all.verdictOn(ADD.name())).isEqualTo(Verdict.WHOLE);
+    }
 
     @Test
     void twoFoldersOfThreeHaveTheCallThatWasJustAcknowledged() {
@@ -261,12 +287,14 @@ class SalvageStoriesTest extends Story {
                 .toArray();
     }
 
-    private static Salvaged salvage(MemoryDisk.Copy... folders) {
-        return new Salvaged(List.of(folders));
+    private Salvaged salvage(MemoryDisk.Copy... folders) {
+        return new Salvaged(List.of(folders), marks);
     }
 
-    private static MemoryDisk.Copy folderOf(Machine machine) {
-        return machine.drive().disk().copy();
+    private MemoryDisk.Copy folderOf(Machine machine) {
+        MemoryDisk.Copy folder = machine.drive().disk().copy();
+ marks.put(folder, machine.drive().disk().readMark());
+ return folder;
     }
 
     private static MemoryDisk.Copy without(MemoryDisk.Copy folder, Predicate<String> lost) {

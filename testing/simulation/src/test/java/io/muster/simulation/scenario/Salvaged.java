@@ -31,15 +31,21 @@ final class Salvaged {
     final SalvageFindings findings;
     private final NavigableMap<Integer, GroupState> states = new TreeMap<>();
 
+    /** As on another machine, which has no marks. */
     Salvaged(List<MemoryDisk.Copy> folders, String... chosenFiles) {
+        this(folders, Map.of(), chosenFiles);
+    }
+
+    Salvaged(List<MemoryDisk.Copy> folders, Map<MemoryDisk.Copy, byte[]> marks, String... chosenFiles) {
         Map<String, MemoryDisk> disks = new LinkedHashMap<>();
+        try {
         for (MemoryDisk.Copy folder : folders) {
             MemoryDisk disk = new MemoryDisk(new SplittableRandom(0));
             disk.restore(folder);
+            disk.writeMark(marks.getOrDefault(folder, new byte[0]));
             disk.failNextWrite();
             disks.put("folder " + disks.size(), disk);
         }
-        try {
             GroupStates factory = new GroupStates(
                     SystemTypes.withBuiltIn(), GroupStates.DEFAULT_FORGET_AFTER_MILLIS, Extensions.forReplay());
             findings = new Salvage(disks, factory, chosenFiles).writeTo(state -> states.put(state.start(), state));
