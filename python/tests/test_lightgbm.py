@@ -308,3 +308,9 @@ def test_the_example_and_the_manuals_rank_train_a_good_model(run):
     shards = [shard(rank, BINARY) for rank in range(3)]
     boosters = in_threads(2, lambda rank: manual["work"](run, rank, 2, shards[rank].data, shards[rank].label))
     assert ((boosters[0].predict(shards[2].data) > 0.5) == shards[2].label).mean() > 0.7
+
+
+def test_a_lightgbm_whose_splits_are_laid_out_otherwise_is_refused(client, monkeypatch):
+    monkeypatch.setattr(lightgbm, "__version__", "4.5.0")
+    with pytest.raises(ImportError, match=r"4\.6 or later, not 4\.5\.0"):
+        muster.lightgbm.train(client, "old", 0, 1, QUIET, shard(0, QUIET))

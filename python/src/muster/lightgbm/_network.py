@@ -24,10 +24,17 @@ _ALLGATHER = CFUNCTYPE(None, c_void_p, c_int, _INTS, _INTS, c_int, c_void_p, c_i
 
 #: How a proposed split begins: its feature, two counts of rows, and its gain.
 _SPLIT = struct.Struct("<i8xd")
-#: What it takes in LightGBM 4.1 and later, before four bytes for each of `max_cat_threshold` categories.
+#: What it takes before four bytes for each of `max_cat_threshold` categories, and the first version in which it does.
 _SPLIT_BYTES = 94
+_FIRST_VERSION = (4, 6)
 
 _OUT_OF_STEP = "the ranks are at different steps: all must have the same features, and stop together"
+
+
+def require_known_layout() -> None:
+    """The extra's requirement does not bind a LightGBM that was installed by itself."""
+    if tuple(map(int, lightgbm.__version__.split(".")[:2])) < _FIRST_VERSION:
+        raise ImportError(f"muster.lightgbm needs LightGBM 4.6 or later, not {lightgbm.__version__}")
 
 
 class Network:

@@ -14,7 +14,7 @@ import lightgbm
 
 from .._client import Client
 from . import _model, _rows, _settings
-from ._network import Network
+from ._network import Network, require_known_layout
 from ._rounds import DivergedError, Rounds
 
 __all__ = ["DivergedError", "train"]
@@ -47,6 +47,7 @@ def train(
     Raises:
         DivergedError: The ranks disagree, or this run does not repeat an earlier one of this name and rank.
     """
+    require_known_layout()
     _check_arguments(client, rank, ranks, train_set)
     params = _settings.for_ranks(params, ranks)
     rounds = Rounds(client, name, rank, ranks)
