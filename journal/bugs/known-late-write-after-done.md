@@ -1,6 +1,6 @@
 # A write that comes after its body has returned is missing from a done set
 
-**Found by** the independent test of earlier suspicions. It is open, since no fix exists.
+**Found by** the independent test of earlier suspicions. It is a stated limit, since no fix exists.
 
 **How it shows.** A body hands a write to a pool of threads and returns. `run` and a driver's wait end normally without that write. It
 comes a second later, is dropped, and only then aborts the set.
@@ -12,6 +12,6 @@ threads would not help, since the refusal comes just as late.
 
 **What is done.** The write throws, is logged and aborts the set, so later waits fail. A body that returns a future is refused.
 
-**Test.** `TaskStoriesTest.aSetThatIsReportedDoneHasAllItsTasksWrites` is expected to fail.
+**Test.** `TaskStoriesTest.aWriteAfterItsBodyHasReturnedThrowsAndAbortsASetThatWasReportedDone` shows what does happen.
 
 **Case.** `leads/known-late-write-after-done`.

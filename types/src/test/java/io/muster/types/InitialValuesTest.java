@@ -51,10 +51,11 @@ class InitialValuesTest {
             strings = {
                 "transient List<Long> same = f;",
                 "transient List<Long> same = Collections.synchronizedList(f);",
-                "Map<String, List<Long>> m = new TreeMap<>(Map.of(\"a\", f)); transient List<Long> same = m.get(\"a\");"
+                "transient List<Long> same = m.get(\"a\");"
             })
     void aTransientFieldIsRefusedAndOneThatWasDeployedFailsItsCallsAndKeepsItsObjects(String field) throws IOException {
-        String plain = "List<Long> f = new ArrayList<>(); public long poke(long n) { f.add(n); return f.size(); }";
+        String plain = "List<Long> f = new ArrayList<>(); Map<String, List<Long>> m = Map.of(\"a\", List.of());"
+                + "public long poke(long n) { f.add(n); return f.size(); }";
         byte[] mended = Jars.probe(scratch, plain);
         byte[] flawed = Jars.probe(scratch, plain + field);
         byte[] state = poke(new TypeJar(mended), Program.BLANK, 5).state();
@@ -69,7 +70,8 @@ class InitialValuesTest {
 
             NewVersion next = new NewVersion(process, mended, 2);
             assertThat(next.replace("probe", flawed)).isEmpty();
-            assertThat(poke(process.load(next.jar()), refused.state(), 1).result()).isEqualTo(Values.result(2));
+            assertThat(poke(process.load(next.jar()), refused.state(), 1).result())
+                    .isEqualTo(Values.result(2));
         }
     }
 

@@ -26,7 +26,7 @@ record SalvageReport(SalvageFindings findings) {
         if (!old.isEmpty()) {
             lines.add("May be missing: the latest acknowledged calls in " + describe(old)
                     + ". Too few of their replicas' folders are here and known to be whole."
- + whereElse(old));
+                    + whereElse(old));
         }
         if (!disputed.isEmpty()) {
             lines.add(

@@ -2,16 +2,16 @@ package io.muster.cli.data;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import io.muster.cli.common.Json;
-import io.muster.server.monitor.Ranges;
 import io.muster.client.Muster;
 import io.muster.protocol.Operation;
-import org.jspecify.annotations.Nullable;
+import io.muster.server.monitor.Ranges;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A type as the whole cluster has it.
@@ -22,7 +22,13 @@ import java.util.stream.Collectors;
  * @param flaw why this release cannot call what an earlier one deployed, or null
  */
 record DeployedType(
-        String name, long version, String jar, Map<String, String> methods, String fenced, boolean everywhere, @Nullable String flaw) {
+        String name,
+        long version,
+        String jar,
+        Map<String, String> methods,
+        String fenced,
+        boolean everywhere,
+        @Nullable String flaw) {
     static List<DeployedType> in(List<Ranges.Answer> groups) {
         Map<String, List<DeployedType>> copies = groups.stream()
                 .flatMap(
@@ -56,7 +62,9 @@ record DeployedType(
     String line() {
         String state = !fenced.isEmpty()
                 ? "fenced off: " + fenced + " is not deterministic"
-                : !everywhere ? "partly deployed: deploy it again" : flaw == null ? "ready" : "cannot be called, as " + flaw;
+                : !everywhere
+                        ? "partly deployed: deploy it again"
+                        : flaw == null ? "ready" : "cannot be called, as " + flaw;
         return String.join("\t", name, "version " + version, state, String.join(", ", methods.keySet()));
     }
 }

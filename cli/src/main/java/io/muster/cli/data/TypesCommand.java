@@ -6,9 +6,9 @@ import io.muster.client.Muster;
 import io.muster.server.monitor.Ranges;
 import io.muster.state.core.Slots;
 import io.muster.types.CodeProcess;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,8 +23,11 @@ public final class TypesCommand implements Runnable {
 
     @Override
     public void run() {
-        try (Muster muster = cluster.client().connect(); CodeProcess process = new CodeProcess()) {
-            List<DeployedType> types = DeployedType.in(new Ranges(muster).read(0, Slots.COUNT, "types")).stream().map(type -> type.with(flawOf(type.name(), muster, process))).toList();
+        try (Muster muster = cluster.client().connect();
+                CodeProcess process = new CodeProcess()) {
+            List<DeployedType> types = DeployedType.in(new Ranges(muster).read(0, Slots.COUNT, "types")).stream()
+                    .map(type -> type.with(flawOf(type.name(), muster, process)))
+                    .toList();
             if (json) {
                 System.out.println(Json.line(Map.of("types", types)));
             } else {

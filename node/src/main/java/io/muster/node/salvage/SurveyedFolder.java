@@ -84,7 +84,9 @@ final class SurveyedFolder {
             if (soundGroups.removeIf(group -> remains.mayHaveLostTheEndOf(latest.trustedLineageOf(group)))) {
                 damage.add("its node dropped a broken last write, which may have been acknowledged");
             }
-            soundGroups.stream().filter(group -> remains.provesLineage(latest.trustedLineageOf(group))).forEach(provenGroups::add);
+            soundGroups.stream()
+                    .filter(group -> remains.provesLineage(latest.trustedLineageOf(group)))
+                    .forEach(provenGroups::add);
             damage.addAll(failures);
         }
         if (!damage.isEmpty() || remains.hasFilesSetAside()) {

@@ -54,7 +54,9 @@ final class InputCredit {
     /** Counts the connection's commands, and keeps what has been granted for the word that would bring them to the second figure. */
     void hold(long heldBytes, long withWordBytes) {
         wantsTurn = false;
-        if (hasTurn && !lacksRoomToStayOpen() && (withWordBytes == 0 || heldBytes < Math.min(lastHeldBytes, MOST_BYTES_AFTER_TURN))) {
+        if (hasTurn
+                && !lacksRoomToStayOpen()
+                && (withWordBytes == 0 || heldBytes < Math.min(lastHeldBytes, MOST_BYTES_AFTER_TURN))) {
             hasTurn = false;
             shared.turn.giveBack(1);
         }

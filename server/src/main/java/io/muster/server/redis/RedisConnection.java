@@ -269,7 +269,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
 
     /** A connection with commands under way looks again as they are answered. Those behind a wait have their own bound. */
     private boolean hasHeapToReadOn() {
-        boolean room = conversation.mayBeWaiting() || input.tryGrowTo(commandBytes(decoder.awaitedBytes()), conversation.isInTransaction());
+        boolean room = conversation.mayBeWaiting()
+                || input.tryGrowTo(commandBytes(decoder.awaitedBytes()), conversation.isInTransaction());
         if (!room && conversation.isIdle()) {
             // What is left of its last command's reservation could keep the turn from ever coming.
             long unused = reservedBytes - countedBytes(0);

@@ -68,7 +68,9 @@ public final class SalvageReader {
 
     /** Only the mark can show that a log has lost no whole writes from its end since it had that lineage. */
     public boolean provesLineage(long lineage) {
-        return mark != null && mark.lineage() == lineage && scan.latestWholeState().covers(mark);
+        return mark != null
+                && mark.lineage() == lineage
+                && scan.latestWholeState().covers(mark);
     }
 
     /** The latest readable record of each negative key. */

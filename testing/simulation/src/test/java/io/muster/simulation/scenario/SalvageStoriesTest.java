@@ -16,14 +16,14 @@ import io.muster.state.core.Slots;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.IdentityHashMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SalvageStoriesTest extends Story {
     private static final String LOW = tagIn(0, 1024) + "low";
@@ -293,8 +293,8 @@ class SalvageStoriesTest extends Story {
 
     private MemoryDisk.Copy folderOf(Machine machine) {
         MemoryDisk.Copy folder = machine.drive().disk().copy();
- marks.put(folder, machine.drive().disk().readMark());
- return folder;
+        marks.put(folder, machine.drive().disk().readMark());
+        return folder;
     }
 
     private static MemoryDisk.Copy without(MemoryDisk.Copy folder, Predicate<String> lost) {

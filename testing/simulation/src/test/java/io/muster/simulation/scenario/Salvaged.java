@@ -39,13 +39,13 @@ final class Salvaged {
     Salvaged(List<MemoryDisk.Copy> folders, Map<MemoryDisk.Copy, byte[]> marks, String... chosenFiles) {
         Map<String, MemoryDisk> disks = new LinkedHashMap<>();
         try {
-        for (MemoryDisk.Copy folder : folders) {
-            MemoryDisk disk = new MemoryDisk(new SplittableRandom(0));
-            disk.restore(folder);
-            disk.writeMark(marks.getOrDefault(folder, new byte[0]));
-            disk.failNextWrite();
-            disks.put("folder " + disks.size(), disk);
-        }
+            for (MemoryDisk.Copy folder : folders) {
+                MemoryDisk disk = new MemoryDisk(new SplittableRandom(0));
+                disk.restore(folder);
+                disk.writeMark(marks.getOrDefault(folder, new byte[0]));
+                disk.failNextWrite();
+                disks.put("folder " + disks.size(), disk);
+            }
             GroupStates factory = new GroupStates(
                     SystemTypes.withBuiltIn(), GroupStates.DEFAULT_FORGET_AFTER_MILLIS, Extensions.forReplay());
             findings = new Salvage(disks, factory, chosenFiles).writeTo(state -> states.put(state.start(), state));

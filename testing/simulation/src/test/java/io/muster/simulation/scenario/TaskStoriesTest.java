@@ -21,7 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TaskStoriesTest extends TaskStory {
     @Test
@@ -289,11 +288,14 @@ class TaskStoriesTest extends TaskStory {
     }
 
     @Test
-    @ExpectedToFail("nothing can foresee a write that comes after its body has returned")
-    void aSetThatIsReportedDoneHasAllItsTasksWrites() {
+    void aWriteAfterItsBodyHasReturnedThrowsAndAbortsASetThatWasReportedDone() {
         List<Task> leaked = new ArrayList<>();
         assertAllSucceed(List.of(work(clientOf(c), 1, leaked::add)));
-        var unused = catchThrowable(() -> leaked.getFirst().map(SUM).merge("k", 1));
-        assertThat(sum()).isEqualTo(1L);
+
+        assertThat(catchThrowable(() -> leaked.getFirst().map(SUM).merge("k", 1)))
+                .isInstanceOf(IllegalStateException.class);
+        world.runFor(SECOND);
+        assertThat(resultOf(raw(clientOnlyOf(c), "await", 1)).status()).isEqualTo(Status.ABORTED);
+        assertThat(sum()).isNull();
     }
 }
