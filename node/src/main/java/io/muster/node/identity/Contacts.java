@@ -54,7 +54,7 @@ final class Contacts {
 
     void query(KnownPeer peer, @Nullable String address) {
         peer.queriedAt = clock.now();
-        send(peer, address, new Query(own.epoch().nonce(), clock.now(), clock.clusterTime()));
+        send(peer, address, new Query(own.epoch().nonce(), clock.now()));
     }
 
     void send(KnownPeer peer, Handshake message) {

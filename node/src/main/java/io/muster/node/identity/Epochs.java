@@ -43,6 +43,11 @@ public final class Epochs implements Peers.Header {
     private static final long ANSWER_LIFE_MILLIS = 2000;
     private static final long UNREACHED_MILLIS = 5000;
 
+    // What a packet's header says of its sender's run, in the bits below the count of its writes.
+    private static final int HAS_SERVED = 1;
+    private static final int HAS_BEEN_TRUSTED = 2;
+    private static final int FLAG_BITS = 2;
+
     private final int self;
     private final NodeClock clock;
     private final Peers peers;
@@ -110,7 +115,8 @@ public final class Epochs implements Peers.Header {
         if (node != self) {
             KnownPeer peer = contacts.of(node);
             packet.i64(own.epoch().nonce()).i64(peer.accepted ? peer.nonce() : Epoch.NO_NONCE);
-            packet.varint(own.durableWrites() << 1 | (hasServed ? 1 : 0));
+            int flags = (hasServed ? HAS_SERVED : 0) | (own.isTrustedInThisEpoch() ? HAS_BEEN_TRUSTED : 0);
+            packet.varint(own.durableWrites() << FLAG_BITS | flags);
         }
     }
 
@@ -119,9 +125,9 @@ public final class Epochs implements Peers.Header {
             return new Origin(self, address, own.epoch().nonce(), own.epoch().nonce());
         }
         Origin origin = new Origin(node, address, packet.i64(), packet.i64());
-        long writesAndFlag = packet.varint();
-        long writes = writesAndFlag >>> 1;
-        boolean senderHasServed = (writesAndFlag & 1) != 0;
+        long writesAndFlags = packet.varint();
+        long writes = writesAndFlags >>> FLAG_BITS;
+        boolean senderHasServed = (writesAndFlags & HAS_SERVED) != 0;
         KnownPeer peer = contacts.of(node);
         if (origin.receiverNonce == own.epoch().nonce()) {
             verdicts.onAccepted(peer, origin);
@@ -130,6 +136,9 @@ public final class Epochs implements Peers.Header {
             peer.writes = Math.max(peer.writes, writes);
             tellClientsOf(peer, peer.history, writes);
             progress.onHeard(node, senderHasServed);
+            if ((writesAndFlags & HAS_BEEN_TRUSTED) != 0) {
+                verifier.onTrusted(peer, peer.history.current().number());
+            }
             if (senderHasServed) {
                 verifier.onServed(peer);
             }
@@ -197,9 +206,6 @@ public final class Epochs implements Peers.Header {
                 if (peer.writesTold > 0) {
                     progress.onStanding(peer.id, peer.isEstablished(), peer.aliveAt);
                 }
-                if (peer.nonce() == origin.senderNonce && origin.receiverNonce == nonce) {
-                    peer.upheldUsAt = Math.max(peer.upheldUsAt, claim.query().clusterTime());
-                }
             }
             case Refusal refusal when refusal.claimant() == nonce -> verdicts.onRefused(peer, origin, refusal);
             case InUse inUse when inUse.claimant() == nonce -> verdicts.onInUse(peer, origin, inUse, rank());
@@ -229,7 +235,7 @@ public final class Epochs implements Peers.Header {
         out.varint(nodes.size());
         for (int node : nodes) {
             Watermark.writeAll(out.varint(node), verifier.watermarksOf(contacts.of(node)));
-            out.varint(verifier.seenAt(node));
+            out.varint(verifier.trustedIn(node));
         }
         return out;
     }
@@ -238,9 +244,9 @@ public final class Epochs implements Peers.Header {
         for (int left = in.count(); left > 0; left--) {
             int node = in.natural();
             List<Watermark> told = Watermark.readAll(in);
-            long seenAt = in.varint();
+            long trustedIn = in.varint();
             if (node != self && admits(origin)) {
-                told.forEach(watermark -> verifier.learn(contacts.of(node), watermark, seenAt));
+                verifier.learn(contacts.of(node), told, trustedIn);
             }
         }
     }
@@ -271,6 +277,9 @@ public final class Epochs implements Peers.Header {
 
     /** Comes before each flush of the store. */
     public void countWrites() {
+        if (!own.isTrustedInThisEpoch() && replicas.isDiskProven()) {
+            own.onTrusted();
+        }
         own.countWrites();
     }
 
@@ -339,7 +348,7 @@ public final class Epochs implements Peers.Header {
                             replicas.areAllLost(),
                             rank(),
                             replicas.isAnyServing(),
-                            own.upheldAt(),
+                            own.trustedIn(),
                             upgrades.upgrade(),
                             verifier.watermarksOf(asker)));
         }
@@ -392,11 +401,5 @@ public final class Epochs implements Peers.Header {
             own.trim();
         }
         progress.onStanding(self, replicas.isDiskProven(), clock.now());
-        if (replicas.isDiskProven()) {
-            own.onUpheld(contacts.allBut(self, replicas.partners()).stream()
-                    .mapToLong(peer -> peer.upheldUsAt)
-                    .min()
-                    .orElse(0));
-        }
     }
 }

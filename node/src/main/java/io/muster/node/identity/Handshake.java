@@ -9,15 +9,15 @@ import java.util.stream.Stream;
 
 /** How one node finds out which process and which folder speak for another. Any message may be lost, late or repeated. */
 sealed interface Handshake {
-    /** Asks for a {@link Claim}. The first time is by the asker's clock, and the second is its cluster time. */
-    record Query(long asker, long askedAt, long clusterTime) implements Handshake {}
+    /** Asks for a {@link Claim}. The time is by the asker's clock. */
+    record Query(long asker, long askedAt) implements Handshake {}
 
     /**
      * What the sender says of its own disk.
      *
      * @param holdsNothing whether each of the sender's replicas, if it has any, is known to have lost data
      * @param isServing whether any of its groups has a primary
-     * @param upheldAt see {@link LocalEpoch#upheldAt}
+     * @param trustedIn see {@link LocalEpoch#trustedIn}
      * @param ofAsker the watermarks that it has of the node that asked
      */
     record Claim(
@@ -26,7 +26,7 @@ sealed interface Handshake {
             boolean holdsNothing,
             Rank rank,
             boolean isServing,
-            long upheldAt,
+            long trustedIn,
             Upgrade upgrade,
             List<Watermark> ofAsker)
             implements Handshake {}
@@ -70,7 +70,7 @@ sealed interface Handshake {
             case Query query -> writeQuery(query, out.u8(0));
             case Claim claim -> {
                 claim.history.write(writeQuery(claim.query, out.u8(1))).bool(claim.holdsNothing);
-                claim.rank.write(out).bool(claim.isServing).varint(claim.upheldAt);
+                claim.rank.write(out).bool(claim.isServing).varint(claim.trustedIn);
                 Watermark.writeAll(claim.upgrade.write(out), claim.ofAsker);
             }
             case Refusal refusal -> out.u8(2).i64(refusal.claimant).bool(refusal.hasSuccessor);
@@ -96,11 +96,11 @@ sealed interface Handshake {
     }
 
     private static ByteWriter writeQuery(Query query, ByteWriter out) {
-        return out.i64(query.asker).varint(query.askedAt).varint(query.clusterTime);
+        return out.i64(query.asker).varint(query.askedAt);
     }
 
     private static Query readQuery(ByteReader in) {
-        return new Query(in.i64(), in.varint(), in.varint());
+        return new Query(in.i64(), in.varint());
     }
 
     static Handshake read(ByteReader in) {

@@ -40,11 +40,8 @@ final class KnownPeer {
 
     boolean hasAcceptedUs;
 
-    /** The cluster time of the latest query that it answered while it accepted this process. */
-    long upheldUsAt;
-
-    /** As of its latest claim. */
-    long upheldAt;
+    /** See {@link LocalEpoch#trustedIn}. */
+    long trustedIn;
 
     /** The process of that node which refuses this folder, if any does. It need not be the accepted one. */
     long refusalBy = Epoch.NO_NONCE;

@@ -13,8 +13,7 @@ final class LocalEpoch {
     private static final int HISTORY_KEY = -100;
     private static final int WRITES_KEY = -101;
     private static final int FIRST_EPOCH_KEY = -105;
-    private static final int UPHELD_KEY = -109;
-    private static final long UPHELD_SAVE_MILLIS = 1000;
+    private static final int TRUSTED_IN_KEY = -112;
     private static final int PAST_EPOCHS_KEPT = 8;
 
     private final Store store;
@@ -22,8 +21,7 @@ final class LocalEpoch {
     private final LongArrayFIFOQueue unsyncedCounts = new LongArrayFIFOQueue();
     private DiskHistory history;
     private long firstEpoch;
-    private long upheldAt;
-    private long savedUpheldAt;
+    private long trustedIn;
     private long begunAtTicket;
     private long countedWrites;
     private long durableWrites;
@@ -41,8 +39,8 @@ final class LocalEpoch {
         }
         byte[] first = contents.records().get(FIRST_EPOCH_KEY);
         firstEpoch = first == null ? 0 : new ByteReader(first).varint();
-        byte[] upheld = contents.records().get(UPHELD_KEY);
-        upheldAt = savedUpheldAt = upheld == null ? 0 : new ByteReader(upheld).varint();
+        byte[] trusted = contents.records().get(TRUSTED_IN_KEY);
+        trustedIn = trusted == null ? 0 : new ByteReader(trusted).varint();
         begin();
     }
 
@@ -72,15 +70,20 @@ final class LocalEpoch {
     }
 
     /**
-     * A cluster time after which the folder was trusted, and accepted by all the nodes that shared its groups. Whatever other
-     * folders of the node had done until then, no group had lost by it.
+     * The number of the last epoch in which the folder was trusted, or 0. Whatever it lacks of lower-numbered epochs, no group
+     * has lost by that.
      */
-    long upheldAt() {
-        return upheldAt;
+    long trustedIn() {
+        return trustedIn;
     }
 
-    void onUpheld(long clusterTime) {
-        upheldAt = Math.max(upheldAt, clusterTime);
+    boolean isTrustedInThisEpoch() {
+        return trustedIn == epoch().number();
+    }
+
+    void onTrusted() {
+        trustedIn = epoch().number();
+        store.saveRecord(TRUSTED_IN_KEY, new ByteWriter().varint(trustedIn).toArray());
     }
 
     boolean isDurable() {
@@ -96,10 +99,6 @@ final class LocalEpoch {
 
     /** Comes before a flush, so that the count shares a sync with the writes that it counts. */
     void countWrites() {
-        if (upheldAt - savedUpheldAt >= UPHELD_SAVE_MILLIS && store.written() != countedWrites) {
-            savedUpheldAt = upheldAt;
-            store.saveRecord(UPHELD_KEY, new ByteWriter().varint(upheldAt).toArray());
-        }
         if (store.written() != countedWrites) {
             countedWrites = store.written() + 1;
             store.saveRecord(

@@ -26,9 +26,6 @@ final class PeerVerifier {
     /** How long the process that spoke for a node may fail to answer before another can take its place. */
     private static final long VACANCY_MILLIS = 1000;
 
-    /** Far more than nodes' cluster times differ by. */
-    private static final long CLOCK_SLACK_MILLIS = 1000;
-
     private static final long ASK_UNRECORDED_EVERY_MILLIS = 500;
     private static final long ASK_UNRECORDED_FOR_MILLIS = 5000;
 
@@ -79,7 +76,7 @@ final class PeerVerifier {
         if (peer.nonce() == history.current().nonce()) {
             peer.rank = askedAt >= peer.aliveAt ? claim.rank() : peer.rank;
             peer.aliveAt = Math.max(peer.aliveAt, askedAt);
-            peer.upheldAt = Math.max(peer.upheldAt, claim.upheldAt());
+            onTrusted(peer, claim.trustedIn());
             recordIfItMatters(peer, claim);
             return;
         }
@@ -108,7 +105,7 @@ final class PeerVerifier {
             upgrades.onAccepting(claim);
             accept(peer, address, history, askedAt);
             peer.rank = claim.rank();
-            peer.upheldAt = claim.upheldAt();
+            onTrusted(peer, claim.trustedIn());
             recordIfItMatters(peer, claim);
         }
     }
@@ -133,12 +130,20 @@ final class PeerVerifier {
         }
     }
 
+    /** The accepted process says that its folder was trusted in the epoch of this number. */
+    void onTrusted(KnownPeer peer, long epoch) {
+        if (epoch > peer.trustedIn) {
+            peer.trustedIn = epoch;
+            watermarks.onTrusted(peer.id, epoch);
+        }
+    }
+
     /** From now on, only the accepted process and those that follow it on its folder can speak for the peer. */
     void record(KnownPeer peer) {
         if (!peer.isRecorded && peer.history != null) {
             peer.isRecorded = true;
             tickets.onAccepting(peer, peer.history);
-            peer.acceptingWrite = watermarks.replace(peer.id, peer.history, clock.clusterTime());
+            peer.acceptingWrite = watermarks.replace(peer.id, peer.history);
             awaitsDisk = true;
         }
     }
@@ -185,19 +190,18 @@ final class PeerVerifier {
         return !isEmptiedVoter
                 && !map.get().hasRemoved(peer.id)
                 && claim.history().current().number() >= firstEpochOf(peer)
-                && (known.stream().allMatch(claim.history()::covers)
-                        || (isOvertaken(seenAt(peer.id), claim.upheldAt())
-                                && !replicas.areVotersTogether(self, peer.id)));
+                && known.stream()
+                        .allMatch(watermark -> claim.history().covers(watermark)
+                                || (watermark.isBefore(claim.trustedIn()) && isBystanderOf(peer)));
     }
 
-    /** A bystander may have met a stray copy, or a later self that never counted. Its groups have since gone on without that. */
-    private static boolean isOvertaken(long seenAt, long upheldAt) {
-        return upheldAt - seenAt > CLOCK_SLACK_MILLIS;
+    /** Such a node may have seen writes that no group counted on. A fellow voter's word is what keeps data safe. */
+    private boolean isBystanderOf(KnownPeer peer) {
+        return !replicas.areVotersTogether(self, peer.id);
     }
 
-    /** The cluster time at which the node's watermarks were last known to move. */
-    long seenAt(int node) {
-        return watermarks.seenAt(node);
+    long trustedIn(int node) {
+        return watermarks.trustedIn(node);
     }
 
     private long firstEpochOf(KnownPeer peer) {
@@ -205,13 +209,22 @@ final class PeerVerifier {
         return member == null ? 0 : member.firstEpoch();
     }
 
-    /** A third node has seen the peer get this far. */
-    void learn(KnownPeer peer, Watermark watermark, long seenAt) {
-        if (peer.history == null || !(peer.history.covers(watermark) || isOvertaken(seenAt, peer.upheldAt))) {
-            dismiss(peer);
-            watermarks.add(peer.id, watermark, seenAt);
-        } else {
-            record(peer); // Its epoch stands in for that watermark.
+    /**
+     * A third node has seen the peer get this far, and knows that it was trusted in that epoch. So a bystander that joins the
+     * peer's group neither keeps nor spreads an earlier watermark, even if it has not met the peer since.
+     */
+    void learn(KnownPeer peer, List<Watermark> told, long trustedIn) {
+        for (Watermark watermark : told) {
+            if (watermark.isBefore(Math.max(peer.trustedIn, trustedIn(peer.id))) || (peer.history != null && peer.history.covers(watermark))) {
+                record(peer); // A later epoch stands in for that watermark.
+            } else {
+                dismiss(peer);
+                watermarks.add(peer.id, watermark);
+            }
+        }
+        if (isBystanderOf(peer)) {
+            watermarks.onTrusted(peer.id, trustedIn);
+            watermarks.dropThoseBeforeTrust(peer.id);
         }
     }
 
@@ -296,7 +309,7 @@ final class PeerVerifier {
             noteProgress(peer);
             peer.history = null;
             peer.accepted = peer.isRecorded = peer.isRecordDurable = peer.hasServed = false;
-            peer.writes = 0;
+            peer.writes = peer.trustedIn = 0;
             peer.rank = null;
             replicas.onPeerReplaced(peer.id);
         }
@@ -304,7 +317,7 @@ final class PeerVerifier {
 
     private void noteProgress(KnownPeer peer) {
         if (peer.history != null && peer.isRecorded && peer.writes > 0) {
-            watermarks.add(peer.id, new Watermark(peer.history.current(), peer.writes), clock.clusterTime());
+            watermarks.add(peer.id, new Watermark(peer.history.current(), peer.writes));
             peer.writes = 0;
         }
     }

@@ -15,13 +15,13 @@ import java.util.function.IntPredicate;
  */
 final class PeerWatermarks {
     private static final int KEY = -102;
-    private static final int TIMES_KEY = -108;
     private static final int SERVED_KEY = -110;
+    private static final int TRUSTED_IN_KEY = -113;
     private static final long PROGRESS_SAVE_MILLIS = 1000;
 
     private final Store store;
     private final Map<Integer, List<Watermark>> byNode;
-    private final Map<Integer, Long> seenAt = new TreeMap<>();
+    private final Map<Integer, Long> trustedIn = new TreeMap<>();
     private final Map<Integer, Epoch> lastToServe = new TreeMap<>();
     private long savedTicket;
     private long nextProgressSaveAt;
@@ -30,8 +30,8 @@ final class PeerWatermarks {
     PeerWatermarks(Store store, Store.Contents contents) {
         this.store = store;
         byNode = savedIn(contents.records());
-        for (var in = new ByteReader(contents.records().getOrDefault(TIMES_KEY, new byte[0])); in.hasMore(); ) {
-            seenAt.put(in.natural(), in.varint());
+        for (var in = new ByteReader(contents.records().getOrDefault(TRUSTED_IN_KEY, new byte[0])); in.hasMore(); ) {
+            trustedIn.put(in.natural(), in.varint());
         }
         for (var in = new ByteReader(contents.records().getOrDefault(SERVED_KEY, new byte[0])); in.hasMore(); ) {
             lastToServe.put(in.natural(), Epoch.read(in));
@@ -67,8 +67,28 @@ final class PeerWatermarks {
         save();
     }
 
-    long seenAt(int node) {
-        return seenAt.getOrDefault(node, 0L);
+    /** See {@link LocalEpoch#trustedIn}. It is never past the last watermark, which stands in for those before it. */
+    long trustedIn(int node) {
+        long last = of(node).stream().mapToLong(known -> known.epoch().number()).max().orElse(0);
+        return Math.min(last, trustedIn.getOrDefault(node, 0L));
+    }
+
+    void onTrusted(int node, long epoch) {
+        if (epoch > trustedIn.getOrDefault(node, 0L)) {
+            trustedIn.put(node, epoch);
+            ByteWriter out = new ByteWriter();
+            trustedIn.forEach((peer, number) -> out.varint(peer).varint(number));
+            store.saveRecord(TRUSTED_IN_KEY, out.toArray());
+        }
+    }
+
+    void dropThoseBeforeTrust(int node) {
+        long epoch = trustedIn(node);
+        List<Watermark> kept = of(node).stream().filter(known -> !known.isBefore(epoch)).toList();
+        if (kept.size() < of(node).size()) {
+            byNode.put(node, kept);
+            save();
+        }
     }
 
     void onServed(int node, Epoch epoch) {
@@ -83,12 +103,11 @@ final class PeerWatermarks {
     }
 
     /** The node's present epoch answers for all earlier ones. Returns the store's ticket for that being durable. */
-    long replace(int node, DiskHistory history, long clusterTime) {
+    long replace(int node, DiskHistory history) {
         Epoch epoch = history.current();
         if (lacksRunThatServed(node, history)) {
             lastToServe.remove(node);
         }
-        seenAt.merge(node, clusterTime, Math::max);
         List<Watermark> same =
                 of(node).stream().filter(known -> known.epoch().equals(epoch)).toList();
         if (same.isEmpty() || same.size() < of(node).size()) {
@@ -99,13 +118,12 @@ final class PeerWatermarks {
     }
 
     /** A new epoch is written at once, ahead of whatever relies on it. Progress within one can wait. */
-    void add(int node, Watermark watermark, long clusterTime) {
+    void add(int node, Watermark watermark) {
         List<Watermark> all = new ArrayList<>(of(node));
         if (all.stream().noneMatch(known -> known.reaches(watermark))) {
             boolean isProgress = all.removeIf(watermark::reaches);
             all.add(watermark);
             byNode.put(node, all);
-            seenAt.merge(node, clusterTime, Math::max);
             hasUnsavedProgress = true;
             if (!isProgress) {
                 save();
@@ -120,6 +138,7 @@ final class PeerWatermarks {
             nextProgressSaveAt = now + PROGRESS_SAVE_MILLIS;
             byNode.keySet().removeIf(isGoneForGood::test);
             lastToServe.keySet().removeIf(isGoneForGood::test);
+            trustedIn.keySet().removeIf(isGoneForGood::test);
             save();
         }
     }
@@ -128,9 +147,6 @@ final class PeerWatermarks {
         ByteWriter out = new ByteWriter();
         byNode.forEach((node, watermarks) -> Watermark.writeAll(out.varint(node), watermarks));
         store.saveRecord(KEY, out.toArray());
-        ByteWriter times = new ByteWriter();
-        byNode.keySet().forEach(node -> times.varint(node).varint(seenAt(node)));
-        store.saveRecord(TIMES_KEY, times.toArray());
         ByteWriter served = new ByteWriter();
         lastToServe.forEach((node, epoch) -> epoch.write(served.varint(node)));
         store.saveRecord(SERVED_KEY, served.toArray());

@@ -118,7 +118,6 @@ final class Verdicts {
         for (KnownPeer peer : contacts.all()) {
             peer.refusalBy = Epoch.NO_NONCE;
             peer.hasAcceptedUs = false;
-            peer.upheldUsAt = 0;
         }
         recognised = false;
         publish();

@@ -11,6 +11,10 @@ record Watermark(Epoch epoch, long writes) {
         return epoch.equals(other.epoch) && writes >= other.writes;
     }
 
+    boolean isBefore(long epochNumber) {
+        return epoch.number() < epochNumber;
+    }
+
     void write(ByteWriter out) {
         epoch.write(out).varint(writes);
     }

@@ -21,7 +21,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fourth node, which shares no group with the others, has accepted a folder that was left behind. */
 class BystanderStoriesTest extends Story {
@@ -124,7 +123,6 @@ class BystanderStoriesTest extends Story {
 
     /** Seed 401022098. */
     @Test
-    @ExpectedToFail("B has yet to note that all its partners accept it, so the bystander's refusal stands")
     void norIfAnotherDiskIsLostAsSoonAsTheClusterIsHealthy() {
         goBackOverWritesThatOnlyTheBystanderSaw();
 
@@ -152,7 +150,6 @@ class BystanderStoriesTest extends Story {
 
     /** Seed 401019285. */
     @Test
-    @ExpectedToFail("B has yet to note that all its partners accept it, so the bystander's refusal stands")
     void norIfANodeDiesJustThenAndTheBystanderTakesItsPlace() {
         goBackOverWritesThatOnlyTheBystanderSaw();
 
@@ -165,6 +162,18 @@ class BystanderStoriesTest extends Story {
         world.runFor(5 * SECOND);
 
         replaceADeadNodeByTheBystander();
+    }
+
+    @Test
+    void norIfTheBystanderBecomesAVoterBeforeItHasMetTheFolderAgain() {
+        goBackOverWritesThatOnlyTheBystanderSaw(() -> strangers = network.drop(between(bystander, b)));
+        cluster.operator().drain(c);
+        within(MINUTE, () -> !c.isMember());
+
+        a.crash();
+        strangers.heal();
+
+        assertReturns(clientOnlyOf(bystander).call(ADD), 4);
     }
 
     private void replaceADeadNodeByTheBystander() {
@@ -219,6 +228,10 @@ class BystanderStoriesTest extends Story {
     }
 
     private void goBackOverWritesThatOnlyTheBystanderSaw() {
+        goBackOverWritesThatOnlyTheBystanderSaw(() -> {});
+    }
+
+    private void goBackOverWritesThatOnlyTheBystanderSaw(Runnable beforeTheStart) {
         add(3);
         MemoryDisk.Copy snapshot = b.drive().disk().copy();
         Cut unheard = network.drop(oneWay(b, a).or(oneWay(b, c)));
@@ -229,6 +242,7 @@ class BystanderStoriesTest extends Story {
         b.cutPower();
         b.drive().disk().restoreSnapshot(snapshot);
         unheard.heal();
+        beforeTheStart.run();
         b.start();
         untilHealthy();
         assertThat(cluster.newestMap().member(b.id()).firstEpoch()).isZero();

@@ -1,5 +1,6 @@
 package io.muster.simulation.scenario;
 
+import io.muster.placement.map.ReplicaReport;
 import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.cluster.SimulatedNetwork.between;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
@@ -334,6 +335,29 @@ class IdentityStoriesTest extends Story {
         node.execute(() -> node.node().trustDisk(Set.of(c.id()))); // The command cannot tell until the two have met.
         assertNoAnswerFor(10 * SECOND, send(GET));
         assertThat(cluster.health().whyNotTrustDisk(b.id())).contains("lacks writes");
+    }
+
+    @Test
+    void aVoterThatWasDownStillRefusesAnOldCopyThatHasBeenTrustedSince() {
+        MemoryDisk.Copy old = b.drive().disk().copy();
+        Cut unseen = network.drop(around(c));
+        add(3);
+        world.runFor(2 * SECOND);
+        Stream.of(a, b).forEach(Machine::crash);
+        b.drive().disk().restoreSnapshot(old);
+        b.drive().disk().clearMark();
+        unseen.heal();
+        cluster.forgetReplicas();
+        b.start();
+        world.runFor(5 * SECOND);
+        assertThat(cluster.operator().trustDisk(b)).isTrue();
+        within(10 * SECOND, () -> b.replicas().stream().noneMatch(ReplicaReport::recovering));
+        c.crash();
+
+        a.start();
+
+        within(10 * SECOND, () -> a.running() != null);
+        assertNoAnswerFor(10 * SECOND, clientOnlyOf(a).call(GET));
     }
 
     @Test
