@@ -35,8 +35,9 @@ sealed interface Handshake {
      * The claimant's folder lacks writes that the sender knows of, so the sender will not accept it as it is.
      *
      * @param hasSuccessor whether it lacks a whole run that has served
+     * @param isByTrusted whether the sender has a trusted replica. If not, its own folder may be the wrong one.
      */
-    record Refusal(long claimant, boolean hasSuccessor) implements Handshake {}
+    record Refusal(long claimant, boolean hasSuccessor, boolean isByTrusted) implements Handshake {}
 
     /** The sender has been refused, and asks these groups whether it may start over. The time is by its clock. */
     record RejoinRequest(long askedAt, long mapVersion, List<Integer> groups) implements Handshake {}
@@ -73,7 +74,8 @@ sealed interface Handshake {
                 claim.rank.write(out).bool(claim.isServing).varint(claim.trustedIn);
                 Watermark.writeAll(claim.upgrade.write(out), claim.ofAsker);
             }
-            case Refusal refusal -> out.u8(2).i64(refusal.claimant).bool(refusal.hasSuccessor);
+            case Refusal refusal ->
+                out.u8(2).i64(refusal.claimant).bool(refusal.hasSuccessor).bool(refusal.isByTrusted);
             case InUse inUse ->
                 inUse.incumbent.write(out.u8(3).i64(inUse.claimant)).text(inUse.address);
             case Search search -> out.u8(4).varint(search.node);
@@ -117,7 +119,7 @@ sealed interface Handshake {
                         in.varint(),
                         Upgrade.read(in),
                         Watermark.readAll(in));
-            case 2 -> new Refusal(in.i64(), in.bool());
+            case 2 -> new Refusal(in.i64(), in.bool(), in.bool());
             case 3 -> new InUse(in.i64(), Rank.read(in), in.text());
             case 4 -> new Search(in.natural());
             case 5 -> new Sighting(in.natural(), in.text());

@@ -52,6 +52,8 @@ final class KnownPeer {
     /** Whether it refuses this folder for lacking a whole run that has served. */
     boolean knowsOfSuccessor;
 
+    boolean wasTrustedAtRefusal;
+
     long queriedAt;
 
     @Nullable

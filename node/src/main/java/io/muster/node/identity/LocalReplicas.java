@@ -12,6 +12,8 @@ public interface LocalReplicas {
 
     boolean areAllTrusted();
 
+    boolean isAnyTrusted();
+
     /** Whether some replica knows of a primary. */
     boolean isAnyServing();
 
@@ -31,7 +33,7 @@ public interface LocalReplicas {
     /** What the replicas of these groups say to that node's starting over. One that has no state says nothing. */
     List<GroupVote> votesOnRefilling(int node, List<Integer> groups);
 
-    /** Says what the node's peers, and its own files, make of its folder. A partner's refusal ends all trust. */
+    /** Says what the node's peers, and its own files, make of its folder. A trusted partner's refusal ends all trust. */
     void useEvidence(FolderEvidence evidence);
 
     void onPeerReplaced(int node);

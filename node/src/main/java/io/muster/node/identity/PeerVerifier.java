@@ -89,7 +89,10 @@ final class PeerVerifier {
             contacts.send(
                     peer,
                     address,
-                    new Refusal(history.current().nonce(), watermarks.lacksRunThatServed(peer.id, history)));
+                    new Refusal(
+                            history.current().nonce(),
+                            watermarks.lacksRunThatServed(peer.id, history),
+                            replicas.isAnyTrusted()));
         }
         // A start-over has had its vote, in which a majority heard no other process.
         boolean isInPlace = address.equals(contacts.addressOf(peer))
@@ -215,7 +218,8 @@ final class PeerVerifier {
      */
     void learn(KnownPeer peer, List<Watermark> told, long trustedIn) {
         for (Watermark watermark : told) {
-            if (watermark.isBefore(Math.max(peer.trustedIn, trustedIn(peer.id))) || (peer.history != null && peer.history.covers(watermark))) {
+            if (watermark.isBefore(Math.max(peer.trustedIn, trustedIn(peer.id)))
+                    || (peer.history != null && peer.history.covers(watermark))) {
                 record(peer); // A later epoch stands in for that watermark.
             } else {
                 dismiss(peer);

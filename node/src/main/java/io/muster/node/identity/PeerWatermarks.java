@@ -69,7 +69,10 @@ final class PeerWatermarks {
 
     /** See {@link LocalEpoch#trustedIn}. It is never past the last watermark, which stands in for those before it. */
     long trustedIn(int node) {
-        long last = of(node).stream().mapToLong(known -> known.epoch().number()).max().orElse(0);
+        long last = of(node).stream()
+                .mapToLong(known -> known.epoch().number())
+                .max()
+                .orElse(0);
         return Math.min(last, trustedIn.getOrDefault(node, 0L));
     }
 
@@ -84,7 +87,8 @@ final class PeerWatermarks {
 
     void dropThoseBeforeTrust(int node) {
         long epoch = trustedIn(node);
-        List<Watermark> kept = of(node).stream().filter(known -> !known.isBefore(epoch)).toList();
+        List<Watermark> kept =
+                of(node).stream().filter(known -> !known.isBefore(epoch)).toList();
         if (kept.size() < of(node).size()) {
             byNode.put(node, kept);
             save();

@@ -85,6 +85,7 @@ final class Verdicts {
         peer.refusalBy = origin.senderNonce();
         peer.refusalFrom = origin.address();
         peer.knowsOfSuccessor = refusal.hasSuccessor();
+        peer.wasTrustedAtRefusal = refusal.isByTrusted();
         publish();
     }
 
@@ -176,7 +177,9 @@ final class Verdicts {
         Set<Integer> partners = refusers.isEmpty() ? Set.of() : replicas.partners();
         replicas.useEvidence(new FolderEvidence(
                 !refusers.isEmpty(),
-                refusers.stream().anyMatch(peer -> peer.knowsOfSuccessor || partners.contains(peer.id)),
+                refusers.stream()
+                        .anyMatch(peer ->
+                                peer.knowsOfSuccessor || (peer.wasTrustedAtRefusal && partners.contains(peer.id))),
                 hasRunBefore && clock.now() - startedAt < LISTENING_MILLIS,
                 files.isCopy(),
                 hasRunBefore && files.wasRecorded()));

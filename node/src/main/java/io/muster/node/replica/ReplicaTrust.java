@@ -57,7 +57,7 @@ public final class ReplicaTrust implements LocalReplicas {
         }
     }
 
-    /** A partner that refuses the folder may have shared calls with a later one, and nobody else's word outweighs that. */
+    /** A trusted partner that refuses the folder may have shared calls with a later one, and nobody else's word outweighs that. */
     boolean isSuspended() {
         return suspended || evidence.isRefusedByPartner();
     }
@@ -136,7 +136,8 @@ public final class ReplicaTrust implements LocalReplicas {
         return replicas().noneMatch(Replica::isRecovering);
     }
 
-    private boolean isAnyTrusted() {
+    @Override
+    public boolean isAnyTrusted() {
         return !replicas().allMatch(Replica::isRecovering);
     }
 

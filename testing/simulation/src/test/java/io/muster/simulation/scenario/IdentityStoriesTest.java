@@ -1,6 +1,5 @@
 package io.muster.simulation.scenario;
 
-import io.muster.placement.map.ReplicaReport;
 import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.cluster.SimulatedNetwork.between;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
@@ -9,6 +8,7 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.replica.GroupReplica;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.ByteReader;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;

@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** B and C meet on wrong folders while A runs on. Then B gets its current folder back. */
 class TwoWrongFoldersTest extends Story {
@@ -42,7 +41,6 @@ class TwoWrongFoldersTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("Its refusal looks like that of a sound partner, and takes the current folder's mark")
     void norOneThatCannotKnowThatItIsOld() {
         mendOneBesideACopyThatIsCutOffForAWhile();
 
@@ -50,10 +48,13 @@ class TwoWrongFoldersTest extends Story {
     }
 
     @Test
-    void butTrustDiskMendsThat() {
-        mendOneBesideACopyThatIsCutOffForAWhile();
+    void norOneThatNeverHearsFromTheThirdNode() {
+        meetOnWrongFolders(takeCopies());
+        network.drop(between(a, c));
+        restart(c);
+        b.start();
+        world.runFor(5 * SECOND);
 
-        assertThat(cluster.operator().trustDisk(b)).isTrue();
         assertReturns(clientOnlyOf(a).call(GET), 3);
     }
 
