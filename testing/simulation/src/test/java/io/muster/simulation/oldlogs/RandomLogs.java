@@ -1,5 +1,6 @@
 package io.muster.simulation.oldlogs;
 
+import io.muster.protocol.ByteReader;
 import io.muster.node.entry.Commands;
 import io.muster.protocol.ByteWriter;
 import io.muster.simulation.oldlogs.RandomOperations.Operation;
@@ -26,8 +27,13 @@ final class RandomLogs {
     private static final int LOGGED = 8;
     private static final int WITHDRAW = 16;
     private static final int POSITIONAL_OF_FORMAT_2 = 32;
+    private static final int NONCE = 64;
+    private static final int PLACE = 128;
     private static final int NAMED = 33;
     private static final int POSITIONAL = 34;
+
+    /** What a copy of format 4 may ask for: nothing, a withdrawal, a longer limit or a lapse. */
+    private static final int[] OF_COPIES = {0, 0, WITHDRAW, WITHDRAW, LOGGED, WITHDRAW | LOGGED};
 
     @SuppressWarnings("ArrayRecordComponent")
     private record Call(Operation operation, byte[] bytes) {}
@@ -39,6 +45,7 @@ final class RandomLogs {
     private final List<String> objectByTag = new ArrayList<>();
     private final Map<String, Long> counts = new HashMap<>();
     private ReleasedGroups groups;
+    private RandomWorkers workers;
     private long time;
 
     private RandomLogs(Release release, long seed) {
@@ -49,12 +56,23 @@ final class RandomLogs {
 
     /** One cluster's history, and then that of a cluster into which it was restored. */
     static List<History> record(Release release, long seed, int entries) {
+        return record(new RandomLogs(release, seed), Long.toString(seed), entries);
+    }
+
+    /** The same, of few objects that make their callers wait, and of named workers that are run again and again. */
+    static List<History> recordWaitsAndReruns(Release release, long seed, int entries) {
         RandomLogs logs = new RandomLogs(release, seed);
-        History first = logs.found("random-" + seed);
+        logs.operations.keepToWaits();
+        logs.workers = new RandomWorkers(logs.random, logs.operations);
+        return record(logs, "waits-" + seed, entries);
+    }
+
+    private static List<History> record(RandomLogs logs, String name, int entries) {
+        History first = logs.found("random-" + name);
         logs.logAlone(RandomOperations.range(0, "deploy", 1L, new byte[] {1}, deployedTypes()));
         logs.run(entries, true);
         List<byte[]> pieces = logs.groups.piecesOfBackup();
-        History restored = logs.found("restored-" + seed);
+        History restored = logs.found("restored-" + name);
         logs.restore(pieces);
         logs.run(entries / 5, true);
         return List.of(first, restored);
@@ -136,12 +154,8 @@ final class RandomLogs {
                 operations.beginEra();
             }
             if (splits && entry == entries * 3 / 4) {
-                groups.apply(
-                        0,
-                        new ByteWriter()
-                                .u8(Commands.SPLIT)
-                                .varint(Slots.COUNT / 2)
-                                .toArray());
+                ByteWriter split = new ByteWriter().u8(Commands.SPLIT).varint(Slots.COUNT / 2);
+                groups.apply(0, (release.format < 4 ? split : split.u8(release.format)).toArray());
             }
             if (entry % ENTRIES_PER_SNAPSHOT == 0 || entry == entries) {
                 groups.ids().forEach(groups::snapshot);
@@ -152,10 +166,13 @@ final class RandomLogs {
     private Call draw() {
         long namespace = random.nextInt(8) == 0 ? 2 : 0;
         int draw = random.nextInt(100);
-        if (draw < 8 && !calls.isEmpty()) {
+        if ((draw < 8 || (workers != null && draw >= 88)) && !calls.isEmpty()) {
             Call earlier =
                     calls.get(calls.size() - 1 - random.nextInt(Math.min(calls.size(), 1 << random.nextInt(11))));
             byte[] copy = earlier.bytes.clone();
+            if (release.format >= 4) {
+                return new Call(earlier.operation, alteredCopy(copy));
+            }
             copy[0] |= (byte) (release.format > 1 && draw < 3 ? WITHDRAW | RETRY : RETRY);
             return new Call(earlier.operation, copy);
         }
@@ -164,10 +181,38 @@ final class RandomLogs {
                     operations.ofNode(Slots.ofName("{k}"), namespace, slot -> groups.nextNumber(groups.ownerOf(slot))),
                     namespace);
         }
+        if (workers != null && draw < 18) {
+            return unrecorded(workers.fenceOrFloor(), 0);
+        }
+        if (workers != null && draw < 55) {
+            ByteWriter out = new ByteWriter();
+            Operation operation = workers.writeNext(out);
+            calls.add(new Call(operation, out.toArray()));
+            return calls.getLast();
+        }
         Operation operation = operations.next();
         calls.add(new Call(
-                operation, header(operation, namespace).raw(operation.bytes()).toArray()));
+                operation, withAttempt(header(operation, namespace)).raw(operation.bytes()).toArray()));
         return calls.getLast();
+    }
+
+    private byte[] alteredCopy(byte[] call) {
+        ByteReader in = new ByteReader(call);
+        ByteWriter out = new ByteWriter().u8(in.u8() | RETRY | OF_COPIES[random.nextInt(OF_COPIES.length)]);
+        out.varint(in.varint());
+        long limit = in.varint();
+        out.varint(random.nextInt(4) > 0 ? limit : random.nextInt(2) * 5000L + 1);
+        return out.raw(call, in.position(), in.remaining()).toArray();
+    }
+
+    private ByteWriter withAttempt(ByteWriter header) {
+        if (release.format < 4 || random.nextInt(4) == 0) {
+            return header;
+        }
+        int kind = header.array()[0];
+        boolean hasPlace = (kind == STEP || kind == NAMED) && random.nextBoolean();
+        header.array()[0] |= (byte) (hasPlace ? NONCE | PLACE : NONCE);
+        return (hasPlace ? header.i64(random.nextInt(1, 4)) : header).i32(random.nextInt(3) << 20);
     }
 
     private static Call unrecorded(Operation operation, long namespace) {
@@ -186,7 +231,7 @@ final class RandomLogs {
             case 0 -> STEP;
             case 1 -> release.format == 1 ? NAMED_OF_FORMAT_1 : NAMED;
             case 2, 3 ->
-                List.of(NAMED_OF_FORMAT_1, POSITIONAL_OF_FORMAT_2, POSITIONAL).get(release.format - 1);
+                List.of(NAMED_OF_FORMAT_1, POSITIONAL_OF_FORMAT_2, POSITIONAL).get(Math.min(release.format, 3) - 1);
             default -> GENERATED;
         };
         long waitLimit = random.nextInt(3) == 0 ? random.nextInt(3000) : -1;
@@ -237,8 +282,13 @@ final class RandomLogs {
             out.u8(release.format)
                     .varint(ceiling)
                     .signed(forData)
-                    .signed(forData + 1500)
-                    .bool(false);
+                    .signed(forData + 1500);
+            if (release.format >= 4 && isShort && random.nextInt(3) == 0) {
+                // With a capacity and an excess, and now and then a low disk.
+                out.u8(random.nextInt(6, 8)).varint(100_000).varint(random.nextInt(1, 50_000));
+            } else {
+                out.u8(0);
+            }
         }
         for (Call call : some) {
             Object view = Release.call(release.make("CallView"), "wrap", call.bytes, 0, call.bytes.length);

@@ -48,6 +48,16 @@ final class RandomOperations {
                     + " applied few ? key, settle few few, renew few tasks, release few, fail few few key, await count",
             "turn: add, take, get");
 
+    private static final List<String> WAITS = List.of(
+            "queue: put few, put few, put key, size, take, take, take, poll, peek",
+            "semaphore: init three, available, acquire few ? millis, acquire few millis, reacquire $0 few ? millis,"
+                    + " release $0, release $0, renew $0 millis",
+            "semaphore: init three, acquire few millis, release $0 worker, reacquire worker attempt $0 few millis",
+            "turn: add, take, take, get",
+            "counter: get, get, get, add few",
+            "value: get, get, await, set few, delete",
+            "barrier: await parties, await parties party round, await-round round, status");
+
     private static final List<String> COMMANDS = List.of(
             "GET k",
             "MGET k k",
@@ -101,6 +111,7 @@ final class RandomOperations {
     private long[] quoted = {};
     private int shape;
     private long era;
+    private boolean onlyWaits;
 
     RandomOperations(Random random, int format) {
         this.random = random;
@@ -120,22 +131,26 @@ final class RandomOperations {
         era++;
     }
 
+    void keepToWaits() {
+        onlyWaits = true;
+    }
+
     Operation next() {
         int draw = random.nextInt(100);
-        if (draw < 12) {
-            return draw < 3 && format == 3 ? wave() : operation("@redis", "{k}0", "run", script(new ByteWriter()));
+        if (draw < 12 && !onlyWaits) {
+            return draw < 3 && format >= 3 ? wave() : operation("@redis", "{k}0", "run", script(new ByteWriter()));
         }
         return method();
     }
 
     private Operation method() {
-        String[] line = pick(METHODS).split(": ", -1);
+        String[] line = pick(onlyWaits ? WAITS : METHODS).split(": ", -1);
         String type = line[0];
         String[] words = (random.nextInt(40) == 0 ? "delete" : pick(List.of(line[1].split(", ", -1)))).split(" ", -1);
         if (words[0].equals("abort") && random.nextInt(6) > 0) {
             return method();
         }
-        String name = random.nextInt(25) == 0 ? redisKey() : type + random.nextInt(2) + "-" + era;
+        String name = random.nextInt(25) == 0 ? redisKey() : nameOf(type, random.nextInt(2));
         List<long[]> known = results.getOrDefault(name, List.of(new long[0]));
         quoted = known.get(known.size() - 1 - random.nextInt(Math.min(3, known.size())));
         shape = type.equals("allreduce") ? Math.floorMod(name.hashCode(), 8) : random.nextInt(12);
@@ -149,6 +164,10 @@ final class RandomOperations {
             spoil(arguments);
         }
         return operation(type, name, words[0], encode(arguments));
+    }
+
+    String nameOf(String type, int number) {
+        return type + number + "-" + era;
     }
 
     private void spoil(List<Object> arguments) {
@@ -166,6 +185,8 @@ final class RandomOperations {
         return switch (kind) {
             case "few" -> (long) random.nextInt(1, 4);
             case "three" -> 3L;
+            case "worker" -> "rerun" + random.nextInt(3);
+            case "attempt" -> (long) random.nextInt(40) << 20;
             case "count" -> 6L;
             case "many" -> (long) random.nextInt(1000);
             case "long" -> anyLong();
@@ -341,6 +362,10 @@ final class RandomOperations {
 
     static Operation range(int slot, String method, Object... arguments) {
         return operation("$range", Integer.toString(slot), method, encode(Arrays.asList(arguments)));
+    }
+
+    static Operation call(String type, String name, String method, Object... arguments) {
+        return operation(type, name, method, encode(Arrays.asList(arguments)));
     }
 
     private static Operation operation(String type, String name, String method, ByteWriter arguments) {

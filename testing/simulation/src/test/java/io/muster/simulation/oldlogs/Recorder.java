@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * Makes a recording for {@link OldLogsTest}. Its arguments are the file to write, the number of random logs, the seeds
- * for the release's simulator with commas between them, and a built checkout of each release up to the one to record.
+ * for the release's simulator with commas between them, and built checkouts: any earlier releases, then the one to record.
  */
 final class Recorder {
     private static final int RANDOM_ENTRIES = 2500;
@@ -22,13 +22,16 @@ final class Recorder {
             try (Stream<Path> files = Files.list(Path.of(checkout, "cli/target/run"))) {
                 List<Path> jars =
                         files.filter(file -> file.toString().endsWith(".jar")).toList();
-                releases.add(new Release(releases.size() + 1, jars));
+                releases.add(new Release(jars));
             }
         }
         Release release = releases.removeLast();
         List<History> histories = new ArrayList<>();
         for (int seed = 1; seed <= Integer.parseInt(arguments[1]); seed++) {
             histories.addAll(RandomLogs.record(release, seed, RANDOM_ENTRIES));
+            if (release.format >= 4) {
+                histories.addAll(RandomLogs.recordWaitsAndReruns(release, seed, RANDOM_ENTRIES * 2));
+            }
             for (Release earlier : releases) {
                 histories.add(RandomLogs.recordUpgrade(earlier, release, -seed, RANDOM_ENTRIES / 4));
             }

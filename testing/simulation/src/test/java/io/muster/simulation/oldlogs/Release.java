@@ -32,11 +32,10 @@ final class Release extends URLClassLoader {
     final int format;
     private final List<String> classNames = new ArrayList<>();
 
-    Release(int format, List<Path> jars) throws IOException {
+    Release(List<Path> jars) throws IOException {
         super(
                 jars.stream().map(jar -> Failable.get(jar.toUri()::toURL)).toArray(URL[]::new),
                 ClassLoader.getPlatformClassLoader());
-        this.format = format;
         for (Path jar : jars) {
             try (JarFile file = new JarFile(jar.toFile())) {
                 file.stream()
@@ -46,6 +45,7 @@ final class Release extends URLClassLoader {
                                 classNames.add(name.replace(".class", "").replace('/', '.')));
             }
         }
+        format = (int) Failable.get(() -> FieldUtils.readStaticField(type("protocol\\.Frames"), "VERSION"));
     }
 
     Class<?> type(String name) {
@@ -61,12 +61,12 @@ final class Release extends URLClassLoader {
 
     Object make(String type, Object... arguments) {
         return Failable.get(() -> {
-            if (arguments.length > 0) {
+            var constructors = type(type).getDeclaredConstructors();
+            if (constructors.length > 1) {
                 return ConstructorUtils.invokeConstructor(type(type), arguments);
             }
-            var constructor = type(type).getDeclaredConstructor();
-            constructor.setAccessible(true);
-            return constructor.newInstance();
+            constructors[0].setAccessible(true);
+            return constructors[0].newInstance(arguments);
         });
     }
 

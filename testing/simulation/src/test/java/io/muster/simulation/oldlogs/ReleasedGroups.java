@@ -1,5 +1,6 @@
 package io.muster.simulation.oldlogs;
 
+import java.util.function.BooleanSupplier;
 import static io.muster.simulation.oldlogs.Release.call;
 import static io.muster.simulation.oldlogs.Release.field;
 
@@ -32,7 +33,7 @@ final class ReleasedGroups {
         history = new History(name, release.format, forgetAfterMillis, new ArrayList<>());
         List<Object> types = new ArrayList<>((List<?>) release.callStatic("BuiltInTypes", "all"));
         types.addAll((List<?>) release.callStatic("SystemTypes", "all"));
-        Function<byte[], Object> loader = _ -> release.make("TurnProgram");
+        Function<byte[], Object> loader = _ -> release.format < 4 ? release.make("TurnProgram") : release.make("TurnProgram", (BooleanSupplier) () -> true);
         factory = release.make(
                 "GroupStates",
                 types,
@@ -83,7 +84,13 @@ final class ReleasedGroups {
         } else if (entry.kind() == Commands.LEGACY_OUTCOMES) {
             Object body = release.make("ByteReader", bytes, 1, bytes.length - 1);
             call(state, release.format < 3 ? "applyRounds" : "applyOutcomes", body, replies);
+        } else if (entry.kind() == Commands.OUTCOMES) {
+            followMark(state, bytes[1]);
+            call(state, "applyOutcomes", release.make("ByteReader", bytes, 2, bytes.length - 2), replies);
         } else if (splitAt > group && splitAt < (int) call(state, "end")) {
+            if (release.format >= 4) {
+                followMark(state, Commands.Split.read(entry).rules().version());
+            }
             states.put(splitAt, call(state, "splitOff", splitAt));
         } else {
             return;
@@ -94,6 +101,10 @@ final class ReleasedGroups {
         if (splitAt > 0) {
             snapshot(splitAt);
         }
+    }
+
+    private void followMark(Object state, int mark) {
+        call(state, "follow", release.callStatic("LogRules", "of", mark, 0));
     }
 
     /** Has the group run its deployed types' calls, as its primary would. */
@@ -108,9 +119,10 @@ final class ReleasedGroups {
                         release.make("state(\\.core)?\\.Room", charged(group) + roomBytes, roomBytes, roomBytes, false),
                         (Runnable) () -> {});
         if (outcomes instanceof byte[] bytes) {
-            apply(
-                    group,
-                    new ByteWriter().u8(Commands.LEGACY_OUTCOMES).raw(bytes).toArray());
+            ByteWriter out = release.format < 4
+                    ? new ByteWriter().u8(Commands.LEGACY_OUTCOMES)
+                    : new ByteWriter().u8(Commands.OUTCOMES).u8(release.format);
+            apply(group, out.raw(bytes).toArray());
         }
     }
 
@@ -136,14 +148,20 @@ final class ReleasedGroups {
         List<byte[]> pieces = new ArrayList<>();
         List<Object> unpackers = new ArrayList<>();
         Object sink =
-                release.implement("Unpacker\\$Sink", (_, given) -> pieces.add((byte[]) call(given[2], "toArray")));
+                release.implement("Unpacker\\$Sink", (method, given) -> method.equals("accept") && pieces.add((byte[]) call(given[2], "toArray")));
+        Object numbers = release.format < 4 ? null : release.make("Unpacker\\$Numbers");
         for (int group : ids()) {
-            Object unpacker =
-                    release.format == 1 ? release.make("Unpacker", sink) : release.make("Unpacker", sink, spill());
+            Object unpacker = switch (release.format) {
+                case 1 -> release.make("Unpacker", sink);
+                case 2, 3 -> release.make("Unpacker", sink, spill());
+                default -> release.make("Unpacker", sink, spill(), numbers);
+            };
             snapshot(group).forEach(chunk -> call(unpacker, "add", (Object) chunk));
             unpackers.add(unpacker);
         }
-        if (release.format > 1) {
+        if (release.format >= 4) {
+            release.callStatic("Unpacker", "finish", unpackers);
+        } else if (release.format > 1) {
             unpackers.forEach(unpacker -> call(unpacker, "finish"));
         }
         return pieces;
