@@ -2,12 +2,17 @@ package io.muster.storage;
 
 import java.util.Map;
 
-/** The record that names the format of the last earlier release that ran on a folder. The store keeps it by itself. */
+/**
+ * The record that names the format of the last release before 0.4.0 that ran on a folder. Later releases replay old entries
+ * just as that one did, so they leave it alone. The store keeps it by itself.
+ */
 public final class UpgradedFrom {
     public static final int KEY = -120;
 
     /** For a folder on which none has run. */
     public static final int NONE = 0;
+
+    private static final int FIRST_EXACT_FORMAT = 4;
 
     private UpgradedFrom() {}
 
@@ -17,6 +22,8 @@ public final class UpgradedFrom {
     }
 
     public static void note(int format, Map<Integer, byte[]> records) {
-        records.put(KEY, new byte[] {(byte) format});
+        if (format < FIRST_EXACT_FORMAT) {
+            records.put(KEY, new byte[] {(byte) format});
+        }
     }
 }

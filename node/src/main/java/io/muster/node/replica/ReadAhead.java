@@ -92,7 +92,9 @@ final class ReadAhead {
             Entry entry = group.replica.log().entryAt(++readIndex);
             shown.read(entry, calls);
             // A start must get past each split, to find the child's state.
-            if (entry.kind() == Commands.SPLIT || Commands.hasCallsUnder(LogRules.CURRENT, entry)) {
+            if (entry.kind() == Commands.SPLIT
+                    || Commands.hasCallsUnder(LogRules.VERSION_4, entry)
+                    || Commands.hasCallsUnder(LogRules.CURRENT, entry)) {
                 finalIndex = Math.max(finalIndex, readIndex);
             }
         }

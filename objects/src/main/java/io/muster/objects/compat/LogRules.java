@@ -22,7 +22,9 @@ public enum LogRules {
     VERSION_2_REPLAYED_BY_3(2, 3),
     /** Release 0.3.0. */
     VERSION_3(3, 3),
-    CURRENT(4, 4);
+    /** Release 0.4.0. */
+    VERSION_4(4, 4),
+    CURRENT(5, 5);
 
     private final int version;
 
@@ -35,12 +37,14 @@ public enum LogRules {
     }
 
     public static LogRules of(int version, int lastRunBy) {
-        return version == CURRENT.version
-                ? CURRENT
-                : Arrays.stream(values())
-                        .filter(rules -> rules.version == version && rules.lastRunBy == Math.max(version, lastRunBy))
-                        .findFirst()
-                        .orElseThrow();
+        if (version == CURRENT.version) {
+            return CURRENT;
+        }
+        int runBy = mayHaveReplayedWrongly(lastRunBy) ? Math.max(version, lastRunBy) : version;
+        return Arrays.stream(values())
+                .filter(rules -> rules.version == version && rules.lastRunBy == runBy)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Whether the release of this format can have left replicas different, by where their snapshots lay at its upgrade. */
@@ -317,5 +321,17 @@ public enum LogRules {
     /** Before, a Redis increment turned a double into text if the sum had more digits than a double. */
     public boolean keepsDoublesWhenAdding() {
         return isSince(4);
+    }
+
+    // Since version 5.
+
+    /** Before, a named client's calls were known by their positions, and any run of it could make a new one. */
+    public boolean hasTurns() {
+        return isSince(5);
+    }
+
+    /** Before, a take removed its item at once, and a lease on permits began only with its grant. */
+    public boolean hasLeases() {
+        return isSince(5);
     }
 }

@@ -31,8 +31,10 @@ final class OldMethods {
             "tasks", "applied decide fail grant settle watch",
             "allreduce", "allgather broadcast fail keep-from");
 
+    private static final Map<String, String> NEW_IN_VERSION_4 = Map.of("tasks", "grant-next hold is-won");
+
     private static final List<Map<String, List<String>>> BY_VERSION =
-            List.of(split(OF_VERSION_1), split(NEW_IN_VERSION_2), split(NEW_IN_VERSION_3));
+            List.of(split(OF_VERSION_1), split(NEW_IN_VERSION_2), split(NEW_IN_VERSION_3), split(NEW_IN_VERSION_4));
 
     private OldMethods() {}
 

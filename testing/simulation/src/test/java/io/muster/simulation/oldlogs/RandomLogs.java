@@ -1,7 +1,7 @@
 package io.muster.simulation.oldlogs;
 
-import io.muster.protocol.ByteReader;
 import io.muster.node.entry.Commands;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.simulation.oldlogs.RandomOperations.Operation;
 import io.muster.state.core.Slots;
@@ -192,7 +192,8 @@ final class RandomLogs {
         }
         Operation operation = operations.next();
         calls.add(new Call(
-                operation, withAttempt(header(operation, namespace)).raw(operation.bytes()).toArray()));
+                operation,
+                withAttempt(header(operation, namespace)).raw(operation.bytes()).toArray()));
         return calls.getLast();
     }
 
@@ -279,10 +280,7 @@ final class RandomLogs {
         } else {
             long forData = isShort ? random.nextInt(-2000, 6000) : AMPLE_BYTES;
             long ceiling = groups.charged(group) + (random.nextInt(12) == 0 ? random.nextInt(3000) : AMPLE_BYTES);
-            out.u8(release.format)
-                    .varint(ceiling)
-                    .signed(forData)
-                    .signed(forData + 1500);
+            out.u8(release.format).varint(ceiling).signed(forData).signed(forData + 1500);
             if (release.format >= 4 && isShort && random.nextInt(3) == 0) {
                 // With a capacity and an excess, and now and then a low disk.
                 out.u8(random.nextInt(6, 8)).varint(100_000).varint(random.nextInt(1, 50_000));

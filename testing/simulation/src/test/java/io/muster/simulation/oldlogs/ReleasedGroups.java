@@ -1,6 +1,5 @@
 package io.muster.simulation.oldlogs;
 
-import java.util.function.BooleanSupplier;
 import static io.muster.simulation.oldlogs.Release.call;
 import static io.muster.simulation.oldlogs.Release.field;
 
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Groups that an earlier release runs, and the record of what it did. */
@@ -33,7 +33,9 @@ final class ReleasedGroups {
         history = new History(name, release.format, forgetAfterMillis, new ArrayList<>());
         List<Object> types = new ArrayList<>((List<?>) release.callStatic("BuiltInTypes", "all"));
         types.addAll((List<?>) release.callStatic("SystemTypes", "all"));
-        Function<byte[], Object> loader = _ -> release.format < 4 ? release.make("TurnProgram") : release.make("TurnProgram", (BooleanSupplier) () -> true);
+        Function<byte[], Object> loader = _ -> release.format < 4
+                ? release.make("TurnProgram")
+                : release.make("TurnProgram", (BooleanSupplier) () -> true);
         factory = release.make(
                 "GroupStates",
                 types,
@@ -147,8 +149,9 @@ final class ReleasedGroups {
     List<byte[]> piecesOfBackup() {
         List<byte[]> pieces = new ArrayList<>();
         List<Object> unpackers = new ArrayList<>();
-        Object sink =
-                release.implement("Unpacker\\$Sink", (method, given) -> method.equals("accept") && pieces.add((byte[]) call(given[2], "toArray")));
+        Object sink = release.implement(
+                "Unpacker\\$Sink",
+                (method, given) -> method.equals("accept") && pieces.add((byte[]) call(given[2], "toArray")));
         Object numbers = release.format < 4 ? null : release.make("Unpacker\\$Numbers");
         for (int group : ids()) {
             Object unpacker = switch (release.format) {
