@@ -7,7 +7,6 @@ import signal
 import socket
 import subprocess
 import sys
-import time
 import uuid
 from pathlib import Path
 
@@ -35,29 +34,55 @@ def frozen(cluster, node):
         cluster.signal(node, signal.SIGCONT)
 
 
-def test_an_address_that_was_silent_is_asked_again_before_a_later_call(cluster, other):
-    with muster.Client([cluster.nodes[0], other.nodes[0]]) as client:
-        with frozen(other, other.nodes[0]):
-            counter = client.counter(uuid.uuid4().hex)
-            assert counter.get() == 0
-        time.sleep(2.1)  # The next question is then overdue.
-        with pytest.raises(muster.MusterError, match="two clusters"):
-            eventually(lambda: counter.get() != 0)
+def test_an_address_in_a_silent_cluster_is_refused(cluster, other):
+    with frozen(other, other.nodes[0]), muster.Client([cluster.nodes[0], other.nodes[0]]) as client:
+        with pytest.raises(muster.DidNotHappenError, match=f"{other.nodes[0]} is not the address of a member"):
+            client.counter("index").get()
+        assert client.namespaces.find("none") is None
 
 
-def test_two_clusters_behind_one_balancer_are_refused(cluster, other):
-    with Proxy(*cluster.nodes, *other.nodes) as balancer:
-        client = muster.Client(balancer.address, nodes="only-given")
-        with client, pytest.raises(muster.MusterError, match="two clusters"):
-            eventually(lambda: client.counter("index").get() != 0)
+def test_a_balancer_needs_the_id_that_the_refusal_prints(cluster, other):
+    name = uuid.uuid4().hex
+    with Proxy(*cluster.nodes) as balancer:
+        with muster.Client(balancer.address, name=name) as client, pytest.raises(muster.DidNotHappenError) as refusal:
+            client.counter(name).add()
+        advised = str(refusal.value).split()[-1]
+        with muster.Client(advised, nodes="only-given") as client:
+            assert client.counter(name).add() == 1
+        assert command("call", "counter", name, "get", "--cluster", advised) == "1\n"
+
+        balancer.nodes = other.nodes
+        with muster.Client(advised) as client, pytest.raises(muster.DidNotHappenError, match="it is in cluster"):
+            client.counter(name).add()
+        for line in (["status", "--cluster", advised], ["call", "counter", name, "get", "--cluster", balancer.address]):
+            with pytest.raises(subprocess.CalledProcessError, match="exit status 1"):
+                command(*line)
 
 
-def test_one_descriptor_is_enough_behind_a_balancer(cluster):
+def test_a_copy_is_refused_like_its_original(proxy):
+    with muster.Client(proxy.address) as client:
+        client.namespaces.find("none")
+        with pickle.loads(pickle.dumps(client)) as copy, fails_with(muster.DidNotHappenError, Status.NO_NAMESPACE):
+            copy.counter("index").get()
+
+
+def test_localhost_is_a_spelling_of_a_members_address(cluster):
+    with muster.Client([node.replace("127.0.0.1", "localhost") for node in cluster.nodes]) as client:
+        assert client.counter(uuid.uuid4().hex).add() == 1
+
+
+@pytest.mark.parametrize(("given", "token"), [("a@x:1,b@y:1", None), ("a@x:1", "b/night/1"), ("@x:1", None)])
+def test_ids_that_disagree_or_are_empty_are_refused(given, token):
+    with pytest.raises(ValueError, match="cluster"):
+        muster.Client(given, namespace=token)
+
+
+def test_one_descriptor_is_enough_behind_a_balancer(cluster, run):
     program = """if True:
         import contextlib, os, resource, sys, muster
         def add():
-            with muster.Client(sys.argv[1], nodes="only-given", deadline=60) as client:
-                return client.counter(sys.argv[2]).add()
+            with muster.Client(sys.argv[1], nodes="only-given", namespace=sys.argv[2], deadline=60) as client:
+                return client.counter("trees").add()
         add()  # Its imports need descriptors too.
         resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
         with contextlib.suppress(OSError):
@@ -67,7 +92,7 @@ def test_one_descriptor_is_enough_behind_a_balancer(cluster):
         print(add())
     """
     with Proxy(*cluster.nodes) as balancer:
-        line = [sys.executable, "-c", program, balancer.address, str(uuid.uuid4())]
+        line = [sys.executable, "-c", program, balancer.address, run]
         assert subprocess.check_output(line, cwd=Path(muster.__file__).parents[1], text=True, timeout=150) == "2\n"
 
 

@@ -11,7 +11,7 @@ from ._chain import AsyncChainBlock, BlockingChainBlock, Chain
 from ._engine.carried import parts_of
 from ._engine.engine import Engine
 from ._engine.request import Options, Request
-from ._engine.settings import Nodes, Settings, host_and_port, numpy_finder
+from ._engine.settings import Nodes, Settings, cluster_and_addresses, numpy_finder
 from ._errors import MusterError
 from ._followed_file import Followed
 from ._handle import Asyncio, Blocking, Form, Handle, checked_deadline, millis, remote, with_wait_limit
@@ -49,7 +49,8 @@ class BaseClient(Objects[Form]):
         """Makes a client that connects when it is first used.
 
         Args:
-            cluster: Any live nodes, as HOST:PORT[,HOST:PORT...]. Default: MUSTER_CLUSTER, or else 127.0.0.1:7400.
+            cluster: Any live nodes, as [ID@]HOST:PORT[,HOST:PORT...]. Default: MUSTER_CLUSTER, or else 127.0.0.1:7400.
+                An address that is no member's own, such as a load balancer's, needs the cluster's ID, or a token.
             name: Makes a named client: a rerun under this name that makes the same calls gets the original results.
             namespace: Give workers its token: a bare name is refused if an earlier namespace had it too.
             deadline: How many seconds a call that is not a wait may go unanswered. Default: 30, and longer while
@@ -72,8 +73,19 @@ class BaseClient(Objects[Form]):
         if nodes not in ("any", "prefer-given", "only-given"):
             raise ValueError(f"nodes must be 'any', 'prefer-given' or 'only-given', not {nodes!r}")
         deadline = None if deadline is None else checked_deadline(deadline)
+        token_cluster, namespace_name, generation = _scope(namespace)
+        cluster_id, addresses = cluster_and_addresses(_written_addresses(cluster), token_cluster)
         settings = Settings(
-            _addresses(cluster), nodes, current_token, name, deadline, numpy_finder(vectors), *_scope(namespace)
+            addresses,
+            nodes,
+            current_token,
+            name,
+            deadline,
+            numpy_finder(vectors),
+            cluster_id,
+            namespace_name,
+            generation,
+            unproven=() if cluster_id else addresses,
         )
         context = _tls_context(tls)
         self._session = Session(self._driver_class()(Engine(settings), context))
@@ -248,16 +260,10 @@ def _raise_unless_it_hides(error: BaseException | None, failure: MusterError) ->
     report(failure)
 
 
-def _addresses(cluster: str | Sequence[str] | None) -> tuple[str, ...]:
+def _written_addresses(cluster: str | Sequence[str] | None) -> list[str]:
     if cluster is None:
         cluster = os.environ.get("MUSTER_CLUSTER") or "127.0.0.1:7400"
-    listed = cluster.split(",") if isinstance(cluster, str) else cluster
-    addresses = tuple(dict.fromkeys(address.strip() for address in listed))
-    if not addresses:
-        raise ValueError("a client needs the address of at least one node")
-    for address in addresses:
-        host_and_port(address)
-    return addresses
+    return cluster.split(",") if isinstance(cluster, str) else list(cluster)
 
 
 def _scope(namespace: Namespace | str | None) -> tuple[str | None, str | None, int | None]:

@@ -8,6 +8,7 @@ from .._errors import Status
 from .._typing import TYPE_CHECKING, Protocol
 from .._wire import frames
 from .._wire.primitives import MAX_FRAME_BYTES, MalformedError, Reader, varint
+from .eras import EraWatch, SeenEras
 from .timing import NEVER
 
 if TYPE_CHECKING:
@@ -28,6 +29,7 @@ class Keeper(Protocol):
     def heard(self, channel: Channel, now: float) -> None: ...
     def welcomed(self, channel: Channel, welcome: frames.Welcome, now: float) -> None: ...
     def told_to_move(self, channel: Channel, nodes: list[str], now: float) -> None: ...
+    def told_of_strangers(self, strangers: list[str]) -> None: ...
     def refused(self, channel: Channel, status: Status, message: str, now: float) -> None: ...
     def failed(self, channel: Channel, reason: str, now: float) -> None: ...
 
@@ -36,7 +38,9 @@ class Sender(Protocol):
     """Hears what becomes of the calls that it sends."""
 
     settings: Settings
+    seen_eras: SeenEras
 
+    def known_namespace(self) -> int: ...
     def replied(self, request_id: int, result: frames.Result, now: float, frame_bytes: int = 0) -> None: ...
 
     def part_replied(self, request_id: int, place: int, result: frames.Result, now: float) -> None: ...
@@ -54,14 +58,9 @@ class Channel:
         self.open = True
         #: Set by the node's welcome.
         self.id: GeneratedId | None = None
-        #: If the address is a name, what else it lists.
-        self.other_addresses: list[str] = []
         self.reached_address = address
         #: If the welcome names another address, this may be a load balancer's, and lead elsewhere next time.
         self.is_indirect = False
-        self.takes_progress = False
-        #: How far the nodes' disks had got by the latest reply, in bytes that only a node reads.
-        self.progress_seen = b""
         self.welcomed_at = 0.0
         self.cluster_time = 0
         self.cluster_time_at = 0.0
@@ -79,6 +78,7 @@ class Channel:
         self._output_bytes = 0
         self.keeper = keeper
         self._sender = sender
+        self._eras = EraWatch(sender.seen_eras, lambda question: self.send(question.frame(sender.known_namespace())))
 
     def doubt(self) -> None:
         """After a pause, replies may have waited for any length of time. Only a pong then says what time it is."""
@@ -165,12 +165,18 @@ class Channel:
             if frame_type == frames.REPLY:
                 request_id = reader.varint()
                 self.cluster_time, self.cluster_time_at = reader.varint(), -NEVER if self._is_doubted else now
-                sender.replied(request_id, self._read_result(reader, fits), now, len(frame))
-            elif frame_type == frames.SEEN:
-                self.progress_seen = bytes(frame[1:])
+                self._replied(request_id, self._read_result(reader, fits), now, len(frame))
+            elif frame_type == frames.REACHED:
+                self._eras.on_reached(reader)
+            elif frame_type == frames.ERA:
+                self._eras.on_era(reader)
+            elif frame_type == frames.ERA_END:
+                self._eras.on_end(reader, now)
+            elif frame_type == frames.ADDRESSES:
+                keeper.told_of_strangers(frames.read_nodes(reader))
             elif frame_type == frames.PART:
                 request_id, place = reader.varint(), reader.varint()
-                sender.part_replied(request_id, place, self._read_result(reader, fits), now)
+                self._part_replied(request_id, place, self._read_result(reader, fits), now)
             elif frame_type == frames.PONG:
                 self.cluster_time, self.cluster_time_at, self._is_doubted = reader.varint(), now, False
                 if reader.byte():
@@ -179,7 +185,6 @@ class Channel:
                 self.has_room_for_bulk = True
             elif frame_type == frames.WELCOME:
                 welcome = frames.read_welcome(reader)
-                self.takes_progress = welcome.sender is not None
                 self.is_indirect = welcome.sender not in (None, self.address, self.reached_address)
                 keeper.welcomed(self, welcome, now)
             elif frame_type == frames.MOVE_ON:
@@ -191,6 +196,18 @@ class Channel:
                 raise MalformedError(f"unknown frame type {frame_type}")
         except MalformedError as error:
             self._reject(str(error), now)
+
+    def _replied(self, request_id: int, result: frames.Result, now: float, frame_bytes: int) -> None:
+        if self._eras.must_hold(request_id):
+            self._eras.hold(request_id, lambda later: self._sender.replied(request_id, result, later, frame_bytes))
+        else:
+            self._sender.replied(request_id, result, now, frame_bytes)
+
+    def _part_replied(self, request_id: int, place: int, result: frames.Result, now: float) -> None:
+        if self._eras.must_hold(request_id):
+            self._eras.hold(request_id, lambda later: self._sender.part_replied(request_id, place, result, later))
+        else:
+            self._sender.part_replied(request_id, place, result, now)
 
     def _read_result(self, reader: Reader, fits: bool) -> frames.Result:
         """An exception here would drop the connection, and the call would be sent again for the same result."""

@@ -8,6 +8,7 @@ from .._wire import frames
 from .._wire.frames import Result
 from .calls import Call, Calls, GeneratedId
 from .channel import Channel
+from .eras import SeenEras
 from .home import Home
 from .receipts import LEAST_BYTES, Receipts
 from .recovery import recover
@@ -35,6 +36,7 @@ class Engine:
         self.settings = settings
         self.calls = Calls()
         self.tracker = RequestTracker(settings, self.calls)
+        self.seen_eras = settings.seen_eras or SeenEras()
         self.home = Home(self)
         self.home.silence.upload_patience = self.calls.upload_patience
         #: When `advance` must next be called, if nothing happens before.
@@ -61,7 +63,10 @@ class Engine:
     def successor(self) -> Engine:
         """An engine for the same cluster and namespace that shares no connection, id or call with this one."""
         settings = self.settings._replace(
-            cluster_id=self.home.cluster_id, namespace=self._namespace, progress_seen=self.home.progress_seen()
+            cluster_id=self.home.cluster_id,
+            namespace=self._namespace,
+            unproven=self.home.proof.unproven,
+            seen_eras=self.seen_eras.copy(),
         )
         engine = Engine(settings)
         engine.refusal = _CLOSED if self.is_closing() else self.refusal
@@ -69,6 +74,10 @@ class Engine:
         engine.tracker.program.inherited = True
         engine.tracker.left_in_doubt = self.tracker.left_in_doubt
         return engine
+
+    def known_namespace(self) -> int:
+        """The default one, until a namespace's name has been looked up."""
+        return self._namespace or 0
 
     def submit(self, request: Request[Any], now: float) -> None:
         if self.refusal is not None or self._closing.has_begun:
@@ -218,7 +227,7 @@ class Engine:
             self._sending_on = channel
             calls.send_all_again()
         self.held_back = False
-        if channel is not None and channel.id is not None and not home.check.holds_calls:
+        if channel is not None and channel.id is not None:
             self._send_queued(channel, channel.id, now)
             if calls.queued_bulk:
                 home.silence.call_sent(now)
@@ -255,6 +264,11 @@ class Engine:
             if self._namespace is None and call is not lookup:
                 return
             if self._answer_locally(call):
+                continue
+            if self.home.proof.unproven and not call.system:
+                if self.home.proof.refusal is None:
+                    return
+                self.tracker.answered(call, self.home.proof.refusal)
                 continue
             # A stamp may change only while no copy can have got through, or a forgotten call could run again.
             if call.identity == "generated" and (not call.retry or call.stamp == _NO_TIME):

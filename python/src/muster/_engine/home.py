@@ -4,10 +4,10 @@ from __future__ import annotations
 
 from .._errors import FIRST_UNKNOWN, Status
 from .._wire import frames
+from .address_proof import AddressProof
 from .addresses import Addresses
 from .calls import GeneratedId
 from .channel import Channel, Sender
-from .cluster_check import ClusterCheck
 from .failback import Failback
 from .silence import Silence
 from .timing import NEVER, backoff, draw
@@ -38,16 +38,13 @@ class Home:
         self.silence = Silence()
         #: Channels that have been opened or closed, for the driver to do likewise with their sockets.
         self.changed: list[Channel] = []
-        self.check = ClusterCheck(sender, self.changed)
+        self.proof = AddressProof(sender.settings)
         #: Oldest first. One that has been welcomed stays here until it becomes the current channel.
         self._attempts: list[Channel] = []
         self._sender = sender
         self._addresses = Addresses(sender.settings)
         self._failback = Failback()
         self._foreign_welcome = ""
-        #: The latest channel to have carried calls, which knows how far the nodes' disks had got.
-        self._last_home: Channel | None = None
-        self._progress_inherited = sender.settings.progress_seen
         #: The first node to refuse the client's credentials since it was last welcomed, and when.
         self._denied: tuple[str, float] | None = None
         self._ever_welcomed = False
@@ -75,7 +72,7 @@ class Home:
             due = now + _ATTEMPT_LIMIT
         if busy and self.current is not None:
             self.silence.expect_answer(now)
-        return min(due, self.check.maintain(busy, now)) if self.check.is_open else due
+        return due
 
     def tick(self, late: bool, now: float) -> None:
         if late:
@@ -103,8 +100,7 @@ class Home:
             self._addresses.learn_foreign(channel.address, welcome.nodes, namesake)
             self.refused(channel, Status.NO_NAMESPACE, message, now)
             return
-        if self.cluster_id is None:
-            self.check.begin(channel, welcome, now)
+        self.proof.on_welcome(welcome)
         self.cluster_id = welcome.cluster_id
         self._denied = None
         channel.id = GeneratedId(welcome.client_id)
@@ -150,12 +146,11 @@ class Home:
             self._sender.fail_all(why)
             self._sender.refuse_all(Status.NO_NAMESPACE, why)
 
-    def progress_seen(self) -> bytes:
-        return self._last_home.progress_seen if self._last_home else self._progress_inherited
+    def told_of_strangers(self, strangers: list[str]) -> None:
+        self.proof.on_answer(strangers, self.cluster_id)
 
     def start_over(self) -> None:
         """Forgets its channels, whose sockets the driver has closed, and keeps what it knows of the cluster."""
-        self.check.start_over()
         self._attempts.clear()
         self.changed.clear()
         self.current = None
@@ -163,10 +158,6 @@ class Home:
         self._next_attempt_at = -NEVER
 
     def close(self) -> None:
-        self.check.close()
-        self._leave()
-
-    def _leave(self) -> None:
         self._close_attempts()
         if self.current is not None:
             self._close(self.current)
@@ -202,12 +193,10 @@ class Home:
     def _adopt(self, channel: Channel, now: float) -> None:
         self._failback.moved(channel.address, self._needs_node(), self.silence.alarmed, now)
         self._attempts.remove(channel)
-        self._leave()
-        channel.progress_seen = self.progress_seen()
-        if channel.takes_progress:
-            # The node refuses to answer from disks that are older than the client has seen.
-            channel.send(frames.frame(frames.SEEN, channel.progress_seen))
-        self.current = self._last_home = channel
+        self.close()
+        channel.send(frames.frame(frames.ERAS_WANTED))
+        self.proof.on_new_home(channel)
+        self.current = channel
         self._quick_hedges_left = _QUICK_HEDGES if self._addresses.are_many() else 0
         self._told_to_move = False
         self._next_attempt_at = -NEVER

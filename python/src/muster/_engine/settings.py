@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from .._typing import Any, Callable, Literal, NamedTuple
 from .._wire.vectors import imported_numpy
+from .eras import SeenEras
 
 Nodes = Literal["any", "prefer-given", "only-given"]
 
@@ -22,8 +23,10 @@ class Settings(NamedTuple):
     namespace_name: str | None
     #: None until `namespace_name` has been looked up.
     namespace: int | None
-    #: How far the nodes' disks had got, as the client that this one is a copy of last heard.
-    progress_seen: bytes = b""
+    #: Unless the cluster's id was given: the addresses that are not known to be members' own.
+    unproven: tuple[str, ...] = ()
+    #: What the client that this one is a copy of had seen.
+    seen_eras: SeenEras | None = None
 
     def __repr__(self) -> str:
         """Leaves the token out, since error reporters print the variables of a traceback."""
@@ -39,6 +42,23 @@ def host_and_port(address: str) -> tuple[str, int]:
     if not host or not port.isdecimal() or not 0 < int(port) < 1 << 16:
         raise AddressError(f"an address is HOST:PORT, not {address!r}")
     return host.strip("[]"), int(port)
+
+
+def cluster_and_addresses(written: list[str], cluster_id: str | None) -> tuple[str | None, tuple[str, ...]]:
+    """Takes the id off each address of the form ID@HOST:PORT. All must agree with that of a token, if there is one."""
+    addresses = []
+    for each in written:
+        named, at, address = each.strip().rpartition("@")
+        if at and not named:
+            raise AddressError(f"the cluster's id is missing before the @ of {each!r}")
+        if named and cluster_id not in (None, named):
+            raise ValueError(f"a client has one cluster, but was given {cluster_id} and {named}")
+        host_and_port(address)
+        cluster_id = named or cluster_id
+        addresses.append(address)
+    if not addresses:
+        raise ValueError("a client needs the address of at least one node")
+    return cluster_id, tuple(dict.fromkeys(addresses))
 
 
 def numpy_finder(vectors: str) -> Callable[[], Any]:

@@ -77,8 +77,6 @@ class Race:
 
     def win(self, winner: _Contender) -> None:
         self._running.remove(winner)
-        others = self._untried + [contender.place for contender in self._running if contender.open]
-        self.channel.other_addresses = [names.as_text(place) for place in others]
         self.channel.reached_address = names.as_text(winner.place)
         self._driver.finish_race(self.channel, winner)
 
@@ -151,9 +149,7 @@ class _Contender(Channel):
                 self._race.lose(self, True, lambda now: self._real.received(first, now))
 
     def _is_ours(self, welcome: bytes) -> bool:
-        """A stale address may have gone to a node of another cluster, which only the check for that wants to meet."""
-        if self._real.keeper is self._home.check:
-            return True
+        """A stale address may have gone to a node of another cluster."""
         try:
             return self._home.cluster_id in (None, frames.read_welcome(Reader(memoryview(welcome))).cluster_id)
         except MalformedError:

@@ -4,13 +4,13 @@ import io.muster.client.engine.CallOptions;
 import io.muster.client.engine.ChainBuilder;
 import io.muster.client.engine.Engine;
 import io.muster.client.engine.Environment;
+import io.muster.client.engine.GivenAddresses;
 import io.muster.client.engine.Request;
 import io.muster.client.engine.Request.Kind;
 import io.muster.client.engine.Settings;
 import io.muster.client.net.SocketEnvironment;
 import io.muster.protocol.net.Tls;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -260,7 +260,7 @@ public final class Muster implements AutoCloseable {
 
     /** Settings for clients. One builder can make many, but is not thread-safe. */
     public static final class Builder {
-        private List<String> addresses = List.of("127.0.0.1:7400");
+        private GivenAddresses given = GivenAddresses.parse(List.of("127.0.0.1:7400"));
         private Settings.Homes homes = Settings.Homes.ANY;
         private Supplier<String> authToken = () -> "";
         private @Nullable String clientName;
@@ -272,20 +272,18 @@ public final class Muster implements AutoCloseable {
 
         private Builder() {}
 
-        /** Any live nodes, as {@code HOST:PORT[,HOST:PORT...]}. The default is {@code 127.0.0.1:7400}. */
+        /**
+         * Any live nodes, as {@code [ID@]HOST:PORT[,HOST:PORT...]}. The default is {@code 127.0.0.1:7400}. If an address is no
+         * member's own, as a load balancer's is not, calls on objects need the cluster's id, from here or from a token.
+         */
         public Builder addresses(String commaSeparated) {
             return addresses(List.of(commaSeparated.split(",", -1)));
         }
 
+        /** An id stays with the builder until another is given. */
         public Builder addresses(List<String> addresses) {
-            if (addresses.isEmpty()) {
-                throw new IllegalArgumentException("a client needs the address of at least one node");
-            }
-            List<String> stripped = new ArrayList<>();
-            for (String address : addresses) {
-                stripped.add(address.strip());
-            }
-            this.addresses = List.copyOf(stripped);
+            GivenAddresses parsed = GivenAddresses.parse(addresses);
+            given = parsed.clusterId() == null ? new GivenAddresses(given.clusterId(), parsed.addresses()) : parsed;
             return this;
         }
 
@@ -374,7 +372,7 @@ public final class Muster implements AutoCloseable {
 
         /** Makes a client that connects when it is first used. */
         public Muster build() {
-            return build(new SocketEnvironment(addresses, tls));
+            return build(new SocketEnvironment(given.addresses(), tls));
         }
 
         /** Internal: makes a client that runs on a simulator's time and network. */
@@ -383,8 +381,17 @@ public final class Muster implements AutoCloseable {
             Namespace scope = namespace == null && namespaceName == null
                     ? RunToken.namespaceOf(authToken.get()).orElse(null)
                     : namespace;
-            Settings settings =
-                    new Settings(addresses, homes, token, clientName, namespaceName, scope, deadline, maxQueuedBytes);
+            GivenAddresses cluster = scope == null ? given : given.in(scope.clusterId());
+            Settings settings = new Settings(
+                    cluster.addresses(),
+                    cluster.clusterId(),
+                    homes,
+                    token,
+                    clientName,
+                    namespaceName,
+                    scope,
+                    deadline,
+                    maxQueuedBytes);
             return new Muster(new Caller(new Engine(settings, environment), CallOptions.DEFAULTS, null, false));
         }
     }

@@ -2,18 +2,17 @@ package io.muster.client;
 
 import static io.muster.client.NodeFrames.welcomeFrom;
 import static io.muster.client.ScriptedCluster.assertDidNotHappen;
-import static io.muster.client.ScriptedCluster.assertUnknown;
 import static io.muster.client.ScriptedCluster.failureOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.muster.client.ScriptedCluster.Connection;
 import io.muster.protocol.Status;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Addresses that lead elsewhere than they seem to: to two clusters, through a load balancer, or to nodes that have left. */
 class AddressesTest {
@@ -22,58 +21,78 @@ class AddressesTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
 
     @Test
-    void anAddressThatWasSilentIsAskedAgainBeforeTheNextCallOfAnIdleClient() {
-        Muster muster = clientBesideASilentCluster();
-        cluster.next().answer(0);
-        cluster.silent.clear();
-        cluster.run(10_000);
-
+    void anAddressInASilentClusterIsRefusedWithoutAskingThere() {
+        cluster.silent.add("other:1");
+        cluster.strangers.add("other:1");
+        Muster muster = Muster.builder().addresses("a:1,other:1").build(cluster);
         CompletableFuture<?> add = muster.counter("index").addAndGetAsync(1);
+        cluster.run(900);
+
         cluster.assertNothingSent();
-
-        assertThat(failureOf(add)).isInstanceOf(DidNotHappenException.class).hasMessageContaining("two clusters");
+        assertDidNotHappen(add, Status.NO_NAMESPACE);
+        assertThat(failureOf(add)).hasMessageEndingWith("home@a:1,other:1");
     }
 
-    @Test
-    void aBusyClientAsksAgainBesideItsCalls() {
-        Muster muster = clientBesideASilentCluster();
-        cluster.next().answer(0);
-        CompletableFuture<?> wait = muster.barrier("round", 2).awaitAsync();
-        cluster.next();
-        cluster.run(60_000);
-        assertThat(connectionsTo("other:1")).hasSizeLessThan(10);
+    @ParameterizedTest
+    @ValueSource(strings = {"home", "other"})
+    void twoClustersBehindABalancerThatKeepsEachClientToOneAreRefused(String id) {
+        cluster.strangers.add("balancer:1");
+        cluster.backends = List.of(welcomeFrom("a:1", id, NODES));
+        Muster muster = Muster.builder().addresses("balancer:1").build(cluster);
+        CompletableFuture<?> add = muster.counter("index").addAndGetAsync(1);
 
-        cluster.silent.clear();
-        cluster.run(33_000);
-
-        assertUnknown(wait, Status.NO_ANSWER);
-        assertDidNotHappen(muster.counter("index").addAndGetAsync(1), Status.NO_NAMESPACE);
-    }
-
-    @Test
-    void twoClustersBehindOneBalancerAreRefused() {
-        cluster.backends = Stream.of("home", "other")
-                .flatMap(id -> NODES.stream().map(node -> welcomeFrom(node, id, NODES)))
-                .toList();
-
-        CompletableFuture<?> add =
-                balanced().pinned().build(cluster).counter("index").addAndGetAsync(1);
         cluster.assertNothingSent();
-
-        assertThat(failureOf(add)).isInstanceOf(DidNotHappenException.class).hasMessageContaining("two clusters");
+        assertDidNotHappen(add, Status.NO_NAMESPACE);
+        assertThat(failureOf(add)).hasMessageEndingWith(id + "@balancer:1");
     }
 
     @Test
-    @ExpectedToFail("Each client sees just what it would see of one cluster")
-    void twoClustersBehindABalancerThatKeepsEachClientToOneAreRefused() {
-        List<CompletableFuture<Long>> adds = new ArrayList<>();
-        for (String id : List.of("home", "other")) {
-            cluster.backends = List.of(welcomeFrom("a:1", id, NODES));
-            adds.add(balanced().pinned().build(cluster).counter("index").addAndGetAsync(1));
-            cluster.run(1000);
-        }
+    void aNamespaceCanBeCreatedWithoutTheIdAndItsTokenThenGivesThat() {
+        cluster.strangers.add("balancer:1");
+        Muster.Builder builder = Muster.builder().addresses("balancer:1").pinned();
+        CompletableFuture<Namespace> created =
+                builder.build(cluster).namespaces().createAsync("night");
+        cluster.next().answer(7);
 
-        assertThat(adds).anyMatch(CompletableFuture::isCompletedExceptionally);
+        CompletableFuture<Long> add = builder.namespace(created.join())
+                .build(cluster)
+                .counter("index")
+                .addAndGetAsync(1);
+        cluster.next().answer(1);
+
+        assertThat(add).isCompletedWithValue(1L);
+    }
+
+    @Test
+    void aClientWithAnIdRefusesTheOtherClusterBehindItsBalancer() {
+        cluster.backends = List.of(welcomeFrom("a:1", "other", NODES));
+        CompletableFuture<?> add = balanced().build(cluster).counter("index").addAndGetAsync(1);
+
+        cluster.assertNothingSent();
+        assertThat(failureOf(add)).hasMessageContaining("in cluster other, not home");
+    }
+
+    @Test
+    void aMemberThatTheWelcomeLeavesOutIsVouchedForOnce() {
+        cluster.down.add("unlisted:1");
+        Muster muster = Muster.builder().addresses("a:1,unlisted:1").pinned().build(cluster);
+        CompletableFuture<Long> add = muster.counter("index").addAndGetAsync(1);
+        cluster.run(900);
+        cluster.strangers.add("unlisted:1");
+        cluster.next().connection().breakOff();
+        cluster.run(900);
+        cluster.next().answer(1);
+
+        assertThat(add).isCompletedWithValue(1L);
+    }
+
+    @Test
+    void idsThatDisagreeOrAreEmptyAreRefused() {
+        assertThatIllegalArgumentException().isThrownBy(() -> Muster.builder().addresses("home@a:1,other@b:1"));
+        assertThatIllegalArgumentException().isThrownBy(() -> Muster.builder().addresses("@a:1"));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> balanced().namespace("other/night/1").build(cluster))
+                .withMessageContaining("home and other");
     }
 
     @Test
@@ -130,16 +149,6 @@ class AddressesTest {
         assertThat(cluster.next().connection().address).isEqualTo("d:1");
     }
 
-    /** Its first call has been sent. */
-    private Muster clientBesideASilentCluster() {
-        cluster.greetings.put("other:1", NodeFrames.welcome("other", 1, 0, List.of("other:1")));
-        cluster.silent.add("other:1");
-        Muster muster = Muster.builder().addresses("a:1,other:1").build(cluster);
-        muster.counter("index").getAsync();
-        cluster.run(900);
-        return muster;
-    }
-
     private Connection waitBehindABalancer(Muster.Builder builder) {
         cluster.backends =
                 NODES.stream().map(node -> welcomeFrom(node, "home", NODES)).toList();
@@ -148,12 +157,6 @@ class AddressesTest {
     }
 
     private static Muster.Builder balanced() {
-        return Muster.builder().addresses("balancer:1");
-    }
-
-    private List<Connection> connectionsTo(String address) {
-        return cluster.connections.stream()
-                .filter(connection -> connection.address.equals(address))
-                .toList();
+        return Muster.builder().addresses("home@balancer:1");
     }
 }

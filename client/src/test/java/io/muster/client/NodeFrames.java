@@ -1,9 +1,12 @@
 package io.muster.client;
 
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The frames that a node sends. */
 public final class NodeFrames {
@@ -48,6 +51,14 @@ public final class NodeFrames {
         return frame(Frames.PONG, out -> out.varint(clusterTime).bool(inMovingLine));
     }
 
+    static byte[] strangers(ByteReader asked, Set<String> all) {
+        List<String> found = Stream.generate(asked::text)
+                .limit(asked.count())
+                .filter(all::contains)
+                .toList();
+        return frame(Frames.ADDRESSES, out -> found.forEach(out.varint(found.size())::text));
+    }
+
     static byte[] room() {
         return frame(Frames.ROOM, out -> {});
     }
@@ -60,7 +71,7 @@ public final class NodeFrames {
         return frame(Frames.MOVE_ON, out -> {});
     }
 
-    private static byte[] frame(int type, Consumer<ByteWriter> body) {
+    static byte[] frame(int type, Consumer<ByteWriter> body) {
         ByteWriter out = new ByteWriter();
         int begun = Frames.begin(out, type);
         body.accept(out);

@@ -9,6 +9,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.protocol.eras.EraQuestion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,6 +32,8 @@ final class ScriptedCluster implements Environment {
     final List<Connection> connections = new ArrayList<>();
     final List<MusterException> reported = new ArrayList<>();
     final Set<String> silent = new HashSet<>();
+    final Set<String> strangers = new HashSet<>();
+    final List<EraQuestion> eraQuestions = new ArrayList<>();
     final Set<String> down = new HashSet<>();
     final Map<String, byte[]> greetings = new HashMap<>();
     List<String> listed = List.of("a:1", "b:1", "c:1");
@@ -91,7 +94,12 @@ final class ScriptedCluster implements Environment {
             assertThat(in.i32()).isEqualTo(in.remaining());
             switch (in.u8()) {
                 case Frames.HELLO -> answerLater(greetings.getOrDefault(address, balanced()));
-                case Frames.SEEN -> {}
+                case Frames.ERAS_WANTED -> {}
+                case Frames.ERA_QUESTION -> {
+                    in.varint();
+                    eraQuestions.add(EraQuestion.read(in));
+                }
+                case Frames.ADDRESSES -> answerLater(NodeFrames.strangers(in, strangers));
                 case Frames.PING -> {
                     pings++;
                     answerLater(NodeFrames.pong(clusterTime(), lineMoves));

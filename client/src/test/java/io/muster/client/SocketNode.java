@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -83,6 +84,8 @@ public final class SocketNode implements AutoCloseable {
             ByteReader frame = new ByteReader(bytes);
             switch (frame.u8()) {
                 case Frames.HELLO -> write(socket, NodeFrames.welcome("home", ids.incrementAndGet(), 0, List.of()));
+                case Frames.ERAS_WANTED -> {}
+                case Frames.ADDRESSES -> write(socket, NodeFrames.strangers(frame, Set.of()));
                 case Frames.PING -> write(socket, NodeFrames.pong(0, false));
                 case Frames.ROOM_WANTED -> write(socket, NodeFrames.room());
                 default -> answer(socket, SeenCall.read(frame));

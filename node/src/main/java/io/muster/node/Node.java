@@ -161,7 +161,6 @@ public final class Node {
         home = new RelayGateway(
                 id,
                 outside.self().address(),
-                epochs.progress(),
                 this::map,
                 clock,
                 readiness,

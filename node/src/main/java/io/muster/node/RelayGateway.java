@@ -2,23 +2,20 @@ package io.muster.node;
 
 import io.muster.node.env.NodeClock;
 import io.muster.node.env.Ticker;
-import io.muster.node.identity.DiskProgress;
 import io.muster.node.relay.RelayNode;
 import io.muster.node.relay.Role;
 import io.muster.node.route.Router;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ClusterMap;
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.Status;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** What relays may read of their node from any thread, and what they must ask of its own. */
 record RelayGateway(
         int node,
         String address,
-        DiskProgress progress,
         Supplier<ClusterMap> map,
         NodeClock clock,
         Readiness readiness,
@@ -84,13 +81,10 @@ record RelayGateway(
     }
 
     @Override
-    public byte[] diskProgress() {
-        return progress.latest();
-    }
-
-    @Override
-    public Supplier<Status> compareWith(ByteReader seen) {
-        return progress.compareWith(seen);
+    public List<String> memberAddresses() {
+        Stream<String> mapped = map.get().membersAndRemoved().stream()
+                .flatMap(member -> Stream.of(member.address(), member.formerAddress()));
+        return Stream.concat(mapped, Stream.of(address)).toList();
     }
 
     @Override

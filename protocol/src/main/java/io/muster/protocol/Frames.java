@@ -18,8 +18,7 @@ public final class Frames {
 
     /**
      * Node: varint version, text cluster id, two i64 of a fresh client id, varint cluster time, varint count and that
-     * many texts: the addresses of an even sample of the nodes, which may include this one. A node that takes {@link #SEEN}
-     * ends it with a text: its own address.
+     * many texts: the addresses of an even sample of the nodes, which may include this one. Last comes a text: its own address.
      */
     public static final int WELCOME = 2;
 
@@ -80,11 +79,25 @@ public final class Frames {
     /** Node, on a shortcut: varint count and that many rising varints, where the offered ranges of slots start and end. */
     public static final int OFFER = 18;
 
-    /**
-     * Node, before replies: bytes that say how far some nodes' disks have got. Client, before its calls on a connection: the
-     * last such bytes that it got, or none. A client that sends no such frame gets none.
-     */
-    public static final int SEEN = 19;
+    /** Client: empty. It asks for {@link #ERA} and {@link #REACHED}. */
+    public static final int ERAS_WANTED = 19;
+
+    /** Node: a varint label below {@link #ERA_LABELS}, and the {@code EraRange} that it stands for from now on. */
+    public static final int ERA = 20;
+
+    /** Node: pairs of a varint label and a varint index. The results up to the next such frame rest on those entries. */
+    public static final int REACHED = 21;
+
+    /** Client: varint namespace, then an {@code EraQuestion}. If something is lost, the answer is a goodbye. */
+    public static final int ERA_QUESTION = 22;
+
+    /** Node: the two eras of a question, and the varint index at which the earlier ended. */
+    public static final int ERA_END = 23;
+
+    /** Client: varint count and that many addresses. The node answers alike, with those that were never a member's. */
+    public static final int ADDRESSES = 24;
+
+    public static final int ERA_LABELS = 1024;
 
     /** A welcome lists this many nodes, unless the cluster has fewer. */
     public static final int ADDRESSES_LISTED = 8;

@@ -12,9 +12,7 @@ import io.muster.node.relay.Role;
 import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.wire.CallSection;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.server.client.ClientMemory;
 import io.muster.server.client.RelayHost;
@@ -31,7 +29,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Supplier;
 
 /** A node's port, threads and links, with queues in place of the node. */
 final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
@@ -219,16 +216,6 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
     @Override
     public String address() {
         return "node:7400";
-    }
-
-    @Override
-    public byte[] diskProgress() {
-        return new byte[0];
-    }
-
-    @Override
-    public Supplier<Status> compareWith(ByteReader seen) {
-        return () -> Status.OK;
     }
 
     @Override

@@ -2,23 +2,28 @@ package io.muster.cli.common;
 
 import io.muster.client.Credentials;
 import io.muster.client.Muster;
+import io.muster.client.engine.GivenAddresses;
 import io.muster.server.net.Address;
 import io.muster.server.security.CredentialsFolder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** How a command reaches a running cluster. Every client that a command makes starts from here. */
 public final class ClusterOptions {
     @Option(
             names = "--cluster",
-            paramLabel = "HOST:PORT",
+            paramLabel = "[ID@]HOST:PORT",
             split = ",",
+            converter = AddressForm.class,
             defaultValue = "${env:MUSTER_CLUSTER:-127.0.0.1:7400}",
-            description = "Any live nodes. Default: MUSTER_CLUSTER, or else 127.0.0.1:7400.")
-    private List<Address> nodes = List.of();
+            description = "Any live nodes. Behind a load balancer, calls on objects need the cluster's ID. "
+                    + "Default: MUSTER_CLUSTER, or else 127.0.0.1:7400.")
+    private List<String> nodes = List.of();
 
     @Option(
             names = "--credentials",
@@ -29,13 +34,33 @@ public final class ClusterOptions {
 
     private @Nullable Credentials credentials;
 
+    static final class AddressForm implements ITypeConverter<String> {
+        @Override
+        public String convert(String written) {
+            try {
+                Address.parse(GivenAddresses.parse(List.of(written)).addresses().getFirst());
+                return written;
+            } catch (IllegalArgumentException e) {
+                throw new TypeConversionException(e.getMessage());
+            }
+        }
+    }
+
     public List<String> addresses() {
-        return nodes.stream().map(Address::toString).toList();
+        return given().addresses();
     }
 
     public Muster.Builder client() {
-        Muster.Builder client = Muster.builder().addresses(addresses());
+        Muster.Builder client = Muster.builder().addresses(given().withId());
         return credentials().map(client::credentials).orElse(client);
+    }
+
+    private GivenAddresses given() {
+        try {
+            return GivenAddresses.parse(nodes);
+        } catch (IllegalArgumentException e) {
+            throw CommandFailure.wrongUsage(String.valueOf(e.getMessage()));
+        }
     }
 
     /** Read once, since a command may make thousands of clients. */

@@ -164,7 +164,8 @@ public final class Survey {
         CompletableFuture<Optional<ClusterMap>> first = new CompletableFuture<>();
         CompletableFuture<?>[] all = seeds.stream()
                 .map(seed -> CompletableFuture.runAsync(
-                        () -> mapBehind(seed).ifPresent(map -> first.complete(Optional.of(map))),
+                        () -> mapAt(seed, Operation.NODE_TYPE, timeout.multipliedBy(FIRST_ANSWER_TIMEOUTS))
+                                .ifPresent(map -> first.complete(Optional.of(map))),
                         Thread::startVirtualThread))
                 .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.anyOf(first, CompletableFuture.allOf(all)).join();
@@ -173,18 +174,6 @@ public final class Survey {
             throw refusal;
         }
         return first.getNow(Optional.empty());
-    }
-
-    /** A client refuses a name that lists two clusters, so their nodes are then asked by address. */
-    private Optional<ClusterMap> mapBehind(String seed) {
-        Optional<ClusterMap> map = mapAt(seed, Operation.NODE_TYPE, timeout.multipliedBy(FIRST_ANSWER_TIMEOUTS));
-        MusterException refusal = denial;
-        if (map.isPresent() || refusal == null || refusal.status() != Status.NO_NAMESPACE) {
-            return map;
-        }
-        return addressesBehind(seed)
-                .flatMap(address -> mapAt(address, Operation.NODE_TYPE, timeout).stream())
-                .findFirst();
     }
 
     /** Only the directory's own map is sure to show a join or a drain that has just been acknowledged. */

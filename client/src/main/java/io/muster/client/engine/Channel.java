@@ -9,6 +9,7 @@ import io.muster.protocol.LittleEndian;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Versions;
+import io.muster.protocol.eras.EraQuestion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,8 @@ final class Channel implements Link.Listener {
 
         default void toldOfNodes(Channel channel, List<String> nodes) {}
 
-        default void toldOfProgress(byte[] progress) {}
+        /** Those of the addresses that were asked about which were never a member's. */
+        default void toldOfStrangers(List<String> strangers) {}
 
         default void onCallSent() {}
 
@@ -54,6 +56,7 @@ final class Channel implements Link.Listener {
     private final Keeper keeper;
     private final Environment environment;
     private final Link link;
+    private final EraWatch eras;
     private @Nullable ByteWriter partial;
     private @Nullable ArrivingDoubles arriving;
 
@@ -69,18 +72,10 @@ final class Channel implements Link.Listener {
     @Nullable
     GeneratedId id;
 
-    /** If the address is a name, what else it lists. */
-    volatile List<String> otherAddresses = List.of();
-
     private volatile String reachedAddress = "";
 
     /** Set by the welcome. If the node has another address, this may be a load balancer's, and lead elsewhere next time. */
     boolean isIndirect;
-
-    private boolean takesProgress;
-
-    /** Whether it is only there to see which cluster answers, so that a name must not pass over another one. */
-    volatile boolean acceptsAnyCluster;
 
     int nodesListed;
     long welcomedAt;
@@ -95,6 +90,7 @@ final class Channel implements Link.Listener {
         this.keeper = keeper;
         this.environment = environment;
         openedAt = now;
+        eras = new EraWatch(engine.seenEras, this::ask);
         link = environment.open(address, this);
     }
 
@@ -139,14 +135,25 @@ final class Channel implements Link.Listener {
         send(out.toArray(), true);
     }
 
-    /** Comes before the first call. The node refuses to answer from disks that are older than the client has seen. */
-    void sendProgressSeen(byte[] progress) {
-        if (takesProgress) {
-            ByteWriter out = new ByteWriter();
-            int begun = Frames.begin(out, Frames.SEEN);
-            out.raw(progress).endSection(begun);
-            send(out.toArray(), false);
-        }
+    /** Comes before the first call. */
+    void followEras() {
+        send(new byte[] {1, 0, 0, 0, Frames.ERAS_WANTED}, false);
+    }
+
+    private void ask(EraQuestion question) {
+        ByteWriter out = new ByteWriter();
+        int begun = Frames.begin(out, Frames.ERA_QUESTION);
+        question.write(out.varint(engine.knownNamespace())).endSection(begun);
+        send(out.toArray(), true);
+    }
+
+    void askAbout(List<String> addresses) {
+        ByteWriter out = new ByteWriter();
+        int begun = Frames.begin(out, Frames.ADDRESSES);
+        out.varint(addresses.size());
+        addresses.forEach(out::text);
+        out.endSection(begun);
+        send(out.toArray(), true);
     }
 
     void ping() {
@@ -178,13 +185,12 @@ final class Channel implements Link.Listener {
 
     @Override
     public boolean accepts(String clusterId) {
-        return acceptsAnyCluster || engine.clusterId().map(clusterId::equals).orElse(true);
+        return engine.clusterId().map(clusterId::equals).orElse(true);
     }
 
     @Override
-    public void resolved(String reached, List<String> others) {
+    public void resolved(String reached) {
         reachedAddress = reached;
-        otherAddresses = others;
     }
 
     @Override
@@ -254,7 +260,7 @@ final class Channel implements Link.Listener {
         int type = stream.u8();
         long requestId = stream.varint();
         if (type == Frames.PART) {
-            engine.partReplied(requestId, stream.natural(), Result.OVER_HEAP, now);
+            partReplied(requestId, stream.natural(), Result.OVER_HEAP, now);
         } else if (type == Frames.REPLY) {
             replied(requestId, Result.OVER_HEAP, now);
         } else {
@@ -296,13 +302,16 @@ final class Channel implements Link.Listener {
         }
         switch (type) {
             case Frames.WELCOME -> welcomed(Welcome.read(frame), now);
-            case Frames.SEEN -> keeper.toldOfProgress(frame.raw(frame.remaining()));
+            case Frames.ERA -> eras.onEra(frame);
+            case Frames.REACHED -> eras.onReached(frame);
+            case Frames.ERA_END -> eras.onEnd(frame).forEach(delivery -> delivery.run(now));
+            case Frames.ADDRESSES -> keeper.toldOfStrangers(Welcome.readNodes(frame));
             case Frames.REPLY -> {
                 long requestId = frame.varint();
                 setClusterTime(frame.varint(), now);
                 replied(requestId, Result.read(frame), now);
             }
-            case Frames.PART -> engine.partReplied(frame.varint(), frame.natural(), Result.read(frame), now);
+            case Frames.PART -> partReplied(frame.varint(), frame.natural(), Result.read(frame), now);
             case Frames.PONG -> {
                 setClusterTime(frame.varint(), now);
                 if (frame.bool()) {
@@ -328,14 +337,29 @@ final class Channel implements Link.Listener {
 
     private void welcomed(Welcome welcome, long now) {
         String sender = welcome.sender();
-        takesProgress = sender != null;
         isIndirect = sender != null && !sender.equals(address) && !sender.equals(reachedAddress);
         keeper.welcomed(this, welcome, now);
     }
 
     private void replied(long requestId, Result result, long now) {
+        if (eras.mustHold(requestId)) {
+            eras.hold(requestId, later -> deliver(requestId, result, later));
+        } else {
+            deliver(requestId, result, now);
+        }
+    }
+
+    private void deliver(long requestId, Result result, long now) {
         if (keeper.awaits(this, requestId)) {
             engine.replied(requestId, result, now);
+        }
+    }
+
+    private void partReplied(long requestId, int place, Result result, long now) {
+        if (eras.mustHold(requestId)) {
+            eras.hold(requestId, later -> engine.partReplied(requestId, place, result, later));
+        } else {
+            engine.partReplied(requestId, place, result, now);
         }
     }
 

@@ -4,10 +4,10 @@ import static io.muster.client.engine.Time.MILLIS;
 import static io.muster.client.engine.Time.NEVER;
 import static io.muster.client.engine.Time.SECONDS;
 
-import io.muster.client.Namespace;
 import io.muster.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +34,13 @@ final class ConnectionKeeper implements Channel.Keeper {
     private static final int MAX_ATTEMPTS = 3;
     private static final int IDLE_TRIES = 3;
 
+    final AddressProof proof;
     private final Engine engine;
     private final Environment environment;
     private final Supplier<String> authToken;
     private final Suspects suspects;
     private final Addresses addresses;
     private final Failback failback;
-    private final ClusterCheck check;
     private final IdleTimer silence = new IdleTimer();
 
     /** Oldest first. One that has been welcomed stays here until it becomes the current channel. */
@@ -49,7 +49,6 @@ final class ConnectionKeeper implements Channel.Keeper {
     private @Nullable Channel current;
     private @Nullable String clusterId;
     private String foreignWelcome = "";
-    private byte[] progressSeen = {};
 
     /** The first node to refuse the client's credentials since it was last welcomed. */
     private @Nullable String deniedBy;
@@ -70,9 +69,8 @@ final class ConnectionKeeper implements Channel.Keeper {
         this.suspects = suspects;
         addresses = new Addresses(settings, suspects, environment.random());
         failback = new Failback(environment.random());
-        check = new ClusterCheck(engine, environment, authToken);
-        Namespace namespace = settings.namespace();
-        clusterId = namespace == null ? null : namespace.clusterId();
+        proof = new AddressProof(settings);
+        clusterId = settings.clusterId();
     }
 
     @Nullable
@@ -83,10 +81,6 @@ final class ConnectionKeeper implements Channel.Keeper {
     @Nullable
     String clusterId() {
         return clusterId;
-    }
-
-    boolean maySendCalls() {
-        return !check.holdsCalls();
     }
 
     /** For the message of a call that went unanswered. */
@@ -116,7 +110,7 @@ final class ConnectionKeeper implements Channel.Keeper {
         if (busy && current != null) {
             silence.expectAnswer(now);
         }
-        return Math.min(due, check.maintain(busy, now));
+        return due;
     }
 
     /** Calls are sent after {@link #maintain}, in the same turn. */
@@ -171,9 +165,7 @@ final class ConnectionKeeper implements Channel.Keeper {
             refused(channel, Status.NO_NAMESPACE, problem, now);
             return;
         }
-        if (clusterId == null) {
-            check.begin(channel, welcome, addresses.given(), now);
-        }
+        proof.onWelcome(welcome);
         clusterId = welcome.clusterId();
         deniedBy = null;
         channel.id = welcome.id();
@@ -199,8 +191,8 @@ final class ConnectionKeeper implements Channel.Keeper {
     }
 
     @Override
-    public void toldOfProgress(byte[] progress) {
-        progressSeen = progress;
+    public void toldOfStrangers(List<String> strangers) {
+        proof.onAnswer(strangers, Objects.requireNonNull(clusterId));
     }
 
     @Override
@@ -250,11 +242,6 @@ final class ConnectionKeeper implements Channel.Keeper {
     }
 
     void close() {
-        check.close();
-        leave();
-    }
-
-    private void leave() {
         closeAttempts();
         if (current != null) {
             current.close();
@@ -307,9 +294,10 @@ final class ConnectionKeeper implements Channel.Keeper {
             channel.reputation.acquit();
         }
         attempts.remove(channel);
-        leave();
+        close();
         current = channel;
-        channel.sendProgressSeen(progressSeen);
+        channel.followEras();
+        proof.onNewHome(channel);
         toldToMove = false;
         quickHedgesLeft = addresses.areMany() ? QUICK_HEDGES : 0;
         nextAttemptAt = Long.MIN_VALUE;

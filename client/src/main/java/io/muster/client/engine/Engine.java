@@ -10,6 +10,7 @@ import io.muster.client.engine.Request.Kind;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
+import io.muster.protocol.eras.SeenEras;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,6 +38,7 @@ public final class Engine {
     private static final long UNKNOWN_NAMESPACE = -1;
 
     final Shortcuts shortcuts;
+    final SeenEras seenEras = new SeenEras();
 
     private final Settings settings;
     private final Environment environment;
@@ -193,6 +195,11 @@ public final class Engine {
 
     public synchronized Optional<String> node() {
         return Optional.ofNullable(home.current()).map(channel -> channel.address);
+    }
+
+    /** The default one, until a namespace's name has been looked up. */
+    long knownNamespace() {
+        return namespace == UNKNOWN_NAMESPACE ? CallHeader.DEFAULT_NAMESPACE : namespace;
     }
 
     void turn(Action action) {
@@ -374,7 +381,7 @@ public final class Engine {
             sendingOn = channel;
             calls.sendAllAgain();
         }
-        if (channel != null && channel.id != null && home.maySendCalls()) {
+        if (channel != null && channel.id != null) {
             sendQueued(channel, channel.id, now);
             Call bulk = calls.nextBulk();
             if (bulk == null) {
@@ -402,6 +409,10 @@ public final class Engine {
             } else if (request != null && request.clusterId != null && !request.clusterId.equals(home.clusterId())) {
                 String message = "the namespace is in cluster " + request.clusterId + ", not " + home.clusterId();
                 tracker.answered(call, new Result(Status.NO_NAMESPACE, null, message), now);
+            } else if (!call.system && home.proof.isAwaited()) {
+                return;
+            } else if (!call.system && home.proof.refusal() != null) {
+                tracker.answered(call, home.proof.refusal(), now);
             } else if (tracker.isDropped && call.identity == Call.Identity.PROGRAM_ORDER) {
                 tracker.answered(call, DROPPED, now);
             } else if (call.payload.isSpoiled()) {

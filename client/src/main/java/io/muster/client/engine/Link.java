@@ -1,7 +1,5 @@
 package io.muster.client.engine;
 
-import java.util.List;
-
 /** A stream of bytes to a node. No method may block, or call the listener before it returns. */
 public interface Link {
     /**
@@ -32,8 +30,8 @@ public interface Link {
             return true;
         }
 
-        /** Comes before a welcome, from a link to a name: the address that it has reached, and the others that it lists. */
-        default void resolved(String reached, List<String> others) {}
+        /** Comes before a welcome, from a link to a name: the address that it has reached. */
+        default void resolved(String reached) {}
 
         /** The node took bytes that had been held up, which shows that it is alive. */
         void progressed();

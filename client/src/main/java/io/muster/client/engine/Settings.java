@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** What a client was built with. A namespace is given by name, in full, or not at all. */
 public record Settings(
         List<String> addresses,
+        @Nullable String clusterId,
         Homes homes,
         Supplier<String> authToken,
         @Nullable String clientName,

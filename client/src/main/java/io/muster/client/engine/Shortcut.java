@@ -46,6 +46,7 @@ final class Shortcut implements Channel.Keeper {
         channel = opened;
         usedAt = opened.openedAt;
         opened.hello(authToken);
+        opened.followEras();
         opened.sendEmpty(Frames.SHORTCUT);
     }
 

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,12 +146,6 @@ final class RacingLink implements Link {
         }
     }
 
-    private synchronized List<String> addressesBesides(Contender contender) {
-        Stream<InetAddress> rivals =
-                running.stream().filter(other -> !other.equals(contender)).map(other -> other.address);
-        return Stream.concat(untried.stream(), rivals).map(name::at).toList();
-    }
-
     private synchronized void win(Contender contender) {
         running.stream().filter(other -> !other.equals(contender)).forEach(other -> other.link.close());
         running.retainAll(List.of(contender));
@@ -211,7 +204,7 @@ final class RacingLink implements Link {
             } else if (first.length >= TYPE_OFFSET + size) {
                 Runnable passOn = () -> listener.received(first, 0, first.length);
                 if (type == Frames.WELCOME && isOurs(new ByteReader(first, TYPE_OFFSET + 1, size - 1))) {
-                    listener.resolved(name.at(address), addressesBesides(this));
+                    listener.resolved(name.at(address));
                     win(this);
                     passOn.run();
                 } else {

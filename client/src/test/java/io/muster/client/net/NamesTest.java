@@ -85,23 +85,6 @@ class NamesTest {
     }
 
     @Test
-    void addressesThatLeadToTwoClustersAreRefusedBehindANameOrInAList() throws IOException {
-        byte[] welcome = NodeFrames.welcome("another", 1, 0, List.of());
-        List<InetAddress> all = List.of(live, unused(), answering(welcome), answering(welcome));
-        resolver = host -> all;
-        String[] listed = all.stream()
-                .map(host -> host.getHostAddress() + ":" + node.port())
-                .toArray(String[]::new);
-        for (int i = 0; i < 8; i++) {
-            for (Muster client : List.of(client(named("both")), client(listed))) {
-                assertThatThrownBy(() -> client.call("value", "v", "set", 1L))
-                        .isInstanceOf(DidNotHappenException.class)
-                        .hasMessageContaining("two clusters");
-            }
-        }
-    }
-
-    @Test
     void aRefusalIsReportedThoughAnotherAddressIsSilent() throws IOException {
         List<InetAddress> all = List.of(answering(new byte[0]), unused(), answering(goodbye(Status.DENIED, "wrong")));
         resolver = host -> all;

@@ -2,12 +2,14 @@ package io.muster.node.entry;
 
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
+import io.muster.node.wire.EraTable;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.replication.Entry;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Replies;
+import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;
 import java.util.Arrays;
 import java.util.List;
@@ -117,6 +119,8 @@ public final class CallRuns {
             Envelope next = calls[i];
             if (!next.call().isRead()) {
                 state.apply(next, full, replies);
+            } else if (EraTable.isAskedFor(next.call())) {
+                replies.sendEras(next.origin(), next.tag(), Slots.of(next.call()));
             } else if (!replies.putsOffRead(next.origin(), next.tag())) {
                 state.read(next, replies);
             }

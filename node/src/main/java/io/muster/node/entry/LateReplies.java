@@ -46,6 +46,11 @@ final class LateReplies implements Replies {
     }
 
     @Override
+    public void sendEras(int origin, long tag, int slot) {
+        hold(() -> outlet.sendEras(origin, tag, slot));
+    }
+
+    @Override
     public void parked(int origin, long tag) {
         hold(() -> outlet.parked(origin, tag));
     }

@@ -1,6 +1,7 @@
 package io.muster.node.relay;
 
 import io.muster.node.tasks.BatcherPort;
+import io.muster.node.wire.EraTable;
 import io.muster.objects.rendezvous.RefusedParty;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.protocol.ByteReader;
@@ -102,7 +103,7 @@ final class Admission {
                         + " the cluster: this needs the operator's credentials");
             }
         }
-        if (!home.isServing()) {
+        if (!home.isServing() && !EraTable.isAskedFor(call)) { // A stopping node's last results may wait for that.
             return NOT_SERVING;
         }
         boolean mayHaveRun = call.kind() == CallHeader.GENERATED && call.isRetry();

@@ -116,6 +116,7 @@ final class CallRunner {
         byte[] refusal;
         try {
             view.wrap(call.bytes, call.offset, call.length);
+            call.namespace = view.namespace();
             call.slot = Admission.isForNode(view) ? -1 : Slots.of(view);
             refusal = admission.refusal(view, session.role());
         } catch (MalformedException e) {

@@ -22,6 +22,7 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     /** Whether the bytes are still the caller's, who will use them again. */
     private boolean borrowed;
 
+    long namespace;
     int headerLength;
     long fingerprint;
     boolean isRead;
@@ -55,6 +56,9 @@ sealed class ClientCall extends PendingCall permits ClientChain {
 
     /** For one of a chain's calls that run side by side: its place among them, and the chain's tag. Otherwise -1. */
     int partIndex = -1;
+
+    /** For a call of tasks, which the node answers from several groups: the slots that it touches, in rising order. */
+    int @Nullable [] taskSlots;
 
     long chainTag;
     private boolean chainHoldsMuch;
@@ -221,6 +225,7 @@ sealed class ClientCall extends PendingCall permits ClientChain {
 
     @Override
     void release() {
+        taskSlots = null;
         forgetSending();
         session = null;
         lapseAt = Long.MAX_VALUE;

@@ -10,6 +10,9 @@ final class ClientChain extends ClientCall {
     /** The replies to its earlier calls, so that all go out in one write. */
     final ByteWriter heldReplies = new ByteWriter(0);
 
+    /** What those replies rest on. */
+    final Sources sources = new Sources();
+
     /** How many calls that run side by side have yet to end. */
     int partsLeft;
 
@@ -106,5 +109,6 @@ final class ClientChain extends ClientCall {
         partsLeft = nextPart = 0;
         partFailed = cutShort = false;
         heldReplies.clear();
+        sources.clear();
     }
 }

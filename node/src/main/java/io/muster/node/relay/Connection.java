@@ -1,5 +1,8 @@
 package io.muster.node.relay;
 
+import io.muster.protocol.eras.EraRange;
+import org.jspecify.annotations.Nullable;
+
 /** A client's connection, as its relay sees it. Used on the relay's thread. */
 public interface Connection {
     /** Sends whole frames without blocking. The bytes are copied before this returns. */
@@ -37,6 +40,14 @@ public interface Connection {
     /** For a trusted connection: since when nobody may be left to read its call's result, or {@link Long#MAX_VALUE}. */
     default long unattendedSince() {
         return Long.MAX_VALUE;
+    }
+
+    /** For a connection of the node's own: where the result that is sent next came from. */
+    default void onSource(EraRange range, long index) {}
+
+    /** The {@code HOST:PORT} at which it arrived, if it came from this machine by the loopback interface. */
+    default @Nullable String loopbackAddress() {
+        return null;
     }
 
     /** Closes once what was sent has been written. */

@@ -6,6 +6,7 @@ import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.tasks.BatcherPort;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.eras.EraRange;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -40,6 +41,9 @@ public final class Relay {
     final TaskPort tasks;
     final Admission admission;
     final CallRunner runner;
+    final RelayEras eras;
+    final EraJudge eraJudge;
+    final EraWitness eraWitness;
 
     private final ReplyQueue replies;
     private final LoneCaller loneCaller = new LoneCaller();
@@ -72,7 +76,10 @@ public final class Relay {
         tasks = new TaskPort(this, batchers, thread);
         admission = new Admission(home, tasks, staleStampMillis);
         runner = new CallRunner(this, admission);
-        replies = new ReplyQueue(runner::onReply);
+        eras = new RelayEras(batchers.sources);
+        eraJudge = new EraJudge(tasks);
+        eraWitness = new EraWitness(eraJudge);
+        replies = new ReplyQueue(runner, eras);
     }
 
     /** A connection that starts with a hello, whose token gives its role, or null to refuse it. */
@@ -169,12 +176,13 @@ public final class Relay {
 
     /** The bytes are kept until {@code taken} has run. */
     public void onReplies(byte[] bytes, int offset, int length, Runnable taken) {
-        replies.add(new ByteReader(bytes, offset, length), null, taken);
+        replies.add(new ByteReader(bytes, offset, length), taken);
     }
 
     /** Like {@link #onReplies}, for calls that all have one result, whose reader is left as it is. */
-    public void onSharedReplies(ByteReader tags, ByteReader result, Runnable taken) {
-        replies.add(tags, result, taken);
+    public void onSharedReplies(
+            ByteReader tags, ByteReader result, @Nullable EraRange range, long index, Runnable taken) {
+        replies.addShared(tags, result, range, index, taken);
     }
 
     /** The group has a new primary, or the link to it was broken: what was sent before may be lost. */

@@ -1,12 +1,9 @@
 package io.muster.node.relay;
 
 import io.muster.node.wire.CallSection;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Frames;
-import io.muster.protocol.Status;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** The node, as its relays see it. Any thread may call these methods. */
 public interface RelayNode {
@@ -53,11 +50,10 @@ public interface RelayNode {
     /** Where this node listens, as the cluster knows it. */
     String address();
 
-    /** The body of a {@link Frames#SEEN}, in the same array until it changes. */
-    byte[] diskProgress();
-
-    /** Takes the body of a client's {@link Frames#SEEN}. The result is OK while the client may be answered, CONFLICT if the cluster has lost what it saw, and NOT_SENT while this node cannot tell. */
-    Supplier<Status> compareWith(ByteReader seen);
+    /** Every address that a present or former member is known to have had. */
+    default List<String> memberAddresses() {
+        return addresses();
+    }
 
     /** The body of a {@link Frames#ROUTES}. */
     byte[] routes();

@@ -4,6 +4,7 @@ import io.muster.node.wire.ReplyBatch;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Frames;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.eras.EraRange;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +24,43 @@ final class ReplyQueue {
 
     private final Deque<Batch> batches = new ArrayDeque<>();
     private final Deque<Batch> bulk = new ArrayDeque<>();
-    private final ReplyBatch.Reader reader;
+    private final CallRunner runner;
+    private final RelayEras eras;
     private int sharedReplies;
 
     /** With a shared result, the batch is only tags. */
-    private record Batch(ByteReader in, @Nullable ByteReader shared, Runnable taken) {}
+    private final class Batch implements ReplyBatch.Reader {
+        final ByteReader in;
+        final @Nullable ByteReader shared;
+        final Runnable taken;
 
-    ReplyQueue(ReplyBatch.Reader reader) {
-        this.reader = reader;
+        @Nullable
+        EraRange range;
+
+        long index;
+
+        Batch(ByteReader in, @Nullable ByteReader shared, Runnable taken) {
+            this.in = in;
+            this.shared = shared;
+            this.taken = taken;
+        }
+
+        @Override
+        public void onReply(long tag, byte[] bytes, int offset, int length) {
+            runner.onReply(tag, bytes, offset, length);
+        }
+
+        @Override
+        public void onSource(ByteReader newRange, long newIndex) {
+            range = eras.read(newRange);
+            index = newIndex;
+            eras.setSource(range, index);
+        }
+    }
+
+    ReplyQueue(CallRunner runner, RelayEras eras) {
+        this.runner = runner;
+        this.eras = eras;
     }
 
     boolean hasOrdinary() {
@@ -48,10 +78,17 @@ final class ReplyQueue {
         return count;
     }
 
-    void add(ByteReader in, @Nullable ByteReader shared, Runnable taken) {
-        boolean isBulk = shared != null && shared.remaining() >= Frames.BULK_BYTES;
-        (isBulk ? bulk : batches).add(new Batch(in, shared, taken));
-        sharedReplies += shared == null || isBulk ? 0 : in.remaining() / Long.BYTES;
+    void add(ByteReader in, Runnable taken) {
+        batches.add(new Batch(in, null, taken));
+    }
+
+    void addShared(ByteReader tags, ByteReader result, @Nullable EraRange range, long index, Runnable taken) {
+        Batch batch = new Batch(tags, result, taken);
+        batch.range = range;
+        batch.index = index;
+        boolean isBulk = result.remaining() >= Frames.BULK_BYTES;
+        (isBulk ? bulk : batches).add(batch);
+        sharedReplies += isBulk ? 0 : tags.remaining() / Long.BYTES;
     }
 
     void takeSomeOrdinary() {
@@ -64,22 +101,24 @@ final class ReplyQueue {
 
     private void take(Deque<Batch> line, int count) {
         Batch batch = line.remove();
-        ByteReader in = batch.in();
-        ByteReader shared = batch.shared();
+        ByteReader in = batch.in;
+        ByteReader shared = batch.shared;
+        eras.setSource(batch.range, batch.index);
         try {
             for (int i = 0; i < count && in.hasMore(); i++) {
                 if (shared == null) {
-                    ReplyBatch.readNext(in, reader);
+                    ReplyBatch.readNext(in, batch);
                 } else {
-                    reader.onReply(in.i64(), shared.array(), shared.position(), shared.remaining());
+                    runner.onReply(in.i64(), shared.array(), shared.position(), shared.remaining());
                 }
             }
         } catch (MalformedException e) {
             LOG.error("A peer sent malformed replies, so their calls will be sent again: {}", e.getMessage());
             in.skip(in.remaining());
         }
+        eras.setSource(null, 0);
         if (!in.hasMore()) {
-            batch.taken().run();
+            batch.taken.run();
         } else if (shared == null) {
             line.addFirst(batch);
         } else {

@@ -10,17 +10,12 @@ import io.muster.protocol.Versions;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection: its handshake, its frames in and its replies out. Owned by its relay's thread. */
 public final class Session {
     /** Well within the silence after which a client leaves for another node. */
     public static final long REASSURE_EVERY_MILLIS = 200;
-
-    private static final String WENT_BACK =
-            "the cluster has gone back in time: its nodes run on older disks than this client"
-                    + " has seen, such as snapshots, so calls that were confirmed may be lost";
 
     private static final int FLUSH_BYTES = 64 << 10;
     private static final int HELD_BYTES = 256;
@@ -53,16 +48,16 @@ public final class Session {
     /** What it was last offered, if the connection is a shortcut. */
     private byte @Nullable [] offered;
 
-    /** Null unless the client keeps track of the disks' progress. */
-    private @Nullable Supplier<Status> againstSeen;
+    /** Null unless the client follows eras. */
+    private @Nullable EraTeller eras;
 
-    private byte @Nullable [] progressTold;
     private @Nullable ByteWriter gathered;
     private @Nullable Loan unsentBulk;
     private long nextUploadPongAt;
     private int unanswered;
     private boolean closed;
     private boolean toldToMove;
+    private boolean hasAskedOfAddresses;
 
     Session(Relay relay, Connection connection, Function<String, @Nullable Role> authenticate, @Nullable Role role) {
         this.relay = relay;
@@ -139,8 +134,13 @@ public final class Session {
                 sendFrame(Frames.ROUTES, out -> out.raw(relay.home.routes()));
             } else if (type == Frames.SHORTCUT) {
                 becomeShortcut();
-            } else if (type == Frames.SEEN) {
-                againstSeen = relay.home.compareWith(in);
+            } else if (type == Frames.ERAS_WANTED) {
+                eras = new EraTeller(relay.eras);
+            } else if (type == Frames.ERA_QUESTION) {
+                ClientQuestion.receive(relay, this, in);
+            } else if (type == Frames.ADDRESSES && !hasAskedOfAddresses) {
+                hasAskedOfAddresses = true;
+                new MemberAddresses(relay, this, connection.loopbackAddress()).answer(in);
             } else {
                 throw new MalformedException("a client cannot send a frame of type " + type);
             }
@@ -246,10 +246,14 @@ public final class Session {
     }
 
     void reply(ClientCall call, byte[] bytes, int offset, int length) {
+        Sources sources = relay.eras.gather(call);
+        if (trusted && role().isNode() && sources.size() > 0) {
+            connection.onSource(sources.rangeAt(0), sources.indexAt(0));
+        } else if (trusted && sources.size() > 0 && relay.eraWitness.holds(call, sources, bytes, offset, length)) {
+            return;
+        }
         answered();
-        boolean isResult = bytes[offset] < Status.NOT_SENT.code();
-        ByteWriter out =
-                call instanceof ClientChain chain ? withHeldReplies(chain) : isResult ? bufferForResults() : buffer();
+        ByteWriter out = call instanceof ClientChain chain ? withHeldReplies(chain) : bufferForResults(sources);
         if (offered != null && offered != relay.home.offer()) {
             writeFrame(out, Frames.OFFER, this::writeOffer); // With a reply, it costs no packet.
         }
@@ -276,6 +280,7 @@ public final class Session {
 
     /** For a call of a chain that goes on. Small replies wait, to share a write with the last. */
     void holdReply(ClientChain chain, byte[] bytes, int offset, int length) {
+        relay.eras.gather(chain);
         if (chain.heldReplies.size() + length <= HELD_BYTES) {
             writeReply(chain.heldReplies, chain.requestId, bytes, offset, length);
         } else {
@@ -285,6 +290,7 @@ public final class Session {
 
     /** The same for one of the calls that a chain runs side by side. */
     void holdPart(ClientChain chain, int index, byte[] bytes, int offset, int length) {
+        relay.eras.gather(chain);
         boolean held = chain.heldReplies.size() + length <= HELD_BYTES;
         ByteWriter out = held ? chain.heldReplies : withHeldReplies(chain);
         int begun = Frames.begin(out, Frames.PART);
@@ -306,8 +312,9 @@ public final class Session {
     }
 
     private ByteWriter withHeldReplies(ClientChain chain) {
-        ByteWriter out = bufferForResults().raw(chain.heldReplies.array(), 0, chain.heldReplies.size());
+        ByteWriter out = bufferForResults(chain.sources).raw(chain.heldReplies.array(), 0, chain.heldReplies.size());
         chain.heldReplies.clear();
+        chain.sources.clear();
         return out;
     }
 
@@ -330,24 +337,10 @@ public final class Session {
         return gathered == null ? relay.writes.borrowBuffer() : gathered;
     }
 
-    /** Any result may have come from the folders that this node has accepted. */
-    private ByteWriter bufferForResults() {
-        if (againstSeen == null || closed) {
-            return buffer();
-        }
-        Status verdict = againstSeen.get();
-        if (verdict != Status.OK && verdict != Status.LATER) {
-            String why = verdict == Status.CONFLICT ? WENT_BACK : "it knows only older disks than this client has seen";
-            sendFrame(Frames.GOODBYE, out -> out.raw(verdict.result(why)));
-            closed = true; // The relay forgets it once the connection has ended, as it is in the middle of its replies.
-            connection.close();
-        }
+    private ByteWriter bufferForResults(Sources sources) {
         ByteWriter out = buffer();
-        byte[] progress = relay.home.diskProgress();
-        if (progress != progressTold && verdict == Status.OK) {
-            progressTold = progress;
-            int begun = Frames.begin(out, Frames.SEEN);
-            out.raw(progress).endSection(begun);
+        if (eras != null) {
+            eras.tell(sources, out);
         }
         return out;
     }
@@ -445,13 +438,13 @@ public final class Session {
         }
     }
 
-    private void sayGoodbye(Status status, String reason) {
+    void sayGoodbye(Status status, String reason) {
         sendFrame(Frames.GOODBYE, out -> out.raw(status.result(reason)));
         closed();
         connection.close();
     }
 
-    private void sendFrame(int type, Consumer<ByteWriter> body) {
+    void sendFrame(int type, Consumer<ByteWriter> body) {
         ByteWriter out = relay.writes.borrowBuffer();
         writeFrame(out, type, body);
         connection.send(out.array(), out.size());

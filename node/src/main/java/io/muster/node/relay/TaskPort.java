@@ -9,6 +9,7 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Values;
+import io.muster.protocol.eras.EraRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -48,7 +49,7 @@ final class TaskPort implements BatcherPort {
         if (session.role().isNode() || !AttemptBatchers.takes(view)) {
             return false;
         }
-        batchers.accept(view, this, call.tag, session::isClosed);
+        call.taskSlots = batchers.accept(view, this, call.tag, session::isClosed);
         keepAtHome(call);
         return true;
     }
@@ -174,6 +175,11 @@ final class TaskPort implements BatcherPort {
                 byte[] outcome = reply.raw(reply.remaining());
                 due.add(() -> result.accept(outcome));
             }
+        }
+
+        @Override
+        public void onSource(EraRange range, long index) {
+            batchers.sources.onAnswer(range, index);
         }
 
         @Override

@@ -87,7 +87,7 @@ final class EntryApplier {
 
     /** No entry is applied until they have ended. */
     void readAside(ByteReader reads) {
-        group.lazyState().readAside(reads, services.replies());
+        group.lazyState().readAside(reads, group.eras);
         wentAside = true;
     }
 
@@ -127,6 +127,7 @@ final class EntryApplier {
             unnoticedBytes += entry.bytes().length;
             pieces.dropUnlessOfTerm(entry.term());
             switch (entry.kind()) {
+                case Entry.NEW_TERM -> group.eras.onNewTerm(entry, index);
                 case Commands.PIECE -> pieces.add(entry);
                 case Commands.LAST_PIECE -> applyPieces(pieces.take(entry));
                 case Commands.CALLS -> applyCalls(entry);

@@ -183,6 +183,7 @@ final class GroupLoader {
         GroupRecord current = hasSnapshot ? GroupRecord.of(GroupRecord.Base.SNAPSHOT, record.hardState()) : record;
         GroupReplica group = groups.add(id, current, log, start.state(), true);
         group.applier.pieces.restore(start.header().pieces());
+        group.eras.use(start.header().eras());
         if (record.hardState().commit() == HardState.ALL_COMMITTED) {
             group.applier.readAhead.expectNoMore();
         }

@@ -36,6 +36,7 @@ public final class GroupReplica {
     final LeadershipNotices notices;
     final RoomOffer offer = new RoomOffer();
     final EntryApplier applier;
+    final GroupEras eras;
 
     /** Groups split off this one whose state is on disk only as this one's snapshot and log. */
     public final List<GroupReplica> dependants = new ArrayList<>();
@@ -88,6 +89,7 @@ public final class GroupReplica {
         this.state = state == null ? null : groups.hold(state);
         savedIndex = log.base().index();
         savedStateBytes = stateBytes();
+        eras = new GroupEras(services.replies(), this);
         applier = new EntryApplier(services, groups, this, savedIndex);
         host = new GroupHost(services, groups, id, offer, record);
         replica = new Replica(services.self(), host, services.settings().timing(), record.hardState(), log, durable);
@@ -362,6 +364,7 @@ public final class GroupReplica {
         savedStateBytes = stateBytes();
         applier.index = header.position().index();
         applier.pieces.restore(header.pieces());
+        eras.use(header.eras());
         groups.activate(this);
     }
 

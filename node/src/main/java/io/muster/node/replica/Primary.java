@@ -88,8 +88,8 @@ final class Primary {
         this.services = services;
         this.group = group;
         this.leader = leader;
-        answers = new VouchedReplies(services.replies(), group);
-        lookup = new RetryLookup(services.replies());
+        answers = new VouchedReplies(group.eras, group);
+        lookup = new RetryLookup(group.eras);
         proposer = new Proposer(services, group, leader, this::room);
         held = proposer.held;
         leases = new LeasedWaits(services.self(), services.clock(), group, proposer, leader.readIndex());
@@ -177,7 +177,7 @@ final class Primary {
             if (isLong) {
                 group.applier.readAside(calls);
             } else {
-                served += runs.run(state, run.bytes(), run.offset(), run.length(), services.replies());
+                served += runs.run(state, run.bytes(), run.offset(), run.length(), group.eras);
             }
         }
         return served;

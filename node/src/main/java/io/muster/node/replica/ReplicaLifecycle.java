@@ -65,6 +65,7 @@ final class ReplicaLifecycle {
         GroupRecord record = GroupRecord.of(GroupRecord.Base.SPLIT, hardState.bornAt(birth.position()));
         services.store().saveRecord(id, record.encode());
         GroupReplica child = groups.add(id, record, new Log(birth.position(), birth.membership()), state, false);
+        child.eras.use(birth.eras());
         parent.dependants.add(child);
         child.replica.inheritTrustOf(parent.replica);
         if (parent.replica.leader() != null) {

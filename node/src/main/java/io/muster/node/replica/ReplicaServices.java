@@ -6,10 +6,10 @@ import io.muster.node.flow.MemoryBudget;
 import io.muster.node.flow.NodeCondition;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.Peers;
+import io.muster.node.route.ReplyBatcher;
 import io.muster.node.status.PathCounters;
 import io.muster.placement.map.ClusterMap;
 import io.muster.state.api.GroupState;
-import io.muster.state.core.Replies;
 import io.muster.storage.Store;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -28,7 +28,7 @@ public record ReplicaServices(
         Executor followerThread,
         Peers peers,
         Junctions junctions,
-        Replies replies,
+        ReplyBatcher replies,
         NodeCondition condition,
         MemoryBudget memory,
         LogWindow logWindow,

@@ -1,6 +1,7 @@
 package io.muster.node.replica;
 
 import io.muster.node.identity.GroupRecord;
+import io.muster.node.wire.EraTable;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.replication.Entry;
@@ -15,11 +16,12 @@ import java.util.List;
  *
  * @param pieces what had been applied there of a call that is logged in {@code Pieces}
  */
-record SnapshotHeader(LogPosition position, Membership membership, List<Entry> pieces) {
-    private static final int FORMAT = 1;
+record SnapshotHeader(LogPosition position, Membership membership, EraTable eras, List<Entry> pieces) {
+    private static final int FORMAT = 2;
+    private static final int FORMAT_WITHOUT_ERAS = 1;
 
     SnapshotHeader(LogPosition position, Membership membership) {
-        this(position, membership, List.of());
+        this(position, membership, EraTable.EMPTY, List.of());
     }
 
     static SnapshotHeader of(GroupReplica group) {
@@ -27,6 +29,7 @@ record SnapshotHeader(LogPosition position, Membership membership, List<Entry> p
         return new SnapshotHeader(
                 log.positionAt(group.appliedIndex()),
                 log.membershipAt(group.appliedIndex()),
+                group.eras.table(),
                 group.applier.pieces.toList());
     }
 
@@ -34,19 +37,22 @@ record SnapshotHeader(LogPosition position, Membership membership, List<Entry> p
         ByteWriter out = new ByteWriter().varint(FORMAT);
         position.write(out);
         membership.write(out);
+        eras.write(out);
         pieces.forEach(piece -> out.varint(piece.term()).blob(piece.bytes()));
         return out.toArray();
     }
 
     static SnapshotHeader decode(byte[] chunk) {
         ByteReader in = new ByteReader(chunk);
-        GroupRecord.expectFormat(in, FORMAT, "a snapshot");
+        boolean hasEras = in.peek() != FORMAT_WITHOUT_ERAS;
+        GroupRecord.expectFormat(in, hasEras ? FORMAT : FORMAT_WITHOUT_ERAS, "a snapshot");
         LogPosition position = LogPosition.read(in);
         Membership membership = Membership.read(in);
+        EraTable eras = hasEras ? EraTable.read(in) : EraTable.EMPTY;
         List<Entry> pieces = new ArrayList<>();
         while (in.hasMore()) {
             pieces.add(new Entry(in.varint(), in.blob()));
         }
-        return new SnapshotHeader(position, membership, pieces);
+        return new SnapshotHeader(position, membership, eras, pieces);
     }
 }

@@ -1,6 +1,7 @@
 package io.muster.node.replica;
 
 import io.muster.node.entry.Commands;
+import io.muster.node.wire.EraTable;
 import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.Entry;
@@ -8,6 +9,7 @@ import io.muster.replication.LegacyForces;
 import io.muster.replication.LogPosition;
 import io.muster.replication.Membership;
 import io.muster.state.api.GroupState;
+import java.util.List;
 
 /** Applies the log entries that give the upper part of a group's range to a new group. */
 record SplitEntries(ReplicaServices services, Replicas groups, GroupReplica parent) {
@@ -39,7 +41,8 @@ record SplitEntries(ReplicaServices services, Replicas groups, GroupReplica pare
         GroupState upper = parent.state().splitOff(slot);
         if (membership.isVoter(services.self())) {
             Membership founders = Membership.founding(membership.voters(), membership.planVersion());
-            groups.lifecycle.addChild(parent, upper, new SnapshotHeader(birth, founders));
+            EraTable inherited = parent.eras.table().endingAt(parent.appliedIndex());
+            groups.lifecycle.addChild(parent, upper, new SnapshotHeader(birth, founders, inherited, List.of()));
         }
         Primary primary = parent.primary();
         if (primary != null) {

@@ -63,6 +63,11 @@ final class VouchedReplies implements Replies {
     }
 
     @Override
+    public void sendEras(int origin, long tag, int slot) {
+        outlet.sendEras(origin, tag, slot);
+    }
+
+    @Override
     public void hurry() {
         outlet.hurry();
     }

@@ -56,8 +56,12 @@ public final class Relays {
     }
 
     /** A result's bytes count only with the replies that first carried it. */
-    void deliverShared(int index, ByteReader tags, ByteReader result, int carriedBytes) {
-        deliver(index, tags.remaining() + carriedBytes, (relay, taken) -> relay.onSharedReplies(tags, result, taken));
+    void deliverShared(SharedReplies replies, ByteReader result) {
+        deliver(
+                replies.relay(),
+                replies.tags().remaining() + replies.carried().remaining(),
+                (relay, taken) ->
+                        relay.onSharedReplies(replies.tags(), result, replies.range(), replies.index(), taken));
     }
 
     /**

@@ -7,6 +7,7 @@ import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.ReplyBatch;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
+import io.muster.protocol.eras.EraRange;
 import io.muster.state.core.Replies;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -14,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers the replies of a turn into one batch for each relay, near or far. A few bytes of call can ask for megabytes
@@ -75,8 +77,13 @@ public final class ReplyBatcher implements Replies {
 
     @Override
     public void send(int origin, long tag, byte[] result) {
+        send(origin, tag, result, null, 0);
+    }
+
+    /** For a result from a group's state, which had been applied up to that index of that era. */
+    public void send(int origin, long tag, byte[] result, @Nullable EraRange range, long index) {
         if (result.length < SMALL_RESULT_BYTES) {
-            batchFor(origin).add(tag, result);
+            batchFor(origin).from(range, index).add(tag, result);
             return;
         }
         SharedResults.Shared shared = sharedResults.find(result);
@@ -93,11 +100,15 @@ public final class ReplyBatcher implements Replies {
         }
         if (shared == null && result.length < LARGE_RESULT_BYTES && result != lastBatched) {
             lastBatched = result;
-            batchFor(origin).add(tag, result);
+            batchFor(origin).from(range, index).add(tag, result);
         } else {
             flushIfManyGathered();
             sharedResults.reply(
-                    shared == null ? sharedResults.remember(result, 2 * maxBytesUnderWay) : shared, origin, tag);
+                    shared == null ? sharedResults.remember(result, 2 * maxBytesUnderWay) : shared,
+                    origin,
+                    tag,
+                    range,
+                    index);
         }
     }
 
@@ -141,7 +152,11 @@ public final class ReplyBatcher implements Replies {
 
     @Override
     public void send(int origin, long tag, long value) {
-        batchFor(origin).add(tag, value);
+        send(origin, tag, value, null, 0);
+    }
+
+    public void send(int origin, long tag, long value, @Nullable EraRange range, long index) {
+        batchFor(origin).from(range, index).add(tag, value);
     }
 
     public void flush() {

@@ -61,12 +61,10 @@ public final class ResultCache {
     public void receive(int sender, ByteReader in) {
         SharedReplies replies = SharedReplies.read(in);
         Cached cached = find(sender, replies);
-        int carried = replies.carried().remaining();
-        if (carried == 0) {
+        if (!replies.carried().hasMore()) {
             counters.count(cached == null ? PathEvent.SHARED_RESULTS_MISSED : PathEvent.SHARED_RESULTS_REUSED);
         }
-        relays.deliverShared(
-                replies.relay(), replies.tags(), cached == null ? new ByteReader(MISSED) : cached.result(), carried);
+        relays.deliverShared(replies, cached == null ? new ByteReader(MISSED) : cached.result());
     }
 
     /** While too much is on its way, the replies go on without the result, and their relay asks again. */

@@ -5,12 +5,14 @@ import io.muster.node.link.Junctions;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.eras.EraRange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,8 @@ public final class SharedResults {
         private final IntSet holders = new IntOpenHashSet(1);
         private final IntSet promised = new IntOpenHashSet(1);
         private final Int2ObjectMap<ByteWriter> tags = new Int2ObjectLinkedOpenHashMap<>(1);
+        private @Nullable EraRange range;
+        private long index;
 
         private Shared(byte[] result, long id, long since) {
             this.result = result;
@@ -87,7 +91,12 @@ public final class SharedResults {
         return shared;
     }
 
-    void reply(Shared shared, int origin, long tag) {
+    void reply(Shared shared, int origin, long tag, @Nullable EraRange range, long index) {
+        if (!shared.tags.isEmpty() && !Objects.equals(range, shared.range)) {
+            flush();
+        }
+        shared.range = range;
+        shared.index = index;
         if (shared.tags.isEmpty()) {
             unsent.add(shared);
         }
@@ -123,13 +132,13 @@ public final class SharedResults {
         ByteReader result = new ByteReader(shared.result);
         ByteReader carried = shared.holders.add(hopTo(origin)) ? result : SharedReplies.NOTHING;
         ByteReader answered = new ByteReader(tags.array(), 0, tags.size());
+        SharedReplies replies = new SharedReplies(relay, shared.id, shared.range, shared.index, carried, answered);
         if (node == self) {
-            relays.deliverShared(relay, answered, result, carried.remaining());
+            relays.deliverShared(replies, result);
         } else {
             // The lane is that of the whole result, carried or not, so that no reply overtakes the
             // result that it names.
-            new SharedReplies(relay, shared.id, carried, answered)
-                    .write(junctions.beginSharedReplies(node, result.remaining()), junctions);
+            replies.write(junctions.beginSharedReplies(node, result.remaining()), junctions);
         }
     }
 

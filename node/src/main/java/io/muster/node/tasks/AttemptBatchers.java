@@ -14,6 +14,8 @@ import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
 import io.muster.state.core.Slots;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,8 @@ public final class AttemptBatchers {
 
     private static final long LONGEST_LIMIT_MILLIS = 1L << 40;
 
+    public final TaskSources sources = new TaskSources();
+
     private final Map<Key, AttemptBatcher> batchers = new ConcurrentHashMap<>();
     private final AtomicLong heldBytes = new AtomicLong();
     private final LongSupplier nanoClock;
@@ -63,8 +67,9 @@ public final class AttemptBatchers {
         return WORKERS_METHODS.contains(method) || NODES_METHODS.contains(method);
     }
 
-    /** Keeps none of the call's bytes. It is answered through the port. */
-    public void accept(CallView call, BatcherPort port, long tag, BooleanSupplier gone) {
+    /** Keeps none of the call's bytes. It is answered through the port. Returns the slots that it touches, in rising order. */
+    public int[] accept(CallView call, BatcherPort port, long tag, BooleanSupplier gone) {
+        IntArrayList slots = IntArrayList.of(Slots.of(call));
         String method = call.method().toString();
         try {
             if (!WORKERS_METHODS.contains(method)) {
@@ -87,21 +92,26 @@ public final class AttemptBatchers {
                     readClaim(caller, arguments, in);
                     batcherOf(key, caller).claim(caller);
                 }
-                case "stage" -> stage(set, caller, arguments, in);
-                default -> finish(key, caller, arguments, in);
+                case "stage" -> stage(set, caller, arguments, in, slots);
+                default -> finish(key, caller, arguments, in, slots);
+            }
+            if (caller.finalRead != null) {
+                slots.add(Slots.ofName(caller.finalRead.map()));
             }
         } catch (Refusal e) {
             port.answer(tag, e.result());
         } catch (MalformedException e) {
             port.answer(tag, Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage()));
         }
+        slots.unstableSort(null);
+        return slots.toIntArray();
     }
 
-    private void finish(Key key, WorkerCall caller, Arguments arguments, ByteReader in) {
+    private void finish(Key key, WorkerCall caller, Arguments arguments, ByteReader in, IntList slots) {
         caller.task = (int) arguments.integer("TASK", 0, key.count - 1L);
         long[] staged = in.hasMore() && in.peek() == Values.LONGS ? readStaged(arguments) : null;
         if (staged == null) {
-            readWrites(arguments, in, writes -> {
+            readWrites(arguments, in, slots, writes -> {
                 readAnyClaim(caller, arguments, in);
                 batcherOf(key, caller).finish(caller, writes);
             });
@@ -112,11 +122,11 @@ public final class AttemptBatchers {
     }
 
     /** The worker keeps the receipts, so no node has to remember a part, and the next may go to another. */
-    private void stage(SetAddress set, WorkerCall caller, Arguments arguments, ByteReader in) {
+    private void stage(SetAddress set, WorkerCall caller, Arguments arguments, ByteReader in, IntList slots) {
         long given = arguments.integer("BATCH", 0, Long.MAX_VALUE);
         int part = (int) arguments.integer("PART", 0, TaskCalls.MAX_PARTS - 1);
         BatchWrites gathered = newWrites();
-        readWrites(arguments, in, writes -> {
+        readWrites(arguments, in, slots, writes -> {
             arguments.end();
             gathered.add(writes);
         });
@@ -138,7 +148,7 @@ public final class AttemptBatchers {
     }
 
     /** They are counted until their batch counts them, or every relay could let in an attempt that takes all the room. */
-    private void readWrites(Arguments arguments, ByteReader in, Consumer<List<AttemptWrite>> batch) {
+    private void readWrites(Arguments arguments, ByteReader in, IntList slots, Consumer<List<AttemptWrite>> batch) {
         ByteReader ahead = new ByteReader(in.array(), in.position(), in.remaining());
         int count = ahead.hasMore() && ahead.u8() == Values.LIST ? ahead.count() : 0;
         long expected = (long) Math.min(count, TaskCalls.MAX_WRITES) * BatchWrites.BYTES_PER_PLACE;
@@ -147,7 +157,9 @@ public final class AttemptBatchers {
                 throw new Refusal(Status.NOT_SENT, "the node has too many writes to stage");
             }
             long mostGrowth = Math.clamp(maxBytes / 8, LEAST_OPERAND_BYTES, MOST_OPERAND_BYTES);
-            batch.accept(AttemptWrite.readAll(arguments, mostGrowth));
+            List<AttemptWrite> writes = AttemptWrite.readAll(arguments, mostGrowth);
+            writes.forEach(write -> slots.add(write.slot()));
+            batch.accept(writes);
         } finally {
             heldBytes.addAndGet(-expected);
         }

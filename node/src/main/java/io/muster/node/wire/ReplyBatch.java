@@ -2,17 +2,36 @@ package io.muster.node.wire;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.protocol.eras.EraRange;
+import org.jspecify.annotations.Nullable;
 
-/** Replies on their way to one relay: each is a 64-bit tag, a varint length and the result. */
+/**
+ * Replies on their way to one relay: each is a 64-bit tag, a varint length and the result. A 64-bit index, a length of 0 and an
+ * {@link EraRange} say where the replies after them come from.
+ */
 public final class ReplyBatch {
     private final ByteWriter out = new ByteWriter();
+    private @Nullable EraRange lastRange;
+    private long lastIndex;
 
     /** Receives the replies of a batch. */
     public interface Reader {
         void onReply(long tag, byte[] bytes, int offset, int length);
+
+        /** It must read the range. */
+        void onSource(ByteReader range, long index);
+    }
+
+    /** Says where the next replies come from. With no range, they rest on no entry. */
+    public ReplyBatch from(@Nullable EraRange range, long index) {
+        if (range != null && (index != lastIndex || !range.equals(lastRange))) {
+            lastRange = range;
+            lastIndex = index;
+            range.write(out.i64(index).varint(0));
+        }
+        return this;
     }
 
     public void add(long tag, byte[] result) {
@@ -31,14 +50,16 @@ public final class ReplyBatch {
 
     public void clear() {
         out.clear();
+        lastRange = null;
     }
 
     public static void readNext(ByteReader in, Reader reader) {
         long tag = in.i64();
         int length = in.count();
         if (length == 0) {
-            throw new MalformedException("a reply has no result");
+            reader.onSource(in, tag);
+        } else {
+            reader.onReply(tag, in.array(), in.skip(length), length);
         }
-        reader.onReply(tag, in.array(), in.skip(length), length);
     }
 }

@@ -155,7 +155,7 @@ class RelayOverloadTest {
         home.forwarded.forEach(tags::i64);
         home.forwarded.clear();
         home.relay.onSharedReplies(
-                new ByteReader(tags.toArray()), new ByteReader(Values.result(new byte[1 << 20])), () -> {});
+                new ByteReader(tags.toArray()), new ByteReader(Values.result(new byte[1 << 20])), null, 0, () -> {});
         Client small = new Client();
         small.call("counter", "get", 0);
         answerUntilQuiet();

@@ -7,12 +7,9 @@ import io.muster.node.wire.CallSection;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.ReplyBatch;
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;
 
 /** A node for one relay, whose clock the test moves and whose calls the test answers. */
 final class ScriptedHome implements RelayNode {
@@ -116,16 +113,6 @@ final class ScriptedHome implements RelayNode {
     @Override
     public String address() {
         return "node:7400";
-    }
-
-    @Override
-    public byte[] diskProgress() {
-        return new byte[0];
-    }
-
-    @Override
-    public Supplier<Status> compareWith(ByteReader seen) {
-        return () -> Status.OK;
     }
 
     @Override

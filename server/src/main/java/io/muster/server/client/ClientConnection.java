@@ -19,7 +19,10 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.unix.Socket;
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +62,7 @@ final class ClientConnection extends FrameReader implements Connection {
     private final @Nullable Socket bareSocket;
     private final Session session;
     private final boolean affordable;
+    private final @Nullable SocketAddress localAddress;
     private final FrameCredit arriving;
     private boolean channelHasQueue;
     private boolean paused;
@@ -80,6 +84,7 @@ final class ClientConnection extends FrameReader implements Connection {
         this.memory = memory;
         this.affordable = affordable;
         arriving = new FrameCredit(host.thread());
+        localAddress = channel.localAddress();
         bareSocket = SocketWriter.bareSocket(channel);
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, SendBuffer.UNSENT_IN_KERNEL_BYTES);
         session = open.apply(this);
@@ -185,6 +190,14 @@ final class ClientConnection extends FrameReader implements Connection {
     @Override
     public boolean tryAdmit(int bytes) {
         return HeapMemory.OF_NODE.tryAdmit(Inflow.CLIENTS_CALL, bytes);
+    }
+
+    @Override
+    public @Nullable String loopbackAddress() {
+        return localAddress instanceof InetSocketAddress local
+                        && local.getAddress().isLoopbackAddress()
+                ? NetUtil.toSocketAddressString(NetUtil.toAddressString(local.getAddress()), local.getPort())
+                : null;
     }
 
     @Override

@@ -17,6 +17,9 @@ public interface Replies {
     /** A successful result that is one long. */
     void send(int origin, long tag, long value);
 
+    /** Answers a read of the group's eras, which its replica knows and its state does not. */
+    default void sendEras(int origin, long tag, int slot) {}
+
     /** Many answers have been sent, which should not wait for the end of the turn. */
     default void hurry() {}
 

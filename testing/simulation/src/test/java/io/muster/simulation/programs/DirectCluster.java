@@ -269,6 +269,8 @@ final class DirectCluster implements Replies {
                                     .i64(0)
                                     .varint(groupMillis)
                                     .varint(0));
+                case Frames.ERAS_WANTED -> {}
+                case Frames.ADDRESSES -> deliver(Frames.ADDRESSES, out -> out.varint(0));
                 case Frames.PING ->
                     deliver(Frames.PONG, out -> out.varint(groupMillis).bool(false));
                 case Frames.CALL -> run(in.varint(), List.of(new Chained(read(in, in.remaining()), false)));

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of a group's nodes boot from snapshots of their disks, and the client's home is not in that group. */
 class LargeClusterGoneBackTest extends Story {
@@ -21,7 +20,6 @@ class LargeClusterGoneBackTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("Its home heard only the primary, and one old disk is no alarm")
     void aClientThatHasSeenTheLaterStateGetsNoOldAnswer() {
         SimulatedClient witness = clientOnlyOf(cluster.machineOf(6));
         c.cutPower();

@@ -1,0 +1,61 @@
+package io.muster.client.engine;
+
+import io.muster.protocol.Status;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a client that was not told its cluster's id away from objects, unless all its addresses are members' own. Any other
+ * address may lead its fellow workers to another cluster, and nothing would show it.
+ */
+final class AddressProof {
+    private final List<String> given;
+    private List<String> unproven;
+    private @Nullable Result refusal;
+
+    AddressProof(Settings settings) {
+        given = settings.addresses();
+        unproven = settings.clusterId() == null ? given : List.of();
+    }
+
+    /** Whether the node has yet to say. */
+    boolean isAwaited() {
+        return !unproven.isEmpty() && refusal == null;
+    }
+
+    /** What calls on objects get, or null if they may be made. */
+    @Nullable
+    Result refusal() {
+        return refusal;
+    }
+
+    void onWelcome(Welcome welcome) {
+        if (!unproven.isEmpty()) {
+            unproven = unproven.stream()
+                    .filter(address -> !address.equals(welcome.sender())
+                            && !welcome.nodes().contains(address))
+                    .toList();
+        }
+    }
+
+    /** The last home may not have heard of a new member, so its refusal ends with it. */
+    void onNewHome(Channel home) {
+        refusal = null;
+        if (!unproven.isEmpty()) {
+            home.askAbout(unproven);
+        }
+    }
+
+    void onAnswer(List<String> strangers, String clusterId) {
+        if (strangers.isEmpty()) {
+            unproven = List.of();
+        } else {
+            refusal = new Result(
+                    Status.NO_NAMESPACE,
+                    null,
+                    strangers.get(0) + " is not the address of a member of the cluster that answered, so it may lead"
+                            + " other clients to another. If that cluster is the right one, give its id with the addresses: "
+                            + clusterId + "@" + String.join(",", given));
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package io.muster.node.relay;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Frames;
+import io.muster.protocol.Status;
+import io.muster.protocol.eras.EraQuestion;
+
+/** A client's {@link Frames#ERA_QUESTION}, which turns the verdict into a frame. */
+record ClientQuestion(Sessions sessions, Session session, EraQuestion.Pair eras) implements EraJudge.Asker {
+    static void receive(Relay relay, Session session, ByteReader in) {
+        long namespace = in.varint();
+        EraQuestion question = EraQuestion.read(in);
+        relay.eraJudge.ask(namespace, question, new ClientQuestion(relay.sessions, session, question.eras()));
+    }
+
+    @Override
+    public void onWhole(long end) {
+        if (!session.isClosed()) {
+            session.sendFrame(Frames.ERA_END, out -> eras.write(out).varint(end));
+        }
+    }
+
+    @Override
+    public void onLoss() {
+        dismiss(Status.CONFLICT, EraJudge.WENT_BACK);
+    }
+
+    @Override
+    public void onNoVerdict() {
+        dismiss(Status.NOT_SENT, EraJudge.CANNOT_TELL);
+    }
+
+    @Override
+    public void onStuck() {
+        sessions.tellToMoveOn(session);
+    }
+
+    private void dismiss(Status status, String reason) {
+        if (!session.isClosed()) {
+            session.sayGoodbye(status, reason);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.muster.node.relay;
+
+import io.muster.node.wire.EraTable;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Frames;
+import io.muster.protocol.MalformedException;
+import io.muster.state.core.Slots;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a client which of its addresses were never a member's own, and so may lead its fellows to another cluster. A node that
+ * has just moved or joined is not yet in the map, so it names none before the directory has been at work for a while.
+ */
+final class MemberAddresses {
+    private static final String LOCALHOST = "localhost:";
+    private static final int MOST_BYTES = 64 << 10;
+    private static final long PATIENCE_MILLIS = 1500;
+    private static final long LOOK_EVERY_MILLIS = 50;
+
+    private final Relay relay;
+    private final Session session;
+    private final @Nullable String loopbackAddress;
+    private final List<String> strangers = new ArrayList<>();
+    private long nextLookAt;
+    private long refuseAt = Long.MAX_VALUE;
+
+    MemberAddresses(Relay relay, Session session, @Nullable String loopbackAddress) {
+        this.relay = relay;
+        this.session = session;
+        this.loopbackAddress = loopbackAddress;
+    }
+
+    /** Takes the body of the client's frame. */
+    void answer(ByteReader asked) {
+        if (asked.remaining() > MOST_BYTES) {
+            throw new MalformedException("addresses that take over " + MOST_BYTES + " bytes need the cluster's id");
+        }
+        for (int left = asked.count(); left > 0; left--) {
+            strangers.add(asked.text());
+        }
+        if (look() >= 0) {
+            relay.tasks.poll(this::look);
+            relay.tasks.call( // Any read of the directory would do.
+                    EraTable.askAt(Slots.DIRECTORY),
+                    () -> relay.sessions.tellToMoveOn(session),
+                    _ -> refuseAt = relay.home.nowMillis() + PATIENCE_MILLIS);
+        }
+    }
+
+    /** Returns the nanoseconds until the next look, or -1 once the client has its answer or has gone. */
+    private long look() {
+        long now = relay.home.nowMillis();
+        if (session.isClosed()) {
+            return -1;
+        } else if (now >= nextLookAt) {
+            nextLookAt = now + LOOK_EVERY_MILLIS;
+            dropMembers();
+        }
+        if (!strangers.isEmpty() && now < refuseAt) {
+            return TimeUnit.MILLISECONDS.toNanos(nextLookAt - now);
+        }
+        session.sendFrame(Frames.ADDRESSES, out -> strangers.forEach(out.varint(strangers.size())::text));
+        return -1;
+    }
+
+    private void dropMembers() {
+        Set<String> own = Stream.concat(relay.home.memberAddresses().stream(), Stream.ofNullable(loopbackAddress))
+                .flatMap(MemberAddresses::spellingsOf)
+                .collect(Collectors.toSet());
+        strangers.removeIf(address -> spellingsOf(address).anyMatch(own::contains));
+    }
+
+    /** No other name is looked up, since a name server may give each worker another answer. */
+    private static Stream<String> spellingsOf(String address) {
+        String lower = address.toLowerCase(Locale.ROOT);
+        return lower.startsWith(LOCALHOST)
+                ? Stream.of("127.0.0.1:", "[::1]:").map(host -> host + lower.substring(LOCALHOST.length()))
+                : Stream.of(lower);
+    }
+}

@@ -1,0 +1,27 @@
+package io.muster.protocol.eras;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
+
+/** The slots that a group owned when it gave an answer, from {@code start} to just before {@code end}, and its era. */
+public record EraRange(int start, int end, Era era) {
+    public EraRange {
+        if (start >= end) {
+            throw new MalformedException("an era's range has no slots");
+        }
+    }
+
+    public static EraRange read(ByteReader in) {
+        return new EraRange(in.natural(), in.natural(), Era.read(in));
+    }
+
+    public ByteWriter write(ByteWriter out) {
+        return era.write(out.varint(start).varint(end));
+    }
+
+    /** For two that share a slot. A split narrows a range in the middle of an era. */
+    boolean isBefore(EraRange other) {
+        return era.equals(other.era) ? end - start > other.end - other.start : era.isBefore(other.era);
+    }
+}

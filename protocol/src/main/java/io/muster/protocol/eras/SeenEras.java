@@ -1,0 +1,94 @@
+package io.muster.protocol.eras;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest era and index that answers have come from, for each slot. Nodes that boot from snapshots of their disks
+ * cannot tell that from a power cut, but whoever keeps this can. Not thread-safe.
+ */
+public final class SeenEras {
+    private static final int ENDS_KEPT = 256;
+
+    /** Each entry holds up to the next one's slot, and is null where nothing has been seen. */
+    private final NavigableMap<Integer, @Nullable Seen> bySlot = new TreeMap<>();
+
+    /** Those that are still the latest in all their slots. */
+    private final Map<EraRange, Seen> whole = new HashMap<>();
+
+    private final Map<EraQuestion.Pair, Long> ends = new LinkedHashMap<>();
+
+    private static final class Seen {
+        final EraRange range;
+        long index;
+
+        Seen(EraRange range, long index) {
+            this.range = range;
+            this.index = index;
+        }
+    }
+
+    /** Takes note of where an answer came from and returns null, or returns what must be asked before it may be used. */
+    public @Nullable EraQuestion note(EraRange range, long index) {
+        Seen known = whole.get(range);
+        if (known != null) {
+            known.index = Math.max(known.index, index);
+            return null;
+        }
+        cutAt(range.start());
+        cutAt(range.end());
+        Seen fresh = new Seen(range, index);
+        Map<Integer, @Nullable Seen> pieces = bySlot.subMap(range.start(), range.end());
+        for (Map.Entry<Integer, @Nullable Seen> piece : pieces.entrySet()) {
+            EraQuestion question = questionAbout(piece.getKey(), piece.getValue(), fresh);
+            if (question != null) {
+                return question;
+            }
+        }
+        whole.put(range, fresh);
+        pieces.replaceAll((slot, kept) -> laterOf(kept, fresh));
+        return null;
+    }
+
+    /** Takes the answer to a question: the index at which the earlier era ended. */
+    public void learn(EraQuestion.Pair eras, long end) {
+        ends.put(eras, end);
+        if (ends.size() > ENDS_KEPT) {
+            ends.remove(ends.keySet().iterator().next());
+        }
+    }
+
+    private void cutAt(int slot) {
+        Map.Entry<Integer, @Nullable Seen> below = bySlot.floorEntry(slot);
+        bySlot.put(slot, below == null ? null : below.getValue());
+    }
+
+    /** An answer can be overtaken by one from the next primary, so either may be the earlier. */
+    private @Nullable EraQuestion questionAbout(int slot, @Nullable Seen kept, Seen fresh) {
+        if (kept == null || kept.range.era().equals(fresh.range.era())) {
+            return null;
+        }
+        boolean isLate = fresh.range.isBefore(kept.range);
+        Seen earlier = isLate ? fresh : kept;
+        var eras = new EraQuestion.Pair(earlier.range.era(), (isLate ? kept : fresh).range.era());
+        return earlier.index <= ends.getOrDefault(eras, -1L) ? null : new EraQuestion(slot, eras, earlier.index);
+    }
+
+    private Seen laterOf(@Nullable Seen kept, Seen fresh) {
+        if (kept == null) {
+            return fresh;
+        } else if (kept.range.isBefore(fresh.range)) {
+            whole.remove(kept.range);
+            return fresh;
+        }
+        whole.remove(fresh.range);
+        if (kept.range.equals(fresh.range)) {
+            kept.index = Math.max(kept.index, fresh.index);
+        }
+        return kept;
+    }
+}
