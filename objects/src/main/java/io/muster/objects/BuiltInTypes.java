@@ -1,14 +1,14 @@
 package io.muster.objects;
 
 import io.muster.objects.core.ObjectType;
+import io.muster.objects.leases.LiveQueue;
+import io.muster.objects.leases.LiveSemaphore;
 import io.muster.objects.map.LiveMap;
 import io.muster.objects.rendezvous.LiveAllreduce;
 import io.muster.objects.rendezvous.LiveBarrier;
 import io.muster.objects.rendezvous.LiveLatch;
 import io.muster.objects.simple.LiveCheckpoint;
 import io.muster.objects.simple.LiveCounter;
-import io.muster.objects.simple.LiveQueue;
-import io.muster.objects.simple.LiveSemaphore;
 import io.muster.objects.simple.LiveValue;
 import io.muster.objects.tasks.TaskSet;
 import java.util.List;

@@ -10,6 +10,7 @@ import io.muster.objects.rendezvous.LiveAllreduce;
 import io.muster.objects.values.FakeHost;
 import io.muster.objects.values.FakeHost.Reply;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
@@ -132,9 +133,17 @@ class RandomCallsTest {
                 new Object[] {3, small, lease, "sum", VALUES.get(10 + random.nextInt(4))};
             case "allreduce allgather" -> new Object[] {3, small, 8 + lease, VALUES.get(random.nextInt(16))};
             case "allreduce broadcast" -> new Object[] {3, small, 15 + lease, 1, small == 1 ? "a" : null};
+            case "queue receive", "queue try-receive" -> new Object[] {key(lease)};
+            case "semaphore acquire" -> new Object[] {key(lease), small};
+            case "queue confirm", "queue release", "semaphore release" -> new Object[] {small < 2 ? lease : key(lease)};
+            case "queue renew", "semaphore renew" -> new Object[] {key(lease), small == 0 ? null : small};
             case "tasks await" -> new Object[] {4};
             default -> null;
         };
+    }
+
+    private static byte[] key(int number) {
+        return new ByteWriter().i64(0).i64(number).toArray();
     }
 
     private byte[] arguments(String method) {

@@ -14,6 +14,11 @@ public final class BuiltInMethods {
     /** How long after asking a client goes by the answer. A deploy that changes an answer waits as long before it returns. */
     public static final long WAITS_ANSWER_MILLIS = 1000;
 
+    /** Of any object. It does nothing, but like every call it brings the group its client's floor. */
+    public static final String RECEIPT = "$receipt";
+
+    private static final byte[] ENCODED_RECEIPT = RECEIPT.getBytes(UTF_8);
+
     private static final Map<String, Set<String>> WAITS = Map.of(
             "counter", Set.of(),
             "map", Set.of(),
@@ -21,7 +26,7 @@ public final class BuiltInMethods {
             "value", Set.of("await"),
             "latch", Set.of("await"),
             "barrier", Set.of("await", "await-round"),
-            "queue", Set.of("take"),
+            "queue", Set.of("take", "receive"),
             "semaphore", Set.of("acquire"),
             "allreduce", Set.of("reduce", "total", "allgather", "broadcast"),
             "tasks", Set.of("await"));
@@ -46,6 +51,10 @@ public final class BuiltInMethods {
     public static boolean mayWait(String type, String method) {
         return isWait(type, method)
                 || CLIENTS_OWN_WAITS.getOrDefault(type, Set.of()).contains(method);
+    }
+
+    public static boolean isReceipt(CallView call) {
+        return call.method().is(ENCODED_RECEIPT) && call.kind() == CallHeader.GENERATED;
     }
 
     public static boolean isWaitOfAnyType(String method) {

@@ -50,7 +50,8 @@ public final class NumberClaims {
         // A call that frees room must get through a full node, so its claim is of a kind that may use the reserve.
         return switch (call.method().toString()) {
             case "delete", "save" -> Operation.begin(out, Client.CHECKPOINT_TYPE, object, "delete");
-            case "remove", "take", "poll", "keep-from" -> Operation.begin(out, "counter", object, "delete");
+            case "remove", "take", "poll", "confirm-take", "confirm-poll", "keep-from" ->
+                Operation.begin(out, "counter", object, "delete");
             default -> Operation.begin(out, "counter", object, "get");
         };
     }

@@ -10,6 +10,7 @@ import io.muster.objects.core.Partial;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
@@ -125,6 +126,8 @@ record AttemptWrite(
 
     private static void requireAllowed(CallView call, Arguments arguments) {
         if (call.isSystem()
+                || LeaseCalls.isRequest(call)
+                || LeaseCalls.isOnLease(call)
                 || (call.type().is(TASKS)
                         && !METHODS_OF_SETS.contains(call.method().toString()))) {
             throw arguments.bad("a task cannot call " + call.type() + " " + call.method());

@@ -8,6 +8,11 @@ public interface Context {
     /** Completes a parked call with a result: a status code, then a value or message. The array is never changed. */
     void wake(long waiter, byte[] result);
 
+    /** As {@link #wake}, for a request that has been granted a lease. Only the lease's number is recorded. */
+    default void wakeWithGrant(long waiter, long number, byte[] result) {
+        wake(waiter, result);
+    }
+
     /** Completes every call that was parked on this object before the current one, as {@link #wake} would. */
     void wakeAll(byte[] result);
 

@@ -3,7 +3,6 @@ package io.muster.objects.core;
 import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Limits;
-import org.jspecify.annotations.Nullable;
 
 /** One call of a method. The object ends it by exactly one of complete, park, or throwing {@code Refusal}. */
 public interface Invocation extends Context {
@@ -22,11 +21,6 @@ public interface Invocation extends Context {
         return false;
     }
 
-    /** Who calls, if that is a named client and the object is a semaphore. */
-    default @Nullable Holder holder() {
-        return null;
-    }
-
     /** Whether it is one of several that take effect together, so that no waiter may be shown what it leaves. */
     default boolean isPartial() {
         return false;
@@ -37,6 +31,17 @@ public interface Invocation extends Context {
 
     /** Answers with a long, without allocating. */
     void complete(long value);
+
+    /** Answers a request that has been granted a lease. Only the lease's number is recorded. */
+    default void completeWithGrant(long number, byte[] result) {
+        complete(result);
+    }
+
+    /**
+     * Comes before an item of this length is lent out, and throws {@code Refusal} to put the call off. Lending is how a full
+     * queue drains, so it is never refused for good, nor put off for long if the object has no other loan.
+     */
+    default void reserveLoan(long length, boolean isOnlyLoan) {}
 
     /**
      * Leaves the call waiting, and returns the number by which to wake it. Numbers rise in arrival order. A method that

@@ -10,7 +10,7 @@ public interface ObjectType {
         READS,
         /** May change the object or wait, but adds no data: still allowed when a node is short of room. */
         UPDATES,
-        /** Takes data out of the object: allowed even when a node has no room left for other calls' records. */
+        /** Takes data out of the object, or leads to that: allowed even when a node has no room left for other calls' records. */
         SHRINKS,
         /** May add data. */
         GROWS

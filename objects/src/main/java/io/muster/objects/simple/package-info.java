@@ -1,2 +1,2 @@
-/** The small types: counters, values, queues, semaphores and checkpoints. */
+/** The small types: counters, values and checkpoints. */
 package io.muster.objects.simple;

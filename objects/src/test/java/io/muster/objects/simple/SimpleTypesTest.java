@@ -82,54 +82,6 @@ class SimpleTypesTest {
     }
 
     @Test
-    void aQueueServesTakersInOrderAndSkipsThoseWhoLeft() {
-        FakeHost queue = new FakeHost(LiveQueue.TYPE);
-        Reply gone = queue.send("take");
-        Reply second = queue.send("take");
-        queue.withdraw(gone.waiter);
-        assertThat(queue.call("put", "a")).isEqualTo(0L);
-        assertThat(second.value()).isEqualTo("a");
-        queue.call("put", "b");
-        assertThat(queue.call("put", "c")).isEqualTo(2L);
-        assertThat(queue.call("peek")).isEqualTo("b");
-        assertThat(queue.call("take")).isEqualTo("b");
-        assertThat(queue.call("poll")).isEqualTo("c");
-        assertThat(queue.call("poll")).isNull();
-    }
-
-    @Test
-    void aLargeRequestForPermitsIsNotOvertaken() {
-        FakeHost semaphore = new FakeHost(LiveSemaphore.TYPE);
-        Reply impossible = semaphore.send("acquire", 4);
-        semaphore.call("init", 3);
-        assertThat(impossible.status()).isEqualTo(Status.FAILED);
-        Object lease = semaphore.call("acquire", 2);
-        Reply large = semaphore.send("acquire", 3);
-        Reply small = semaphore.send("acquire", 1);
-        assertThat(small.isWaiting()).isTrue();
-        semaphore.withdraw(large.waiter);
-        assertThat(small.value()).isEqualTo(2L);
-        assertThat(semaphore.call("release", lease)).isEqualTo(true);
-        assertThat(semaphore.call("release", lease)).isEqualTo(false);
-        assertThat(semaphore.call("available")).isEqualTo(2L);
-    }
-
-    @Test
-    void aLeaseEndsUnlessItIsRenewed() {
-        FakeHost semaphore = new FakeHost(LiveSemaphore.TYPE);
-        semaphore.call("init", 1);
-        Object lease = semaphore.call("acquire", 1, 100);
-        Reply next = semaphore.send("acquire", 1);
-        semaphore.advance(99);
-        assertThat(semaphore.call("renew", lease, 100)).isEqualTo(true);
-        semaphore.advance(99);
-        assertThat(next.isWaiting()).isTrue();
-        semaphore.advance(1);
-        assertThat(next.value()).isEqualTo(2L);
-        assertThat(semaphore.call("renew", lease, 100)).isEqualTo(false);
-    }
-
-    @Test
     void aCheckpointNeverMovesBack() {
         FakeHost checkpoint = new FakeHost(LiveCheckpoint.TYPE);
         assertThat(checkpoint.call("get")).isNull();

@@ -7,6 +7,7 @@ import io.muster.objects.core.Combiner;
 import io.muster.objects.core.CombinerTest;
 import io.muster.objects.core.Partial;
 import io.muster.objects.core.RecordRuns;
+import io.muster.objects.leases.LiveQueue;
 import io.muster.objects.map.LiveMap;
 import io.muster.objects.values.FakeHost;
 import io.muster.protocol.ByteReader;

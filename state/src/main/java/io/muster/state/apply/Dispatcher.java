@@ -2,19 +2,24 @@ package io.muster.state.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.core.Arguments;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.ObjectType.Effect;
-import io.muster.objects.simple.LiveSemaphore;
+import io.muster.objects.leases.Lessor;
+import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.HoldEvidence;
+import io.muster.state.compat.Format4Lessor;
+import io.muster.state.compat.Format4Semaphore;
 import io.muster.state.core.Replies;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
@@ -76,6 +81,10 @@ public final class Dispatcher {
     }
 
     boolean apply(NamespaceState space, CallView call, long key, boolean full, Replies replies) {
+        if (BuiltInMethods.isReceipt(call) && host.rules().hasLeases()) {
+            host.complete(CommonResults.NULL);
+            return host.account.admitWork(Purpose.FREEING, 0, 0) == RoomVerdict.ADMITTED;
+        }
         return hook.claims(call)
                 ? hook.apply(space, call, key, full, replies)
                 : applyMethod(space, call, key, full, replies);
@@ -105,6 +114,16 @@ public final class Dispatcher {
             TypeTable.Method method = types.methodOf(call);
             StoredObject found = find(space, key, call, method.type());
             host.account.limitByQuota(space.quotaStep);
+            if (found != null && method.type() != Format4Lessor.inPlaceOf(method.type()) && !method.deletes()) {
+                Format4Lessor.upgrade(space, key, found, host);
+            }
+            if (LeaseCalls.isOnLease(call)
+                    && (found == null
+                            ? method.type() != Format4Lessor.inPlaceOf(method.type())
+                            : found.live instanceof Lessor)) {
+                applyOnLease(space, call, key, method, found, replies);
+                return true;
+            }
             host.account.admit(purposeOf(call, method, found));
             if (method.deletes()) {
                 delete(space, key, found, call, replies);
@@ -164,10 +183,10 @@ public final class Dispatcher {
             return Purpose.UNCHECKED;
         }
         if (found != null
-                && found.live instanceof LiveSemaphore semaphore
+                && found.live instanceof Format4Semaphore semaphore
                 && method.name().equals("release")
                 && host.rules().releasesOnFullNodes()) {
-            return endsLease(call, semaphore) ? Purpose.UNCHECKED : Purpose.FREEING;
+            return semaphore.wouldRelease(argumentsOf(call)) ? Purpose.UNCHECKED : Purpose.FREEING;
         }
         boolean claimsForDelete = method.deletes() && host.rules().keepsRoomForClaimsOfDeletes();
         if (method.alwaysHasRoom() && (method.effect() == Effect.GROWS || claimsForDelete)) {
@@ -178,13 +197,37 @@ public final class Dispatcher {
                 : Purpose.ORDINARY;
     }
 
-    /** Such a call's record takes its lease's place, so the leases bound a burst of them. */
-    private static boolean endsLease(CallView call, LiveSemaphore semaphore) {
-        try {
-            return semaphore.wouldRelease(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
-        } catch (Refusal | MalformedException _) {
-            return false; // The semaphore will say so, if there is room to record that.
+    /** Such a call never makes its object, and gets through a full node. */
+    private void applyOnLease(
+            NamespaceState space,
+            CallView call,
+            long key,
+            TypeTable.Method method,
+            @Nullable StoredObject found,
+            Replies replies) {
+        StoredObject object = found == null ? create(call, method.type()) : found;
+        host.account.admit(purposeOnLease(call, method.name(), (Lessor) object.live));
+        host.update(space, key, object, method.name(), call, replies);
+        if (found != null) {
+            space.objects.reweigh(key, found);
         }
+    }
+
+    private static Purpose purposeOnLease(CallView call, String method, Lessor lessor) {
+        try {
+            boolean isThere = lessor.hasLease(argumentsOf(call));
+            // An unnamed call's record takes the place of the lease that it ends. A named call that finds no lease
+            // leaves no record.
+            boolean addsNothing = call.kind() == CallHeader.GENERATED ? isThere && !method.equals("renew") : !isThere;
+            return addsNothing ? Purpose.UNCHECKED : Purpose.FREEING;
+        } catch (Refusal | MalformedException _) {
+            return Purpose.FREEING;
+        }
+    }
+
+    private static Arguments argumentsOf(CallView call) {
+        return new Arguments(
+                call.method().toString(), new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
     }
 
     /** A read has changed nothing, so it can still be refused once the size of its result is known. */

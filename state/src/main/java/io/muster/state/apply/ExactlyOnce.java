@@ -116,6 +116,13 @@ final class ExactlyOnce {
             }
             dispatcher.reportRefusal(space, call, envelope.objectKey(), full || space.overQuota, refusal, replies);
             host.complete(refusal);
+        } else if (call.kind() != CallHeader.GENERATED && host.hasLostLease()) {
+            host.account.cancel(); // Its client gets another lease, and makes the call again.
+            host.answer(envelope, replies);
+            if (client != null) {
+                clients.table.reweigh(client.key, client);
+            }
+            return;
         } else if (Client.claimsPlace(call)) {
             host.complete(call.place());
         }
@@ -292,6 +299,8 @@ final class ExactlyOnce {
                 record.set(CallRecord.PARKED, waiter.number);
             } else if (host.ending() == ObjectHost.Ending.LONG) {
                 record.set(CallRecord.LONG, host.value());
+            } else if (host.grantNumber() != 0) {
+                record.set(CallRecord.LONG, host.grantNumber());
             } else {
                 record.setResult(host.result(), client.results);
                 host.budget.onRecorded(host.result(), record.fingerprint);

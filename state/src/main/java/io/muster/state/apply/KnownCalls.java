@@ -3,7 +3,9 @@ package io.muster.state.apply;
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
+import io.muster.state.compat.Format4Lessor;
 import io.muster.state.core.Replies;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
@@ -169,6 +171,8 @@ final class KnownCalls {
                     Status.CONFLICT.result(Refusals.describe(copy.call()) + " was already a different call"), replies);
         } else if (waiter != null) {
             waiter.attach(copy.origin(), copy.tag(), replies);
+        } else if (LeaseCalls.isRequest(copy.call()) && !Format4Lessor.isOfOldClients(copy.call())) {
+            record.answer(copy, client.results, new GrantReplay(objectOf(copy), replies));
         } else {
             boolean isOld =
                     client.isPositional() && record.isOld() && host.rules().marksRecords();
@@ -178,9 +182,12 @@ final class KnownCalls {
     }
 
     private @Nullable Waiter findWaiter(Envelope envelope, long number) {
-        NamespaceState space =
-                Objects.requireNonNull(namespaces.find(envelope.call().namespace()));
-        StoredObject object = space.objectOf(envelope.call(), envelope.objectKey());
+        StoredObject object = objectOf(envelope);
         return object == null || object.waits == null ? null : object.waits.find(number);
+    }
+
+    private @Nullable StoredObject objectOf(Envelope envelope) {
+        NamespaceState space = namespaces.find(envelope.call().namespace());
+        return Objects.requireNonNull(space).objectOf(envelope.call(), envelope.objectKey());
     }
 }

@@ -2,14 +2,12 @@ package io.muster.state.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.muster.objects.core.Holder;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.core.Replies;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the recorded result of a call on a semaphore's lease as {@link Status#CONFIRM}. The record says what an earlier
@@ -33,14 +31,6 @@ record LeaseReplay(Replies replies, boolean renewal) implements Replies {
             case "renew" -> new LeaseReplay(replies, true);
             default -> replies;
         };
-    }
-
-    static @Nullable Holder holderOf(CallView call) {
-        if (call.kind() <= CallHeader.GENERATED) {
-            return null;
-        }
-        long floor = call.kind() == CallHeader.POSITIONAL ? call.floor() : Holder.ANY_FLOOR;
-        return Holder.of(call.client().toString(), Integer.toUnsignedLong(call.attempt()), floor);
     }
 
     @Override

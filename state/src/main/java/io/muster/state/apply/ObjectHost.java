@@ -3,18 +3,19 @@ package io.muster.state.apply;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Context;
-import io.muster.objects.core.Holder;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
-import io.muster.objects.simple.LiveSemaphore;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import io.muster.state.compat.Format4Semaphore;
 import io.muster.state.compat.LegacyEntryBudget;
+import io.muster.state.compat.ObjectChanges;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.OldNumbers;
 import io.muster.state.core.Replies;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * Runs objects' code, one method or alarm at a time, and is all that they see of the group. Whatever exception that
  * code throws becomes the call's result; an Error is left to halt the node.
  */
-public final class ObjectHost implements Invocation {
+public final class ObjectHost implements Invocation, ObjectChanges {
     /** How the last method ended. */
     public enum Ending {
         NOT_YET,
@@ -66,7 +67,6 @@ public final class ObjectHost implements Invocation {
     private @Nullable NamespaceState space;
     private @Nullable StoredObject object;
     private Replies replies = Replies.NONE;
-    private @Nullable Holder holder;
     private String method = "";
     private byte[] result = NO_BYTES;
 
@@ -77,6 +77,7 @@ public final class ObjectHost implements Invocation {
     private boolean hasResult;
     private long value;
     private long parkedAs;
+    private long grantNumber;
     /** The arguments of the combined call that the next update stands for, until it runs. */
     private @Nullable ByteReader combined;
 
@@ -104,6 +105,11 @@ public final class ObjectHost implements Invocation {
 
     public byte[] result() {
         return result;
+    }
+
+    /** What is recorded in place of the {@link #result} if that grants a lease, and otherwise 0. */
+    long grantNumber() {
+        return hasResult ? grantNumber : 0;
     }
 
     /** Sends how the last method ended, which must not have parked its call. */
@@ -193,6 +199,10 @@ public final class ObjectHost implements Invocation {
         return hasResult && result[0] != Status.OK.code();
     }
 
+    boolean hasLostLease() {
+        return hasResult && result[0] == Status.LEASE_LOST.code();
+    }
+
     /** Makes a waiter of the call that the last method parked. */
     Waiter addWaiter(@Nullable Client client, Envelope call) {
         Waits waits = space().room.open(key, object());
@@ -235,7 +245,7 @@ public final class ObjectHost implements Invocation {
         in.objects.reweigh(key, target);
     }
 
-    /** Changes an object outside any call. */
+    @Override
     public void change(NamespaceState in, long targetKey, StoredObject target, Replies to, Consumer<Context> change) {
         enter(in, targetKey, target, to);
         parkedAs = NOT_PARKED;
@@ -317,6 +327,13 @@ public final class ObjectHost implements Invocation {
             result = checked;
         }
         hasResult = true;
+        grantNumber = 0;
+    }
+
+    @Override
+    public void completeWithGrant(long number, byte[] grant) {
+        complete(grant);
+        grantNumber = number;
     }
 
     @Override
@@ -348,6 +365,11 @@ public final class ObjectHost implements Invocation {
     }
 
     @Override
+    public void reserveLoan(long length, boolean isOnlyLoan) {
+        account.reserveLoan(length, isOnlyLoan);
+    }
+
+    @Override
     public void requireFree(long bytes) {
         account.requireFree(bytes);
     }
@@ -360,11 +382,6 @@ public final class ObjectHost implements Invocation {
     @Override
     public LogRules rules() {
         return account.rules();
-    }
-
-    @Override
-    public @Nullable Holder holder() {
-        return holder;
     }
 
     /** For a hook, which must then see to the waiters itself. */
@@ -406,14 +423,24 @@ public final class ObjectHost implements Invocation {
         requireMayChange();
         if (number == parkedAs) {
             complete(wakeResult);
-            return;
+        } else {
+            byte[] answer = withinLimit(wakeResult);
+            endWait(number, answer, answer);
         }
+    }
+
+    @Override
+    public void wakeWithGrant(long waiter, long number, byte[] grant) {
+        requireMayChange();
+        endWait(waiter, grant, Values.result(number));
+    }
+
+    private void endWait(long number, byte[] answer, byte[] recorded) {
         Waits waits = object().waits;
         Waiter waiter = waits == null ? null : waits.find(number);
         if (waiter != null) {
             space().room.remove(waiter);
-            byte[] answer = withinLimit(wakeResult);
-            record(waiter, answer);
+            record(waiter, recorded);
             tell(waiter, answer);
         }
     }
@@ -476,7 +503,9 @@ public final class ObjectHost implements Invocation {
 
     private void invoke(StoredObject target, String name, CallView call) {
         arguments.wrap(call.bytes(), call.argumentsOffset(), call.argumentsLength());
-        holder = target.live instanceof LiveSemaphore && rules().knowsHolders() ? LeaseReplay.holderOf(call) : null;
+        if (target.live instanceof Format4Semaphore old) {
+            old.noteCaller(call, rules());
+        }
         invoke(target, name);
     }
 

@@ -8,6 +8,7 @@ import io.muster.objects.core.ObjectType;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.MalformedException;
+import io.muster.state.compat.Format4Lessor;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
@@ -108,7 +109,8 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
                     space,
                     key,
                     found,
-                    new StoredObject(name, typeNamed(typeName).create()));
+                    new StoredObject(
+                            name, Format4Lessor.toRestore(typeNamed(typeName).create(), part)));
         }
         StoredObject object = Objects.requireNonNull(found);
         host.change(space, key, object, Replies.NONE, context -> {

@@ -262,6 +262,20 @@ final class RoomAccount {
         }
     }
 
+    /**
+     * As {@code Invocation.reserveLoan}. A lease is paid for by its call's place in the log. The copy of a long item is charged,
+     * though only its reply holds it, so that a burst of them is made no faster than the replicas make room.
+     */
+    void reserveLoan(long length, boolean isOnlyLoan) {
+        if (checked && room.isOverfull() && !isOnlyLoan) {
+            throw putOff(0);
+        }
+        if (checked && rules().footprint(length) > length) {
+            requireChargesWithinCeiling(length);
+            records += length;
+        }
+    }
+
     void addResult(int length) {
         records += costOfResult(length) - Math.min(freed, length);
     }

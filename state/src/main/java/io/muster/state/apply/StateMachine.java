@@ -13,6 +13,7 @@ import io.muster.state.api.GroupState;
 import io.muster.state.api.HoldEvidence;
 import io.muster.state.api.StateView;
 import io.muster.state.compat.Format2Sets;
+import io.muster.state.compat.Format4Lessor;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
@@ -239,6 +240,10 @@ public final class StateMachine implements GroupState {
     public void advance(long elapsedMillis, long clusterTime, Replies replies) {
         if (types.takeFormat2Sets()) {
             Format2Sets.upgradeAll(namespaces);
+        }
+        // An object that a restore has only begun must take its other parts first.
+        if (!gate.isRestoring() && types.takeFormat4Lessors()) {
+            Format4Lessor.upgradeAll(namespaces, host);
         }
         host.budget.renew();
         // What a restore has loaded keeps the time that it had left until the group opens.

@@ -3,10 +3,10 @@ package io.muster.state.apply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.objects.core.LiveObject;
-import io.muster.objects.simple.LiveSemaphore;
 import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.state.compat.Format4Semaphore;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
@@ -128,7 +128,7 @@ public final class WaitLeases {
 
     /** A release that waited for missing clients could find its lease expired, so they lose their places instead. */
     private static boolean isUrgent(Waits waits, long now) {
-        if (!(waits.object.live instanceof LiveSemaphore semaphore)
+        if (!(waits.object.live instanceof Format4Semaphore semaphore)
                 || !semaphore.hasExpiryBy(now + LONGEST_DELAY_MILLIS)) {
             return false;
         }

@@ -2,6 +2,7 @@ package io.muster.state.records;
 
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
 import io.muster.state.core.Hashes;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
@@ -37,12 +38,13 @@ public final class Envelope {
      * on the operation alone.
      */
     public static long fingerprintOf(CallView call) {
+        int end = LeaseCalls.isNamedConfirm(call) ? call.argumentsOffset() : call.end();
         // Such a call's record is numbered by its fingerprint, so stored records are found only by
         // the hash that made them.
         long operation =
                 call.kind() == CallHeader.POSITIONAL && !call.position().isChange()
                         ? plainHashOf(call)
-                        : Hashes.ofMany(call.bytes(), call.operationOffset(), call.end() - call.operationOffset());
+                        : Hashes.ofMany(call.bytes(), call.operationOffset(), end - call.operationOffset());
         return operation ^ ((long) call.nonce() << Integer.SIZE);
     }
 

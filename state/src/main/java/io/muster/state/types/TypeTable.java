@@ -6,6 +6,7 @@ import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.ObjectType.Effect;
+import io.muster.objects.leases.Lessor;
 import io.muster.objects.tasks.Format2Tasks;
 import io.muster.objects.tasks.TaskSet;
 import io.muster.objects.values.Refusal;
@@ -13,6 +14,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
+import io.muster.state.compat.Format4Lessor;
 import io.muster.state.core.NameBytes;
 import io.muster.state.core.SnapshotFormat;
 import io.muster.state.records.Client;
@@ -56,6 +58,7 @@ public final class TypeTable {
     private final int upgradedFrom;
     private LogRules rules = LogRules.CURRENT;
     private boolean mayHaveFormat2Sets;
+    private boolean mayHaveFormat4Lessors;
 
     /** It is for a folder that a release of that format last ran on, or of 0 for none. */
     public TypeTable(List<ObjectType> types, Function<ByteReader, StoredType> reader, int upgradedFrom) {
@@ -69,6 +72,7 @@ public final class TypeTable {
                 new TypeTable(Arrays.stream(known).map(each -> each.type).toList(), reader, upgradedFrom);
         copy.stored.putAll(stored);
         copy.mayHaveFormat2Sets = mayHaveFormat2Sets;
+        copy.mayHaveFormat4Lessors = mayHaveFormat4Lessors;
         return copy;
     }
 
@@ -86,13 +90,26 @@ public final class TypeTable {
         return due;
     }
 
+    /** The same for the queues and semaphores of versions up to 4. */
+    public boolean takeFormat4Lessors() {
+        boolean due = mayHaveFormat4Lessors && rules.hasLeases();
+        mayHaveFormat4Lessors &= !due;
+        return due;
+    }
+
     /** What stands for a type in the entry that is being applied. */
     public ObjectType inEntry(ObjectType type) {
-        return rules.hasFormat2Tasks() && type.equals(TaskSet.TYPE) ? Format2Tasks.TYPE : type;
+        if (rules.hasLeases()) {
+            return type;
+        }
+        return rules.hasFormat2Tasks() && type.equals(TaskSet.TYPE) ? Format2Tasks.TYPE : Format4Lessor.inPlaceOf(type);
     }
 
     /** The object that is to take a snapshot's part, in place of the one that the type of its name made. */
     public LiveObject toRestore(LiveObject created, ByteReader part) {
+        if (created instanceof Lessor) {
+            return Format4Lessor.toRestore(created, part);
+        }
         if (!(created instanceof TaskSet) || upgradedFrom > 2 || !Format2Tasks.begins(part)) {
             return created;
         }
@@ -137,6 +154,10 @@ public final class TypeTable {
         }
         if (rules != LogRules.CURRENT && !call.isRead() && !(found.type instanceof StoredType)) {
             return methodOfOldEntry(found.type, call);
+        }
+        ObjectType old = Format4Lessor.inPlaceOf(found.type);
+        if (old != found.type && Format4Lessor.isOfOldClients(call)) {
+            return learn(new Known(old), call);
         }
         for (Method method : found.methods) {
             if (NameBytes.equal(

@@ -1,20 +1,24 @@
-package io.muster.objects.simple;
+package io.muster.state.compat;
 
 import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
-import io.muster.objects.core.Holder;
 import io.muster.objects.core.Invocation;
-import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.RecordRuns;
+import io.muster.objects.leases.Lessor;
+import io.muster.objects.leases.LiveSemaphore;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.Arrays;
@@ -29,11 +33,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** A fair semaphore. Permits are held as numbered leases, so a release that is made twice frees them once. */
-public final class LiveSemaphore implements LiveObject {
-    public static final DeclaredType TYPE = new DeclaredType(
+/** The semaphore of releases up to 0.4.0, whose leases began with their grants, and which reruns could take again. */
+public final class Format4Semaphore implements Format4Lessor {
+    static final DeclaredType TYPE = new DeclaredType(
             "semaphore",
-            LiveSemaphore::new,
+            Format4Semaphore::new,
             Map.ofEntries(
                     Map.entry("init", UPDATES),
                     Map.entry("available", READS),
@@ -74,6 +78,9 @@ public final class LiveSemaphore implements LiveObject {
     private long lastLease;
     private int namedLeases;
 
+    /** Of the call in hand. */
+    private @Nullable Holder namedCaller;
+
     private record Lease(
             long number,
             long permits,
@@ -97,6 +104,22 @@ public final class LiveSemaphore implements LiveObject {
     }
 
     @Override
+    public Lessor upgraded() {
+        LiveSemaphore upgraded = new LiveSemaphore(Math.max(0, permits));
+        upgraded.startAbove(lastLease);
+        leases.values().forEach(lease -> upgraded.adopt(lease.number, lease.permits, lease.expiry));
+        return upgraded;
+    }
+
+    /** Comes before each call. */
+    public void noteCaller(CallView call, LogRules rules) {
+        long floor = call.kind() == CallHeader.POSITIONAL ? call.floor() : Holder.ANY_FLOOR;
+        namedCaller = call.kind() > CallHeader.GENERATED && rules.knowsHolders()
+                ? Holder.of(call.client().toString(), Integer.toUnsignedLong(call.attempt()), floor)
+                : null;
+    }
+
+    @Override
     public void apply(Invocation call) {
         Arguments arguments = new Arguments(call);
         switch (call.method()) {
@@ -105,13 +128,13 @@ public final class LiveSemaphore implements LiveObject {
                 arguments.end();
                 call.complete(available());
             }
-            case "acquire" -> acquire(NEW_LEASE, call.holder(), arguments, call);
+            case "acquire" -> acquire(NEW_LEASE, namedCaller, arguments, call);
             case "reacquire" -> reacquire(arguments, call);
             case "release" -> {
                 long number = arguments.integer("LEASE");
                 Holder caller = call.rules().knowsHolders() && arguments.hasMore()
                         ? Holder.of(arguments.text("NAME"), 0, Holder.ANY_FLOOR)
-                        : call.holder();
+                        : namedCaller;
                 arguments.end();
                 Lease lease = release(number);
                 if (lease != null && lease.holder != null && (caller == null || caller.name() != lease.holder.name())) {
@@ -125,15 +148,18 @@ public final class LiveSemaphore implements LiveObject {
         }
     }
 
-    /** Whether a {@code release} with these arguments would end a lease. Throws {@link Refusal} if they are bad. */
-    public boolean wouldRelease(ByteReader encoded) {
-        Arguments arguments = new Arguments("release", encoded);
-        long number = arguments.integer("LEASE");
-        if (arguments.hasMore()) {
-            arguments.text("NAME");
+    /** Whether a {@code release} with these arguments would end a lease. */
+    public boolean wouldRelease(Arguments arguments) {
+        try {
+            long number = arguments.integer("LEASE");
+            if (arguments.hasMore()) {
+                arguments.text("NAME");
+            }
+            arguments.end();
+            return leases.containsKey(number);
+        } catch (Refusal | MalformedException _) {
+            return false;
         }
-        arguments.end();
-        return leases.containsKey(number);
     }
 
     public boolean hasExpiryBy(long time) {

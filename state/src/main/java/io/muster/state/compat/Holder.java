@@ -1,4 +1,4 @@
-package io.muster.objects.core;
+package io.muster.state.compat;
 
 import io.muster.protocol.CrcPair;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +11,7 @@ import java.nio.charset.StandardCharsets;
  * @param earlierAttempts how many its run had made before, if it says
  * @param floor no rerun makes the call again once the client's floor is higher
  */
-public record Holder(long name, int attempt, int earlierAttempts, long floor) {
+record Holder(long name, int attempt, int earlierAttempts, long floor) {
     /** The floor of a call that no checkpoint frees. */
     public static final long ANY_FLOOR = Long.MAX_VALUE;
 

@@ -1,6 +1,5 @@
-package io.muster.objects.simple;
+package io.muster.state.compat;
 
-import io.muster.objects.core.Holder;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.NavigableSet;

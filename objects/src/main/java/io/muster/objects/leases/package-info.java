@@ -1,0 +1,2 @@
+/** Queues and semaphores, which hand out their items and permits under leases that expire. */
+package io.muster.objects.leases;

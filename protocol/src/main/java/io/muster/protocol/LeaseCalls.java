@@ -1,0 +1,79 @@
+package io.muster.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What clients, nodes and groups must agree on about the leases of queues and semaphores. */
+public final class LeaseCalls {
+    public static final String QUEUE = "queue";
+    public static final String SEMAPHORE = "semaphore";
+
+    /** The length of the key by which a request names its lease. */
+    public static final int KEY_BYTES = 16;
+
+    /** How long a lease lasts from its request, or from a renewal that gives no term. */
+    public static final long TERM_MILLIS = 10_000;
+
+    public static final long MAX_TERM_MILLIS = 1L << 40;
+    public static final long RENEW_EVERY_MILLIS = 3000;
+
+    /** A grant may go to its caller for so long after a call that began or renewed its lease was first sent. */
+    public static final long FRESH_MILLIS = 7000;
+
+    public static final String NAMED_ACQUIRE = "a named client cannot acquire, because its rerun would mix reads from "
+            + "one lease with writes under another: use compare-and-set for shared state, or an unnamed client for "
+            + "permits";
+
+    private static final byte[] QUEUE_BYTES = QUEUE.getBytes(UTF_8);
+    private static final byte[] SEMAPHORE_BYTES = SEMAPHORE.getBytes(UTF_8);
+    private static final Set<String> REQUESTS = Set.of("receive", "try-receive", "acquire");
+    private static final Set<String> OF_HOLDERS = Set.of("confirm", "renew", "release");
+    private static final Set<String> NAMED_CONFIRMS = Set.of("confirm-take", "confirm-poll");
+
+    private LeaseCalls() {}
+
+    /** Whether the call begins a lease. */
+    public static boolean isRequest(CallView call) {
+        return isAmong(REQUESTS, call);
+    }
+
+    /** Whether it records what a named client took. Its arguments differ between runs, so its fingerprint omits them. */
+    public static boolean isNamedConfirm(CallView call) {
+        return isAmong(NAMED_CONFIRMS, call);
+    }
+
+    /** Whether its first argument, if it has any, names a lease that has begun. */
+    public static boolean isOnLease(CallView call) {
+        return isAmong(OF_HOLDERS, call) || isNamedConfirm(call);
+    }
+
+    /** Why a client may not make the call under its identity, or in a chain. Null if it may. */
+    public static @Nullable String objectionTo(CallView call, boolean isChained) {
+        if (!isOfLeasingType(call)) {
+            return null;
+        }
+        String method = call.method().toString();
+        boolean isNamed = call.kind() > CallHeader.GENERATED;
+        if (isNamed && method.equals("acquire")) {
+            return NAMED_ACQUIRE;
+        } else if (isChained && (REQUESTS.contains(method) || NAMED_CONFIRMS.contains(method))) {
+            return "a chain cannot hold '" + method + "', because nothing would renew its lease: call it by itself";
+        } else if (isNamed && (REQUESTS.contains(method) || OF_HOLDERS.contains(method))) {
+            return "'" + method + "' is never replayed, so it needs a generated id";
+        }
+        return !isNamed && NAMED_CONFIRMS.contains(method)
+                ? "'" + method + "' is for named clients: call 'confirm'"
+                : null;
+    }
+
+    private static boolean isAmong(Set<String> methods, CallView call) {
+        return isOfLeasingType(call) && methods.contains(call.method().toString());
+    }
+
+    /** Allocates nothing, since nodes ask it of every call. */
+    private static boolean isOfLeasingType(CallView call) {
+        return call.type().is(QUEUE_BYTES) || call.type().is(SEMAPHORE_BYTES);
+    }
+}

@@ -1,0 +1,12 @@
+package io.muster.state.compat;
+
+import io.muster.objects.core.Context;
+import io.muster.state.core.Replies;
+import io.muster.state.namespace.NamespaceState;
+import io.muster.state.namespace.StoredObject;
+import java.util.function.Consumer;
+
+/** The group's way to change an object outside any call. */
+public interface ObjectChanges {
+    void change(NamespaceState space, long key, StoredObject object, Replies replies, Consumer<Context> change);
+}
