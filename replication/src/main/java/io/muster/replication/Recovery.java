@@ -212,16 +212,20 @@ final class Recovery {
     private boolean hasEnoughWitnesses() {
         return committed.version() > 0
                 && silentWitnesses().isEmpty()
-                && memberships().allMatch(excused() == null ? this::coversItsLosses : this::hasIntactQuorum)
-                && (isAnyTrusted() || mayRecoverUnaided());
+                && memberships().allMatch(this::hasEnoughSoundVoters)
+                && (isAnyTrusted() || state.host.mayRecoverUnaided(witnesses().isEmpty()));
     }
 
-    /** Copies do not vouch for each other. A power cut leaves none. */
-    private boolean mayRecoverUnaided() {
-        return state.host.mayRecoverUnaided(witnesses().isEmpty())
-                && (excused() != null || memberships().allMatch(this::coversItsCopies));
+    private boolean hasEnoughSoundVoters(Membership membership) {
+        return excused() == null
+                ? coversItsLosses(membership) && coversItsCopies(membership)
+                : hasIntactQuorum(membership);
     }
 
+    /**
+     * Copies do not vouch for each other, even beside a trusted voter. So moves go one at a time, and of the originals that
+     * they leave behind, the second knows that the first is old. A power cut leaves no copies.
+     */
     private boolean coversItsCopies(Membership membership) {
         return membership.wouldKnowOfAnyCommit(membership.voters().size() - count(membership, Trust.COPIED));
     }

@@ -90,7 +90,7 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                     + " If it was not " + OLD_FOLDER + ", run `muster trust-disk "
                     + addresses(unproven)
                     + "`. If it was, start its current folder, or the nodes that have joined since.";
-        } else if (unproven.size() == voters.size() && copied.size() >= tooMany) {
+        } else if (copied.size() >= Math.max(2, tooMany)) {
             disksToTrust = copied;
             advice =
                     "Most of its replicas run on copied folders, which cannot vouch for each other. If you moved the nodes"

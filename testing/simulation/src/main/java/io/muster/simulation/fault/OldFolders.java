@@ -49,9 +49,10 @@ public final class OldFolders {
         }
         cluster.liveClients().forEach(SimulatedClient::kill);
         Collections.shuffle(voters, dice);
-        switch (dice.nextInt(voters.size() == ClusterMap.REPLICAS ? 3 : 2)) {
+        switch (dice.nextInt(voters.size() == ClusterMap.REPLICAS ? 4 : 3)) {
             case 0 -> putCopiesBackInPlace();
             case 1 -> startFoldersLeftBehind();
+            case 2 -> startOriginalsBesideEmptiedDisks();
             default -> wakeAnOriginal(voters.get(0), voters.get(1), voters.get(2));
         }
     }
@@ -83,6 +84,10 @@ public final class OldFolders {
         old.forEach(Machine::abandon);
         List<Machine> moved = old.stream().map(cluster::copyToNewMachine).toList();
         moved.forEach(Machine::start);
+        if (confirmsACallWithin(WATCHED_FOR)) {
+            throw new Violation("most of a group's folders were moved at once, and counted without the operator's word");
+        }
+        moved.forEach(cluster.operator()::trustDisk);
         if (!confirmsACall()) {
             return;
         }
@@ -92,6 +97,28 @@ public final class OldFolders {
                 .forEach(Machine::crash);
         old.forEach(Machine::comeOutOfRetirement);
         requireNoOldAnswer("most of a group's folders left behind and started");
+    }
+
+    private void startOriginalsBesideEmptiedDisks() {
+        List<Machine> old = voters.subList(0, voters.size() / 2 + 1);
+        List<Machine> moved = new ArrayList<>();
+        for (Machine original : old) {
+            original.abandon();
+            moved.add(cluster.copyToNewMachine(original));
+            moved.getLast().start();
+            world.runFor(dice.nextLong(WATCHED_FOR));
+        }
+        if (!confirmsACall()) {
+            return;
+        }
+        moved.forEach(Machine::abandon);
+        cluster.members().forEach(Machine::crash);
+        for (Machine other : voters.subList(old.size(), voters.size())) {
+            other.drive().disk().wipe();
+            other.start();
+        }
+        old.forEach(Machine::comeOutOfRetirement);
+        requireNoOldAnswer("folders left behind started beside emptied disks");
     }
 
     /** A copy of the sleeper serves beside the witness, which later refuses the sleeper and dies. */
@@ -129,9 +156,13 @@ public final class OldFolders {
     }
 
     private boolean confirmsACall() {
+        return confirmsACallWithin(20 * SECOND);
+    }
+
+    private boolean confirmsACallWithin(long limit) {
         SimulatedClient client = cluster.connect("client", null);
         Answer answer = client.follow(client.muster().counter(COUNTER).incrementAndGetAsync());
-        return world.runUntil(answer::isGiven, 20 * SECOND) && answer.result().isOk();
+        return world.runUntil(answer::isGiven, limit) && answer.result().isOk();
     }
 
     private void requireNoOldAnswer(String slip) {

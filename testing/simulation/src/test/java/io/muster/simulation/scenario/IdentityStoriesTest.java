@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Folders that are moved, copied, put back or prepared again. Each copy is on a machine of its own, with its own marks. */
 class IdentityStoriesTest extends Story {
@@ -56,9 +55,7 @@ class IdentityStoriesTest extends Story {
 
     @Test
     void twoFoldersLeftBehindTogetherServeNothingWhileTheThirdNodeCanBeReached() {
-        Stream.of(a, b).forEach(Machine::abandon);
-        List<Machine> moved = Stream.of(a, b).map(cluster::copyToNewMachine).toList();
-        moved.forEach(Machine::start);
+        List<Machine> moved = moveTwoTogether();
         add(3);
 
         Stream.of(a, b).forEach(Machine::comeOutOfRetirement);
@@ -70,9 +67,7 @@ class IdentityStoriesTest extends Story {
 
     @Test
     void twoFoldersLeftBehindTogetherServeNothingWhileTheThirdNodeIsDown() {
-        Stream.of(a, b).forEach(Machine::abandon);
-        List<Machine> moved = Stream.of(a, b).map(cluster::copyToNewMachine).toList();
-        moved.forEach(Machine::start);
+        List<Machine> moved = moveTwoTogether();
         add(3);
         moved.forEach(Machine::abandon);
         c.crash();
@@ -111,6 +106,7 @@ class IdentityStoriesTest extends Story {
         }
     }
 
+    /** They see what two folders that were left behind see. */
     @Test
     void afterAllThreeHaveStoppedTheFirstTwoBackAreToldToRunTrustDisk() {
         add(5);
@@ -126,12 +122,13 @@ class IdentityStoriesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("They see what two folders that were left behind see, so they wait for the third or for trust-disk")
-    void afterAllThreeHaveStoppedTheFirstTwoBackServeByThemselves() {
+    void afterAllThreeHaveStoppedTheFirstTwoBackWaitForTheThird() {
         add(5);
         Answer read = stopInTurnAndStartTheFirstTwo();
+        assertNoAnswerFor(10 * SECOND, read);
 
-        within(10 * SECOND, read::isGiven);
+        c.start();
+        assertReturns(read, 5);
     }
 
     @Test
@@ -524,6 +521,15 @@ class IdentityStoriesTest extends Story {
         Machine moved = cluster.copyToNewMachine(old);
         moved.start();
         untilHealthy();
+        return moved;
+    }
+
+    private List<Machine> moveTwoTogether() {
+        Stream.of(a, b).forEach(Machine::abandon);
+        List<Machine> moved = Stream.of(a, b).map(cluster::copyToNewMachine).toList();
+        moved.forEach(Machine::start);
+        world.runFor(3 * SECOND);
+        assertThat(moved).allMatch(cluster.operator()::trustDisk);
         return moved;
     }
 
