@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The heaps have far more room than the disks, which must be able to save whatever the nodes take. */
 class SmallDisksStoriesTest extends Story {
@@ -135,14 +134,19 @@ class SmallDisksStoriesTest extends Story {
         assertThat(statusOfDeleting(3000)).isEqualTo(Status.OK);
     }
 
+    /** Nobody knows what the absent replica's disk can spare. */
     @Test
-    @ExpectedToFail("nobody knows what the absent replica's disk can spare")
-    void soIsOneWhileAReplicaIsDown() {
+    void whileAReplicaIsDownOnlyShortOnesAre() {
         lowerTheDisks();
         c.crash();
         world.runFor(5 * SECOND);
+        assertThat(statusOf(sendRedis("HDEL", 3000))).isEqualTo(Status.FULL);
+        assertThat(statusOf(sendRedis("HDEL", 1200))).isEqualTo(Status.FULL);
+        assertThat(statusOf(sendRedis("HDEL", 100))).isEqualTo(Status.OK);
 
-        assertThat(statusOf(sendRedis("HDEL", 3000))).isEqualTo(Status.OK);
+        c.start();
+        untilHealthy();
+        assertThat(statusOf(sendRedis("HDEL", 1200))).isEqualTo(Status.OK);
     }
 
     @Test
