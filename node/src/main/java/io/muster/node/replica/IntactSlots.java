@@ -28,9 +28,7 @@ final class IntactSlots {
         } else if (saved != null) {
             ByteReader in = new ByteReader(saved);
             GroupRecord.expectFormat(in, FORMAT, "the list of intact slots");
-            while (in.hasMore()) {
-                ranges.add(in.natural(), in.natural());
-            }
+            ranges.addFrom(in);
         }
     }
 

@@ -20,12 +20,10 @@ public final class ReplicaTrust implements LocalReplicas {
 
     private final Replicas groups;
     private final IntactSlots intact;
+    private final MarkedSlots marked;
 
     /** The slots that trusted replicas have held in this run. */
     private final SlotRanges proven = new SlotRanges();
-
-    /** The same for marked ones. */
-    private final SlotRanges marked = new SlotRanges();
 
     private @Nullable Set<Integer> excusedWitnesses;
     private FolderEvidence evidence = FolderEvidence.NONE;
@@ -33,9 +31,10 @@ public final class ReplicaTrust implements LocalReplicas {
     private boolean staysAlone;
     private boolean hasAskedOperator;
 
-    ReplicaTrust(Replicas groups, IntactSlots intact) {
+    ReplicaTrust(Replicas groups, IntactSlots intact, MarkedSlots marked) {
         this.groups = groups;
         this.intact = intact;
+        this.marked = marked;
     }
 
     @Override

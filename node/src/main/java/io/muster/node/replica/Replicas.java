@@ -61,6 +61,7 @@ public final class Replicas {
 
     private final ReplicaServices services;
     private final IntactSlots intact;
+    private final MarkedSlots marked;
     private final MissedEntries missedEntries;
     private final LazyState.Worker followerWorker;
     private final NavigableMap<Integer, GroupReplica> inOrder = new TreeMap<>();
@@ -73,9 +74,10 @@ public final class Replicas {
     public Replicas(ReplicaServices services) {
         this.services = services;
         intact = new IntactSlots(services.store());
+        marked = new MarkedSlots(services.store());
         leftOut = new LeftOutGroups(services, this);
         lifecycle = new ReplicaLifecycle(services, this, intact);
-        trust = new ReplicaTrust(this, intact);
+        trust = new ReplicaTrust(this, intact, marked);
         longDeletes = new LongDeletes(services);
         missedEntries = new MissedEntries(services);
         followerWorker = new LazyState.Worker(
@@ -90,6 +92,7 @@ public final class Replicas {
     /** Restores the snapshots and replays the log. */
     public void load(Store.Contents contents) {
         intact.load(contents);
+        marked.load(contents);
         loader = new GroupLoader(services, this, contents);
         loader.loadAll();
         loader = null;

@@ -1,5 +1,6 @@
 package io.muster.node.replica;
 
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,6 +26,13 @@ final class SlotRanges {
 
     void clear() {
         endByStart.clear();
+    }
+
+    /** Reads what {@link #write} wrote. */
+    void addFrom(ByteReader in) {
+        while (in.hasMore()) {
+            add(in.natural(), in.natural());
+        }
     }
 
     ByteWriter write(ByteWriter out) {

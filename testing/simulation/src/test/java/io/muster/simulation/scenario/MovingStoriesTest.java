@@ -27,7 +27,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MovingStoriesTest extends Story {
     private static final int CHILD = Slots.COUNT / 2;
@@ -189,11 +188,26 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("nothing on its disk then says that it was marked when it held the children's slots")
     void norIfItThenRestartsOnceMore() {
         loseADiskAfterTheParentHasMoved(() -> {
             world.runFor(SECOND);
             restart(c);
+        });
+    }
+
+    @Test
+    void afterARebootItsWordTakesTheOperators() {
+        loseADiskAfterTheParentHasMoved(() -> {
+            world.runFor(SECOND);
+            c.cutPower();
+            Stream.of(b, c).forEach(Machine::start);
+            world.runFor(10 * SECOND);
+
+            assertThat(c.replicas()).isNotEmpty().allMatch(ReplicaReport::recovering);
+            for (int tries = 0; tries < 5; tries++) {
+                Stream.of(a, c).forEach(cluster.operator()::trustDisk);
+                world.runFor(SECOND);
+            }
         });
     }
 
