@@ -185,6 +185,6 @@ final class Election {
 
     private boolean isMajority(Set<Integer> supporters) {
         Membership membership = state.log.membership();
-        return membership.isQuorum(supporters::contains);
+        return membership.isQuorum(supporters::contains) && supporters.containsAll(state.indispensableVoters());
     }
 }

@@ -29,6 +29,7 @@ public final class Leader {
     private final List<Progress> voterProgress = new ArrayList<>();
     private final long firstIndex;
     private long[] quorumScratch = new long[0];
+    private List<Integer> indispensableVoters = List.of();
     private boolean selfVotes;
     private long round;
     private boolean roundWanted;
@@ -242,6 +243,7 @@ public final class Leader {
             state.commitThrough(agreed);
             Membership after = state.committedMembership();
             if (before.version() != after.version()) {
+                indispensableVoters = state.indispensableVoters();
                 announceCommit();
                 before.everyone().stream()
                         .filter(node -> !after.has(node) && node != state.self)
@@ -376,6 +378,12 @@ public final class Leader {
 
     /** The highest value that a quorum of the voters has reached. */
     private long quorum(long own, ToLongFunction<Progress> reached) {
+        if (!indispensableVoters.isEmpty()) {
+            return indispensableVoters.stream()
+                    .mapToLong(node -> reachedBy(node, own, reached))
+                    .min()
+                    .orElseThrow();
+        }
         int count = 0;
         if (selfVotes) {
             quorumScratch[count++] = own;
@@ -390,11 +398,13 @@ public final class Leader {
             return byMajority;
         }
         long byHalf = quorumScratch[count / 2];
-        boolean isEnough = membership.isQuorum(node -> {
-            Progress progress = progressOf(node);
-            return (progress == null ? own : reached.applyAsLong(progress)) >= byHalf;
-        });
+        boolean isEnough = membership.isQuorum(node -> reachedBy(node, own, reached) >= byHalf);
         return isEnough ? byHalf : byMajority;
+    }
+
+    private long reachedBy(int node, long own, ToLongFunction<Progress> reached) {
+        Progress progress = progressOf(node);
+        return progress == null ? own : reached.applyAsLong(progress);
     }
 
     private void matchProgressToMembership() {
@@ -412,6 +422,7 @@ public final class Leader {
                 .forEach(progress -> progress.supportedAt = firstAnswerDue);
         voterProgress.clear();
         followers.stream().filter(progress -> membership.isVoter(progress.node)).forEach(voterProgress::add);
+        indispensableVoters = state.indispensableVoters();
         selfVotes = membership.isVoter(state.self);
         quorumScratch = new long[membership.voters().size()];
     }

@@ -61,6 +61,11 @@ public record Membership(
         return isSwap ? voters.subList(voters.size() - 2, voters.size()) : List.of();
     }
 
+    /** If this change gives two voters a third, those two. Otherwise none. */
+    List<Integer> promotingPair() {
+        return voters.size() == 3 && admittedLife != 0 ? voters.subList(0, 2) : List.of();
+    }
+
     /** A swap has an even number of voters, and half of them are enough if those are both old and new. */
     boolean isQuorum(Predicate<Integer> agrees) {
         long count = voters.stream().filter(agrees).count();
@@ -75,10 +80,10 @@ public record Membership(
 
     /**
      * Whether these many voters would know of anything that the others have committed. Half do not: the other half may
-     * have added or removed a voter, and so become a majority. Two voters with no learner have nobody to add.
+     * have added or removed a voter, and so become a majority. Two voters {@linkplain #promotingPair add a third} only together.
      */
     public boolean wouldKnowOfAnyCommit(long count) {
-        return count >= (voters.size() == 2 && learners.isEmpty() ? 1 : majority());
+        return count >= (voters.size() == 2 ? 1 : majority());
     }
 
     Membership withLearner(int node, long plan) {

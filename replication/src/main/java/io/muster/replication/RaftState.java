@@ -95,7 +95,18 @@ final class RaftState {
      * one loses its data, it takes the operator's word to refill it.
      */
     boolean lacksSecondWitness() {
-        return log.membership().voters().size() == 2 && host.excusedWitnesses() == null;
+        return log.membership().voters().size() == 2
+                && log.membership().isVoter(self)
+                && host.excusedWitnesses() == null;
+    }
+
+    /**
+     * The voters that every quorum needs: both of a pair, until the promotion of their third is committed. Otherwise one could
+     * go on with the newcomer, and if it then lost its disk, the other could never know that its own log is complete.
+     */
+    List<Integer> indispensableVoters() {
+        Membership latest = log.membership();
+        return latest.version() > committedMembership().version() ? latest.promotingPair() : List.of();
     }
 
     Membership committedMembership() {

@@ -356,7 +356,7 @@ class ReplicaTest {
     }
 
     @Test
-    void theOtherOfTwoVotersCannotRefillOneThatMayHavePromotedAThird() {
+    void oneOfTwoVotersNeitherCommitsNorElectsWithANewcomerWhosePromotionTheOtherLacks() {
         FakeGroup growing = new FakeGroup(2);
         Host first = growing.leaders().getFirst();
         Host second = growing.host(1 - first.id);
@@ -364,20 +364,31 @@ class ReplicaTest {
         third.wipe();
         third.start();
         first.replica.leader().moveTo(1, List.of(0, 1, 2));
+        first.propose(6);
         growing.run(500);
         growing.isolate(second.id);
         first.replica.leader().moveTo(1, List.of(0, 1, 2));
         first.propose(7);
-        growing.run(100);
-        assertThat(first.committed()).containsExactly(7);
+        growing.run(5000);
+        assertThat(third.replica.log().membership().voters()).hasSize(3);
+        assertThat(first.committed()).containsExactly(6);
+        assertThat(growing.leaders()).isEmpty();
+        assertThat(growing.hosts).allMatch(host -> host.replica.log().last().term() == second.replica.term());
 
         third.stop();
         first.wipe();
         first.start();
-        second.excused = Set.of(first.id);
         growing.cuts.clear();
         growing.run(5000);
         assertThat(growing.leaders()).isEmpty();
+
+        second.excused = Set.of(first.id);
+        growing.run(5000);
+        growing.leaders().getFirst().propose(8);
+        third.restartProcess();
+        growing.run(1000);
+        assertThat(growing.hosts)
+                .allSatisfy(host -> assertThat(host.committed()).containsExactly(6, 8));
     }
 
     @Test

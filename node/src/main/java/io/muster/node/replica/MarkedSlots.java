@@ -41,6 +41,7 @@ final class MarkedSlots {
     }
 
     private void save() {
-        store.saveRecord(KEY, ranges.write(new ByteWriter().i64(store.lineage())).toArray());
+        store.saveRecord(
+                KEY, ranges.write(new ByteWriter().i64(store.lineage())).toArray());
     }
 }

@@ -41,11 +41,15 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                         && replica.getValue().copied())
                 .map(Map.Entry::getKey)
                 .toList();
-        boolean isSettledPair = voters.size() == 2
-                && replicas.values().stream()
-                        .allMatch(
-                                replica -> replica.lost() || replica.learners().isEmpty());
-        int tooMany = isSettledPair ? 2 : Math.ceilDiv(voters.size(), 2);
+        // One that has not heard of a third voter still counts as the survivor of two.
+        List<Integer> survivors = voters.stream()
+                .filter(voter -> Optional.ofNullable(replicas.get(voter))
+                        .filter(replica -> !replica.lost()
+                                && lost.size() == 1
+                                && Set.copyOf(replica.voters()).equals(Set.of(voter, lost.getFirst())))
+                        .isPresent())
+                .toList();
+        int tooMany = voters.size() == 2 ? 2 : Math.ceilDiv(voters.size(), 2);
         int missing = absent.size() + lost.size();
         List<Integer> disksToTrust = List.of();
         String advice;
@@ -71,9 +75,8 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
             advice = addresses(lost) + " lost data, which only a majority can restore. Start " + addresses(absent)
                     + ", or start " + addresses(lost)
                     + " on its current folder if you have that. If both are gone for good, " + SALVAGE + ".";
-        } else if (isSettledPair && lost.size() == 1) {
-            disksToTrust =
-                    voters.stream().filter(voter -> !lost.contains(voter)).toList();
+        } else if (!survivors.isEmpty() && survivors.containsAll(unproven)) {
+            disksToTrust = survivors;
             advice = addresses(lost) + " has lost its data, and no other node can tell whether "
                     + addresses(disksToTrust)
                     + " runs on its latest folder. If that was not " + OLD_FOLDER + ", run `muster trust-disk "
@@ -90,23 +93,19 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                     + " If it was not " + OLD_FOLDER + ", run `muster trust-disk "
                     + addresses(unproven)
                     + "`. If it was, start its current folder, or the nodes that have joined since.";
-        } else if (copied.size() >= Math.max(2, tooMany)) {
+        } else if (copied.size() >= tooMany) {
             disksToTrust = copied;
             advice =
                     "Most of its replicas run on copied folders, which cannot vouch for each other. If you moved the nodes"
                             + " and copied their folders after they had stopped, delete the originals and run `muster trust-disk"
                             + " --all`. If the copies may be old, start the originals instead, or " + SALVAGE + ".";
-        } else if (voters.size() == 2 && copied.size() >= tooMany) {
-            disksToTrust = copied;
-            advice = addresses(copied)
-                    + " runs on a copied folder, for which one other voter cannot vouch while a third is being added."
-                    + " Start that third node if it is down, since only it could object. Then, if you moved the node"
-                    + " and copied its folder after it had stopped, delete the original and run `muster trust-disk "
-                    + addresses(copied) + "`. If the copy may be old, start the original instead, or " + SALVAGE + ".";
         } else if (2 * missing == voters.size()) {
             advice = addresses(lost)
                     + " lost data, and can be refilled only while all the nodes in this group run and the"
                     + " other stuck groups have been seen to. If that cannot be done, " + SALVAGE + ".";
+        } else if (!absent.isEmpty()) {
+            advice = "It is electing a primary. If this lasts, start " + addresses(absent)
+                    + ", and check the disks of the" + " others and the network between them.";
         } else {
             advice = "It is electing a primary. If this lasts, check the disks of " + addresses(voters)
                     + " and the network between them.";

@@ -158,22 +158,17 @@ public final class SeededRun {
             await(
                     "a primary for every group that has room",
                     () -> nemesis.areTwoDisksHarmed()
-                            || advice.isToSalvage()
                             || cluster.health().stuckGroups().stream()
                                     .allMatch(stuck -> onlyLacksACopy(stuck.group())));
             mayGiveMoreRoom = true;
         }
-        if (!world.pollUntil(() -> !nemesis.mayNeedSalvage(), 100 * MILLISECOND, REFUSAL_WATCHED_FOR)) {
+        if (!world.pollUntil(() -> !nemesis.areTwoDisksHarmed(), 100 * MILLISECOND, REFUSAL_WATCHED_FOR)) {
             await(
                     "a recovery from lost disks, or sound advice to salvage",
-                    () -> !nemesis.mayNeedSalvage() || advice.isToSalvage());
+                    () -> !nemesis.areTwoDisksHarmed() || advice.isToSalvage());
         }
-        if (nemesis.mayNeedSalvage()) {
-            world.count(
-                    "cluster",
-                    nemesis.areTwoDisksHarmed()
-                            ? "salvaged after two lost disks"
-                            : "salvaged after one lost disk of two");
+        if (nemesis.areTwoDisksHarmed()) {
+            world.count("cluster", "salvaged after two lost disks");
             cluster.history().check();
             cluster.compareReplicas();
             advice.salvage();

@@ -42,13 +42,11 @@ final class DiskLosses {
 
     private List<Integer> harmed = List.of();
     private boolean isSoleVoterHarmed;
-    private boolean isSmallGroupHarmed;
 
     /** Unlike one that was only moved, copied or refused. */
     private boolean hasHarmedDiskLostData;
 
     private boolean isFounded;
-    private boolean isCalm;
     private boolean keepsRepairable;
     private boolean reserved;
     private boolean watching = true;
@@ -98,8 +96,7 @@ final class DiskLosses {
                 && mayHarm(wanted);
         if (granted) {
             isSoleVoterHarmed = isSoleVoter(wanted.getFirst().id());
-            isSmallGroupHarmed = !isEverythingReplicated();
-            if (isSmallGroupHarmed) {
+            if (!isEverythingReplicated()) {
                 cluster.world().count(wanted, "disk harmed while a group may have under three voters");
             }
             harmed = wanted.stream().map(Machine::id).toList();
@@ -173,10 +170,6 @@ final class DiskLosses {
         return harmed.size() > 1;
     }
 
-    boolean mayHaveLostOneOfTwo() {
-        return isSmallGroupHarmed && hasHarmedDiskLostData;
-    }
-
     /** The machine must be down. */
     void rollBack(Machine machine) {
         List<MemoryDisk.Copy> copies = backups.get(machine.id());
@@ -196,33 +189,6 @@ final class DiskLosses {
         cluster.members().stream()
                 .filter(machine -> !harmed.contains(machine.id()))
                 .forEach(cluster.operator()::trustDisk);
-    }
-
-    /** By now, any node that knows of a later folder has said so. */
-    void noteLongCalm() {
-        isCalm = true;
-    }
-
-    /** One of two voters needs that if it was moved beside a learner. It is true of a node's only folder, if that lost nothing. */
-    private void vouchForMovedFolder() {
-        List<Machine> folders = cluster.machinesOf(harmed.getFirst()).stream()
-                .filter(Machine::isMember)
-                .toList();
-        if (isCalm
-                && isSmallGroupHarmed
-                && !hasHarmedDiskLostData
-                && !isSoleVoterHarmed
-                && folders.size() == 1
-                && folders.getFirst().replicas().stream()
-                        .anyMatch(own -> own.copied()
-                                && own.voters().size() == 2
-                                && cluster.members().stream()
-                                        .flatMap(member -> member.replicas().stream())
-                                        .anyMatch(replica -> replica.group() == own.group()
-                                                && replica.voters().size() == 2
-                                                && !replica.learners().isEmpty()))) {
-            cluster.operator().trustDisk(folders.getFirst());
-        }
     }
 
     /** One that has rebooted waits for that. */
@@ -288,13 +254,12 @@ final class DiskLosses {
                 cluster.world()
                         .count(harmed, areTwoHarmed() ? "recovered from two lost disks" : "recovered from a lost disk");
                 harmed = List.of();
-                isSoleVoterHarmed = isSmallGroupHarmed = hasHarmedDiskLostData = false;
+                isSoleVoterHarmed = hasHarmedDiskLostData = false;
                 writtenAtRecovery.clear();
                 onceNoneIsHarmed(nextInLine);
             } else {
                 if (dice.chance(0.1)) {
                     vouchForSoundDisks(); // A node that has lost its data cannot speak for one that has rebooted.
-                    vouchForMovedFolder();
                 }
                 watchRecovery();
             }

@@ -124,7 +124,6 @@ final class Injector {
 
     void undoAll() {
         diskLosses.onceNoneIsHarmed(null);
-        world.after(10 * SECOND, diskLosses::noteLongCalm);
         while (!undos.isEmpty()) {
             undo(undos.iterator().next());
         }

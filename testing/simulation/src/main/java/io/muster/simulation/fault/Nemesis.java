@@ -76,11 +76,6 @@ public final class Nemesis {
         return harmedNodes().size() > 1;
     }
 
-    /** One lost disk of two takes a salvage only beside a learner, which {@link StatusAdvice} checks. */
-    public boolean mayNeedSalvage() {
-        return areTwoDisksHarmed() || injector.diskLosses.mayHaveLostOneOfTwo();
-    }
-
     /** If so, it may refuse calls for good, and nothing need be left to salvage. */
     public boolean isSoleVoterHarmed() {
         return injector.diskLosses.isSoleVoterHarmed();

@@ -85,7 +85,8 @@ public final class OldFolders {
         List<Machine> moved = old.stream().map(cluster::copyToNewMachine).toList();
         moved.forEach(Machine::start);
         if (confirmsACallWithin(WATCHED_FOR)) {
-            throw new Violation("most of a group's folders were moved at once, and counted without the operator's word");
+            throw new Violation(
+                    "most of a group's folders were moved at once, and counted without the operator's word");
         }
         moved.forEach(cluster.operator()::trustDisk);
         if (!confirmsACall()) {

@@ -5,7 +5,6 @@ import io.muster.node.salvage.Salvage;
 import io.muster.node.salvage.SalvageFindings;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.ClusterHealth.StuckGroup;
-import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.CallHeader;
 import io.muster.simulation.check.History;
 import io.muster.simulation.cluster.Cluster;
@@ -24,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -38,38 +36,8 @@ public final class StatusAdvice {
         this.nemesis = nemesis;
     }
 
-    public boolean isToSalvage() {
-        return nemesis.areTwoDisksHarmed()
-                ? isToSalvageTwoDisks()
-                : nemesis.mayNeedSalvage()
-                        && isToSalvageOneOfTwo(nemesis.harmedNodes().getFirst());
-    }
-
-    /**
-     * Whether only groups of two voters with that one are stuck, and salvage is advised for one that has a learner. The lost
-     * voter may have promoted that, and gone on without the survivor.
-     */
-    private boolean isToSalvageOneOfTwo(int lost) {
-        List<StuckGroup> stuck = cluster.health().stuckGroups();
-        return stuck.stream().allMatch(group -> survivorOfTwo(group, lost).isPresent())
-                && stuck.stream()
-                        .filter(group -> group.advice().contains("muster salvage")
-                                && group.disksToTrust().isEmpty())
-                        .flatMap(group -> survivorOfTwo(group, lost).stream())
-                        .anyMatch(survivor -> !survivor.learners().isEmpty());
-    }
-
-    private Optional<ReplicaReport> survivorOfTwo(StuckGroup group, int lost) {
-        return cluster.members().stream()
-                .filter(machine -> machine.id() != lost)
-                .flatMap(machine -> machine.replica(group.group()).stream()
-                        .filter(replica ->
-                                !replica.lost() && Set.copyOf(replica.voters()).equals(Set.of(lost, machine.id()))))
-                .findAny();
-    }
-
     /** Whether some group is stuck, each of those is on both harmed disks, and a truthful operator is left with salvage. */
-    private boolean isToSalvageTwoDisks() {
+    public boolean isToSalvage() {
         ClusterHealth health = cluster.health();
         List<StuckGroup> stuck = health.stuckGroups().stream()
                 .filter(group -> !group.advice().endsWith("see to that group first."))

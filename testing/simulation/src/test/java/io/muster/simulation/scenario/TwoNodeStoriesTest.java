@@ -7,14 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
-import java.util.stream.Stream;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.state.core.Slots;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The group has only A and B for voters, so each is the sole witness of the other's disk. */
 class TwoNodeStoriesTest extends Story {
+    /** No split takes it from the group. */
+    private static final ModelRequest ADD_LOW = ModelRequest.of("counter", tagIn(0, Slots.COUNT / 64), "add", 1);
+
     @Override
     Setup setup() {
         return new Setup(2).groups(1, 2).foundersMeet();
@@ -33,48 +38,72 @@ class TwoNodeStoriesTest extends Story {
         assertNoAnswerFor(20 * SECOND, send(GET));
     }
 
-    /** Seed 114008382. For all that B knows, A has promoted the learner and gone on with that. */
-    @Test
-    void aDiskThatIsLostBesideALearnerTakesASalvageThatLosesNothing() {
+    /** Seed 114008382. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+    void aDiskThatIsLostBesideALearnerIsRefilledOnTheOperatorsWord(int lostNode, boolean learnerIsDown) {
         add(5);
+        Machine lost = cluster.machineOf(lostNode);
         Machine newcomer = cluster.operator().join();
         assertThat(world.runUntil(() -> !replicaOn(b).learners().isEmpty(), MINUTE))
                 .isTrue();
-        wipe(a);
-        a.start();
+        if (learnerIsDown) {
+            newcomer.crash();
+        }
+        wipe(lost);
+        lost.start();
         Answer read = send(GET);
         assertNoAnswerFor(10 * SECOND, read);
-        assertThat(cluster.health().stuckGroups())
-                .anyMatch(stuck -> stuck.advice().contains("muster salvage"));
 
-        cluster.members().forEach(Machine::crash);
-        Salvaged salvaged = new Salvaged(Stream.of(a, b, newcomer)
-                .map(machine -> machine.drive().disk().copy())
-                .toList());
-        assertThat(salvaged.counter(GET.name())).isEqualTo(5);
+        assertThat(cluster.operator().trustDisk(cluster.machineOf(1 - lostNode)))
+                .isTrue();
+        assertReturns(read, 5);
+        newcomer.start();
+        untilHealthy();
     }
 
-    /** Seed 114008382. */
-    @Test
-    @ExpectedToFail("the lost voter may have promoted the learner, and gone on without the survivor")
-    void aDiskThatIsLostBesideALearnerIsRefilledOnTheOperatorsWord() {
-        add(5);
-        Machine newcomer = cluster.operator().join();
-        world.runUntil(() -> !replicaOn(a).learners().isEmpty(), MINUTE);
-        Runnable wake = newcomer.pause();
-        world.runFor(SECOND / 10);
-        wipe(b);
-        wake.run();
-        b.start();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPromotionThatOneVoterMissedConfirmsNothingThatItsWordCouldLose(boolean newcomerIsEmptiedToo) {
+        assertReturns(send(ADD_LOW), 1);
+        Machine newcomer = joinUntilPromotedOn(a);
+        b.crash();
+        SimulatedClient client = clientOnlyOf(a);
+        assertNoAnswerFor(5 * SECOND, client.call(ADD_LOW));
+        client.kill();
+        assertThat(replicaOn(newcomer).voters()).hasSize(3);
+        assertThat(cluster.health().stuckGroups().getFirst().advice()).contains("start " + b.address());
+        wipe(a);
+        if (newcomerIsEmptiedToo) {
+            wipe(newcomer);
+        }
+        cluster.members().forEach(Machine::start);
         world.runFor(10 * SECOND);
 
-        var _ = cluster.operator().trustDisk(a);
-        assertReturns(send(GET), 5);
+        assertThat(cluster.operator().trustDisk(b)).isTrue();
+        assertThat(call(ADD_LOW).number()).isBetween(2L, 3L);
+        untilHealthy();
+    }
+
+    @Test
+    void onceThePromotionIsCommittedAnyTwoServe() {
+        Machine newcomer = joinUntilPromotedOn(b);
+        world.runFor(SECOND / 10);
+        a.crash();
+
+        assertReturns(clientOnlyOf(newcomer).call(ADD_LOW), 1);
+    }
+
+    private Machine joinUntilPromotedOn(Machine voter) {
+        Machine newcomer = cluster.operator().join();
+        assertThat(world.runUntil(() -> replicaOn(voter).voters().size() == 3, MINUTE))
+                .isTrue();
+        return newcomer;
     }
 
     /** Seed 308000452. */
     @Test
-    void aFolderThatIsMovedBesideALearnerCountsOnTheOperatorsWord() {
+    void aFolderThatIsMovedBesideALearnerNeedsNoOperator() {
         add(5);
         Machine newcomer = cluster.operator().join();
         assertThat(world.runUntil(() -> !replicaOn(a).learners().isEmpty(), MINUTE))
@@ -86,12 +115,7 @@ class TwoNodeStoriesTest extends Story {
         world.runFor(2 * SECOND);
         wake.run();
         moved.start();
-        world.runFor(10 * SECOND);
 
-        assertThat(cluster.health().stuckGroups())
-                .isNotEmpty()
-                .allMatch(stuck -> stuck.advice().contains("muster trust-disk"));
-        assertThat(cluster.operator().trustDisk(moved)).isTrue();
         assertReturns(send(GET), 5);
         untilHealthy();
     }
