@@ -39,7 +39,6 @@ public final class Epochs implements Peers.Header {
     private static final Logger LOG = LoggerFactory.getLogger(Epochs.class);
 
     private static final long PARTNER_QUERY_MILLIS = 500;
-    private static final long STRANGER_QUERY_MILLIS = 250;
     private static final long ANSWER_LIFE_MILLIS = 2000;
     private static final long UNREACHED_MILLIS = 5000;
 
@@ -63,8 +62,6 @@ public final class Epochs implements Peers.Header {
     private final Rejoin rejoin;
     private final FolderOrigin files;
     private final Verdicts verdicts;
-    private final DiskProgress progress;
-    private long ownWritesTold;
     private boolean hasServed;
     private boolean ticketHonoured;
     private long nextPartnerQueryAt;
@@ -100,14 +97,6 @@ public final class Epochs implements Peers.Header {
         files = new FolderOrigin(store, contents);
         verdicts = new Verdicts(self.id(), clock, hasRunBefore, files, contacts, replicas, map);
         search = new PeerSearch(self, contacts, replicas, clock.now());
-        progress = new DiskProgress(
-                self.id(), clock, () -> Math.max(1, map.get().members().size()));
-        ServedHistories.savedIn(contents.records()).forEach(progress::recall);
-        progress.onAccepted(self.id(), own.history());
-    }
-
-    public DiskProgress progress() {
-        return progress;
     }
 
     @Override
@@ -134,8 +123,6 @@ public final class Epochs implements Peers.Header {
         }
         if (peer.history != null && peer.nonce() == origin.senderNonce) {
             peer.writes = Math.max(peer.writes, writes);
-            tellClientsOf(peer, peer.history, writes);
-            progress.onHeard(node, senderHasServed);
             if ((writesAndFlags & HAS_BEEN_TRUSTED) != 0) {
                 verifier.onTrusted(peer, peer.history.current().number());
             }
@@ -149,16 +136,6 @@ public final class Epochs implements Peers.Header {
             contacts.queryUnlessJustDone(peer, address);
         }
         return origin;
-    }
-
-    private void tellClientsOf(KnownPeer peer, DiskHistory history, long writes) {
-        if (writes > peer.writesTold) {
-            if (peer.writesTold == 0) {
-                progress.onAccepted(peer.id, history);
-            }
-            peer.writesTold = writes;
-            progress.onDurable(peer.id, history.current(), writes);
-        }
     }
 
     /** Whether this node's replicas may hear the sender. If not, it sets about that. */
@@ -203,9 +180,6 @@ public final class Epochs implements Peers.Header {
             when claim.query().asker() == nonce -> {
                 boolean isOld = !hasServed && verdicts.isRefusedByPartnerOtherThan(peer);
                 verifier.judge(peer, origin.address, claim, own.history(), isOld);
-                if (peer.writesTold > 0) {
-                    progress.onStanding(peer.id, peer.isEstablished(), peer.aliveAt);
-                }
             }
             case Refusal refusal when refusal.claimant() == nonce -> verdicts.onRefused(peer, origin, refusal);
             case InUse inUse when inUse.claimant() == nonce -> verdicts.onInUse(peer, origin, inUse, rank());
@@ -255,23 +229,10 @@ public final class Epochs implements Peers.Header {
     public void noticeSync() {
         hasServed = hasServed || replicas.isAnyServing();
         if (own.isDurable()) {
-            // In a cluster of one, a client that had met a stray copy would take the true folder for an old one.
-            if (own.durableWrites() != ownWritesTold && (map.get().members().size() > 1 || replicas.isAnyServing())) {
-                ownWritesTold = own.durableWrites();
-                progress.onDurable(self, own.epoch(), ownWritesTold);
-            }
             verifier.noticeSync();
             if (clock.now() >= nextPartnerQueryAt) {
                 queryPartners();
             }
-            progress.takeUnheard().forEach(this::askForClient);
-        }
-    }
-
-    private void askForClient(int node) {
-        String address = map.get().addressOf(node);
-        if (node != self && address != null && clock.now() - contacts.of(node).queriedAt >= STRANGER_QUERY_MILLIS) {
-            contacts.query(contacts.of(node), address);
         }
     }
 
@@ -374,7 +335,6 @@ public final class Epochs implements Peers.Header {
         verifier.forgetRunsThatNeverServed();
         // Cluster time is far above any count of starts, so peers that know of still later epochs are satisfied too.
         own.startOverAbove(Math.max(rejoin.highestEpoch(), clock.clusterTime()));
-        progress.onAccepted(self, own.history());
         verdicts.clear();
         nextPartnerQueryAt = 0;
     }
@@ -400,6 +360,5 @@ public final class Epochs implements Peers.Header {
         if (isRecognised() && replicas.areAllTrusted()) {
             own.trim();
         }
-        progress.onStanding(self, replicas.isDiskProven(), clock.now());
     }
 }

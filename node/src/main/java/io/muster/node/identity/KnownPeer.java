@@ -28,9 +28,6 @@ final class KnownPeer {
     /** Progress that it has reported, and that is not yet among its watermarks. */
     long writes;
 
-    /** The progress of the accepted process that clients have been told of. */
-    long writesTold;
-
     /** When the latest query that it has answered was sent. */
     long aliveAt;
 

@@ -39,7 +39,6 @@ final class PeerVerifier {
     private final UpgradeGuard upgrades;
     private final Supplier<ClusterMap> map;
     private final PeerWatermarks watermarks;
-    private final ServedHistories histories;
     private boolean awaitsDisk;
 
     PeerVerifier(
@@ -63,7 +62,6 @@ final class PeerVerifier {
         this.tickets = tickets;
         this.upgrades = upgrades;
         watermarks = new PeerWatermarks(store, contents);
-        histories = new ServedHistories(store, contents);
     }
 
     /**
@@ -129,7 +127,6 @@ final class PeerVerifier {
             peer.hasServed = true;
             record(peer);
             watermarks.onServed(peer.id, peer.history.current());
-            histories.onServed(peer.id, peer.history, replicas.partners());
         }
     }
 
@@ -299,7 +296,6 @@ final class PeerVerifier {
     private void accept(KnownPeer peer, String address, DiskHistory history, long askedAt) {
         dismiss(peer);
         peer.history = history;
-        peer.writesTold = 0;
         peer.aliveAt = askedAt;
         if (peer.challenge != null && peer.challenge.address.equals(address)) {
             peer.challenge = null;
