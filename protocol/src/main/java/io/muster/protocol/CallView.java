@@ -274,6 +274,11 @@ public final class CallView {
         return turnAndBits >>> CallNumber.TURN_SHIFT;
     }
 
+    /** Whether it is a numbered call with the turn 0, which never runs. */
+    public boolean onlyLooksForRecord() {
+        return kind == CallHeader.NUMBERED && turn() == 0;
+    }
+
     /** As {@link CallNumber#besideNext}. */
     public boolean isBesideNext() {
         return (turnAndBits & CallNumber.BESIDE_NEXT) != 0;

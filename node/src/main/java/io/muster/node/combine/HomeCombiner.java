@@ -3,6 +3,7 @@ package io.muster.node.combine;
 import io.muster.node.wire.EnvelopeWriter;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Partial;
+import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.state.records.CombinedMembers;
 import java.util.ArrayDeque;
@@ -43,7 +44,9 @@ public final class HomeCombiner {
 
     /** The call as a partial result, or null if it must travel alone. */
     public static @Nullable Partial partialOf(CallView call) {
-        if (call.argumentsLength() < LEAST_ARGUMENT_BYTES || call.extendsLimit() || !CombinedMembers.mayInclude(call)) {
+        // A step that waits has the flag even in its first copy, since it cannot know whether an earlier run made it.
+        boolean resumes = call.extendsLimit() && (call.isRetry() || call.kind() != CallHeader.STEP);
+        if (call.argumentsLength() < LEAST_ARGUMENT_BYTES || resumes || !CombinedMembers.mayInclude(call)) {
             return null;
         }
         Combiner combiner = Combiners.of(call);

@@ -13,6 +13,7 @@ import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
+import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
 import io.muster.state.apply.Fences;
 import java.nio.charset.StandardCharsets;
@@ -92,7 +93,7 @@ final class Admission {
         if (isForNode(call)) {
             return null;
         }
-        if (call.isSystem() && !role.isNode() && !Fences.isForWorkers(call)) {
+        if (call.isSystem() && !role.isNode() && !TurnCalls.include(call) && !Fences.isForWorkers(call)) {
             if (!isPublic(call)) {
                 return Status.DENIED.result(
                         "only nodes may call " + call.type() + " " + call.name() + " " + call.method());
@@ -171,9 +172,9 @@ final class Admission {
         return status.result("a node's heap is too short of room for a call of " + bytes + " bytes");
     }
 
-    /** Of the system's calls, a run has only its workers' fences, and those that find its namespace. */
+    /** Of the system's calls, a run has only its workers' turns, and those that find its namespace. */
     private static boolean isWithin(Role.Run run, CallView call) {
-        if (!call.isSystem() || Fences.isForWorkers(call)) {
+        if (!call.isSystem() || TurnCalls.include(call) || Fences.isForWorkers(call)) {
             return call.namespace() == run.generation();
         }
         return call.isRead()

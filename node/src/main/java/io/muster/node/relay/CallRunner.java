@@ -18,6 +18,7 @@ import io.muster.state.records.Envelope;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** Takes a relay's calls from their arrival to their reply. */
 final class CallRunner {
@@ -229,11 +230,26 @@ final class CallRunner {
         call.keep();
         call.stayHome(home.nowMillis());
         pending.charge(call, call.share);
-        relay.tasks.call(claim, () -> relay.tasks.moveOn(tag), result -> {
-            if (!(pending.find(tag) instanceof ClientCall held)) {
-                return;
+        Runnable stuck = () -> relay.tasks.moveOn(tag);
+        Consumer<byte[]> claimed = result -> {
+            if (pending.find(tag) instanceof ClientCall held) {
+                onClaimed(held, result);
             }
-            onClaimed(held, result);
+        };
+        if (view.kind() == CallHeader.STEP) {
+            relay.tasks.call(claim, stuck, claimed);
+            return;
+        }
+        relay.turns.keepForChosenNumbers(view, stuck, kept -> {
+            switch (Status.of(kept[0])) {
+                case OK -> relay.tasks.call(claim, stuck, claimed);
+                case CONFLICT -> {
+                    if (pending.find(tag) instanceof ClientCall held) {
+                        end(held, kept, 0, kept.length);
+                    }
+                }
+                default -> claimed.accept(kept);
+            }
         });
     }
 
@@ -337,6 +353,7 @@ final class CallRunner {
     /** The view is on the call. */
     private void passOn(ClientCall call, Session session) {
         boolean isRetry = view.isRetry();
+        boolean onlyLooks = view.onlyLooksForRecord();
         boolean mayBeRepeat = view.kind() != CallHeader.GENERATED || isRetry;
         call.isRead = view.isRead();
         call.headerLength = view.operationOffset() - call.offset;
@@ -375,7 +392,7 @@ final class CallRunner {
             cohortTracker.countBack(call);
         }
         if (call.slot >= 0) {
-            sender.start(call, isRetry && !call.isMember());
+            sender.start(call, (isRetry || onlyLooks) && !call.isMember());
         } else {
             call.stayHome(home.nowMillis());
             byte[] bytes = Arrays.copyOfRange(call.bytes, call.offset, call.offset + call.length);

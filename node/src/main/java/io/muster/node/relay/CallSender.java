@@ -87,6 +87,10 @@ final class CallSender {
         call.resendAt = home.nowMillis();
     }
 
+    int[] groupIds() {
+        return groupIds;
+    }
+
     void useGroups(int[] ids) {
         groupIds = ids;
     }

@@ -39,6 +39,7 @@ public final class Relay {
     final Resender resender;
     final RelayCombiner combiner;
     final TaskPort tasks;
+    final TurnDesk turns;
     final Admission admission;
     final CallRunner runner;
     final RelayEras eras;
@@ -74,6 +75,7 @@ public final class Relay {
         resender = new Resender(this);
         combiner = new RelayCombiner(this, homeCombiner.newPort(() -> thread.execute(() -> {})));
         tasks = new TaskPort(this, batchers, thread);
+        turns = new TurnDesk(tasks, sender::groupIds);
         admission = new Admission(home, tasks, staleStampMillis);
         runner = new CallRunner(this, admission);
         eras = new RelayEras(batchers.sources);

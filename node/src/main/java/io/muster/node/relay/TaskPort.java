@@ -8,6 +8,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
+import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
 import io.muster.protocol.eras.EraRange;
 import java.util.ArrayDeque;
@@ -43,13 +44,16 @@ final class TaskPort implements BatcherPort {
         this.thread = thread;
     }
 
-    /** Takes the call that the view is on, if it is for a batcher. It then waits without its bytes. */
+    /** Takes the call that the view is on, if it is for a batcher or about turns. It then waits without its bytes. */
     boolean takes(ClientCall call, CallView view) {
         Session session = call.session();
-        if (session.role().isNode() || !AttemptBatchers.takes(view)) {
+        if (TurnCalls.include(view)) {
+            relay.turns.accept(view, call.tag);
+        } else if (!session.role().isNode() && AttemptBatchers.takes(view)) {
+            call.taskSlots = batchers.accept(view, this, call.tag, session::isClosed);
+        } else {
             return false;
         }
-        call.taskSlots = batchers.accept(view, this, call.tag, session::isClosed);
         keepAtHome(call);
         return true;
     }

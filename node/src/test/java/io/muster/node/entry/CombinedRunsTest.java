@@ -12,6 +12,7 @@ import io.muster.objects.BuiltInTypes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallNumber;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
 import io.muster.protocol.SparseDoubles;
@@ -20,6 +21,7 @@ import io.muster.protocol.Values;
 import io.muster.state.GroupStates;
 import io.muster.state.api.GroupState;
 import io.muster.state.apply.StateMachine;
+import io.muster.state.apply.Turns;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;
@@ -76,6 +78,28 @@ class CombinedRunsTest {
         IntStream.range(0, 3).forEach(_ -> merge("k", counts()));
         Outcome outcome = new Outcome(List.of(singly(calls.subList(1, 2)), atHome(calls)));
         assertThat(outcome.statuses()).containsExactly(Status.RESEND, Status.OK, Status.RESEND, Status.OK);
+    }
+
+    @Test
+    void aTotalDoesNotApplyIfAMemberHasLostItsTurn() {
+        ByteWriter raise = new ByteWriter();
+        CallHeader.unrecorded(raise, CallHeader.LOGGED, 0);
+        Operation.begin(raise, Operation.RANGE_TYPE, "0", Turns.RAISE);
+        List.of(Slots.COUNT, new byte[] {2}, 2, 1, 0).forEach(argument -> Values.write(raise, argument));
+        byte[] takeover = raise.toArray();
+        for (byte worker = 1; worker <= 2; worker++) {
+            ByteWriter call = new ByteWriter();
+            CallHeader.numbered(
+                    call, 0, 0, CallHeader.NO_WAIT_LIMIT, new byte[] {worker}, new CallNumber(worker, 1, 1, false, 0));
+            Operation.begin(call, "map", "m", "merge");
+            List.of("k", counts()).forEach(argument -> Values.write(call, argument));
+            calls.add(call.toArray());
+        }
+
+        Outcome outcome = new Outcome(List.of(singly(List.of(takeover)), atHome(calls)));
+
+        assertThat(outcome.statuses()).containsExactly(Status.OK, Status.RESEND, Status.NOT_YOURS, Status.OK);
+        assertThat(outcome.digest).isEqualTo(new Outcome(List.of(singly(List.of(takeover)))).digest);
     }
 
     @Test

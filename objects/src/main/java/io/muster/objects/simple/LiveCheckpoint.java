@@ -3,31 +3,43 @@ package io.muster.objects.simple;
 import static io.muster.objects.core.ObjectType.Effect.GROWS;
 import static io.muster.objects.core.ObjectType.Effect.READS;
 
+import io.muster.objects.compat.OldCheckpoints;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.values.CommonResults;
+import io.muster.objects.values.Refusal;
 import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallNumber;
+import io.muster.protocol.Limits;
+import io.muster.protocol.Status;
+import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
 import java.util.Map;
 
 /** A worker's saved state. A run of the worker that has fallen behind cannot move it back. */
 public final class LiveCheckpoint implements LiveObject {
-    public static final DeclaredType TYPE =
-            new DeclaredType("checkpoint", LiveCheckpoint::new, Map.of("save", GROWS, "get", READS));
+    public static final DeclaredType TYPE = new DeclaredType(
+            "checkpoint",
+            LiveCheckpoint::new,
+            Map.of(TurnCalls.STORE, GROWS, TurnCalls.LOAD, READS, "save", GROWS, "get", READS));
 
     private long sequence = -1;
+
+    /** Orders the checkpoints at one number. It is 0 unless the state came by {@code store}. */
+    private long serial;
+
     private Object stored = CommonResults.NULL;
 
     private LiveCheckpoint() {}
 
-    /** The number that it was saved with, or -1. */
-    public long sequence() {
-        return sequence;
+    /** The number of the first call after it, or 0. Release 0.1.0 saved numbers below the limit, which mean nothing now. */
+    public long floor() {
+        return Math.max(CallNumber.LIMIT, sequence) - CallNumber.LIMIT;
     }
 
     @Override
@@ -39,6 +51,12 @@ public final class LiveCheckpoint implements LiveObject {
     public void apply(Invocation call) {
         Arguments arguments = new Arguments(call);
         switch (call.method()) {
+            case TurnCalls.STORE -> call.complete(Values.result(store(call, arguments)));
+            case TurnCalls.LOAD -> {
+                arguments.end();
+                byte[] result = StoredValues.result(stored);
+                call.complete(serial > 0 || sequence < 0 ? result : OldCheckpoints.convert(result, floor()));
+            }
             case "get" -> {
                 arguments.end();
                 call.complete(StoredValues.result(stored));
@@ -54,6 +72,7 @@ public final class LiveCheckpoint implements LiveObject {
                     CommonResults.copyValue(state, pair.u8(Values.LONG).signed(offered));
                     call.reserve(pair.size() - StoredValues.resultLength(stored));
                     sequence = offered;
+                    serial = 0;
                     stored = StoredValues.of(pair.toArray());
                 }
                 call.complete(CommonResults.NULL);
@@ -62,12 +81,43 @@ public final class LiveCheckpoint implements LiveObject {
         }
     }
 
+    private boolean store(Invocation call, Arguments arguments) {
+        long number = arguments.integer("NUMBER", 1, CallNumber.LIMIT - 1);
+        long offeredSerial = arguments.integer("SERIAL", 1, Long.MAX_VALUE);
+        byte[] keys = arguments.bytes("KEYS");
+        byte[] state = arguments.value("STATE");
+        arguments.end();
+        if (keys.length % Long.BYTES != 0) {
+            throw arguments.bad("KEYS must have 8 bytes for each key");
+        }
+        if (number < floor() || (number == floor() && offeredSerial < serial)) {
+            return false;
+        }
+        ByteWriter all = CommonResults.begin(keys.length + state.length + 48)
+                .u8(Values.LIST)
+                .varint(4);
+        all.u8(Values.LONG).signed(number).u8(Values.LONG).signed(offeredSerial);
+        CommonResults.copyValue(state, all.u8(Values.BYTES).blob(keys));
+        if (all.size() > Limits.MAX_PAYLOAD_BYTES) {
+            throw new Refusal(Status.TOO_LARGE, "a checkpoint of " + all.size() + " bytes could not be loaded again");
+        }
+        call.reserve(all.size() - StoredValues.resultLength(stored));
+        sequence = CallNumber.LIMIT + number;
+        serial = offeredSerial;
+        stored = StoredValues.of(all.toArray());
+        return true;
+    }
+
     @Override
     public Saved save() {
+        long savedSerial = serial;
         long savedSequence = sequence;
         Object saved = stored;
         return out -> {
             out.signed(savedSequence).blob(StoredValues.result(saved));
+            if (savedSerial > 0) {
+                out.varint(savedSerial);
+            }
             return false;
         };
     }
@@ -76,6 +126,7 @@ public final class LiveCheckpoint implements LiveObject {
     public void restore(ByteReader part) {
         sequence = part.signed();
         stored = StoredValues.of(part.blob());
+        serial = part.hasMore() ? part.varint() : 0;
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import io.muster.state.api.GroupState.Combined;
@@ -65,7 +66,9 @@ final class ExactlyOnce {
             return;
         }
         // An arrival may count for good, so its withdrawal only joins the wait.
-        Waiter unwanted = call.isWithdrawal() && !Arrivals.include(call) ? known.waiterOf(client, envelope) : null;
+        Waiter unwanted = call.isWithdrawal() && call.kind() != CallHeader.NUMBERED && !Arrivals.include(call)
+                ? known.waiterOf(client, envelope)
+                : null;
         if (unwanted != null) {
             withdrawals.withdraw(space, unwanted, call, replies);
         }
@@ -250,6 +253,10 @@ final class ExactlyOnce {
             }
             host.complete(Withdrawals.resultOf(call)); // Recorded, in case an earlier copy is still on its way.
             return true;
+        }
+        // A confirm may be only a question, which leaves no record. If it is more, the account refuses it.
+        if (host.account.isStoppedByQuota() && !LeaseCalls.isNamedConfirm(call)) {
+            return false;
         }
         if (host.rules().hasFormat2Tasks() && TaskCalls.onlyBringsFloorInFormat2(call)) {
             host.complete(CommonResults.NULL);

@@ -5,7 +5,6 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
-import io.muster.protocol.Position;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.ResultHolder;
@@ -15,6 +14,7 @@ import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
+import io.muster.state.records.Worker;
 import io.muster.state.table.KeyTable;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -76,7 +76,7 @@ public final class Floors {
                 nextKey = space.clients.table.visitSegment(nextKey, (client, _) -> clients.add(client));
                 for (Client client : clients) {
                     work += WORK_PER_CLIENT + client.recordCount();
-                    if (client.isPositional()
+                    if ((client instanceof Worker || client.isPositional())
                             && client.recordCount() > 0
                             && (client.bytes() >= WORTH_FREEING_BYTES || client.resultBytes() >= WORTH_FREEING_BYTES)) {
                         holders.add(new ResultHolder(space.generation, client.name, client.floor()));
@@ -109,10 +109,7 @@ public final class Floors {
         byte[] name = Client.checkpointOf(client);
         StoredObject found =
                 space == null ? null : space.objects.find(Slots.keyOfName(name, 0, name.length), name, 0, name.length);
-        // A number below the limit was saved by a client of version 1, and is no floor of positional calls.
-        return found != null && found.live instanceof LiveCheckpoint checkpoint
-                ? Math.max(Position.LIMIT, checkpoint.sequence()) - Position.LIMIT
-                : 0;
+        return found != null && found.live instanceof LiveCheckpoint checkpoint ? checkpoint.floor() : 0;
     }
 
     private boolean raise(long generation, byte[] name, long floor) {
@@ -120,7 +117,8 @@ public final class Floors {
             return false;
         }
         Clients clients = namespaces.change(generation).clients;
-        Client client = clients.find(CallHeader.POSITIONAL, name);
+        Client worker = clients.findWorker(name);
+        Client client = worker != null ? worker : clients.find(CallHeader.POSITIONAL, name);
         if (client == null || client.wentPast(floor)) {
             return false;
         }

@@ -6,6 +6,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.state.compat.Format4Lessor;
+import io.muster.state.compat.OldWorkers;
 import io.muster.state.core.Replies;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
@@ -19,12 +20,16 @@ import io.muster.state.records.EqualReads;
 import io.muster.state.records.PositionNumbers;
 import io.muster.state.records.Refusals;
 import io.muster.state.records.SharedNumbers;
+import io.muster.state.records.Worker;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Recognises and answers the calls that have run before, or might have. It changes nothing that is replicated. */
 final class KnownCalls {
+    private static final byte[] NOT_YOURS =
+            Status.NOT_YOURS.result("the call is new, and its run does not have the turn");
+
     private final GroupNamespaces namespaces;
     private final ObjectHost host;
     private final CallRecord record = new CallRecord();
@@ -46,7 +51,9 @@ final class KnownCalls {
         Client holder = findRecord(client, envelope);
         // A fence's age is told by the group's clock, which moves only with the log.
         boolean isFenced = client != null && client.isFencedAgainst(envelope.call());
-        return (holder == null ? !isFenced : envelope.hasFingerprint(record.fingerprint))
+        // A run takes a miss under turn 0 as proof that it differs, and this state may be behind the log.
+        boolean onlyLooks = envelope.call().onlyLooksForRecord();
+        return (holder == null ? !isFenced && !onlyLooks : envelope.hasFingerprint(record.fingerprint))
                 && !isUnmarkedRead(holder, envelope)
                 && answer(holder, client, envelope, replies);
     }
@@ -132,6 +139,9 @@ final class KnownCalls {
         if (client != null && client.hasPassed(call)) {
             return client.hasFloorOnlyFrom(call) ? CommonResults.NULL : Refusals.belowFloor(call, client);
         }
+        if (call.kind() == CallHeader.NUMBERED) {
+            return call.turn() < Worker.turnOf(client) ? NOT_YOURS : refusalOfOldWorker(call);
+        }
         if (call.kind() == CallHeader.GENERATED
                 && call.stamp() < namespaces.clocks.horizon
                 && (client == null || !client.findRecord(envelope.sequence(), record))) {
@@ -157,6 +167,17 @@ final class KnownCalls {
         return others == null ? null : SharedNumbers.refusal(others, envelope, record);
     }
 
+    /** A run with any later turn has had every group look for such records. */
+    private byte @Nullable [] refusalOfOldWorker(CallView call) {
+        NamespaceState space = call.turn() == Worker.FIRST_TURN ? namespaces.find(call.namespace()) : null;
+        return space != null
+                        && OldWorkers.mayBeAmong(space.clients)
+                        && OldWorkers.haveRecordsBeyond(
+                                space.clients, call.client().toArray(), 0)
+                ? OldWorkers.refusal(call.client().toString())
+                : null;
+    }
+
     private @Nullable Clients clientsOfOtherKinds(CallView call) {
         NamespaceState space = SharedNumbers.concern(call) ? namespaces.find(call.namespace()) : null;
         return space == null ? null : space.clients;
@@ -167,8 +188,7 @@ final class KnownCalls {
         boolean parked = record.form == CallRecord.PARKED;
         Waiter waiter = parked ? findWaiter(copy, record.value) : null;
         if (!copy.hasFingerprint(record.fingerprint) || (parked && waiter == null)) {
-            copy.answer(
-                    Status.CONFLICT.result(Refusals.describe(copy.call()) + " was already a different call"), replies);
+            copy.answer(Refusals.differs(copy.call()), replies);
         } else if (waiter != null) {
             waiter.attach(copy.origin(), copy.tag(), replies);
         } else if (LeaseCalls.isRequest(copy.call()) && !Format4Lessor.isOfOldClients(copy.call())) {

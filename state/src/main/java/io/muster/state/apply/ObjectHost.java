@@ -8,6 +8,7 @@ import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
@@ -219,7 +220,11 @@ public final class ObjectHost implements Invocation, ObjectChanges {
 
     void extendLimit(NamespaceState in, Waiter waiter, CallView copy) {
         snapshots.beforeChange(in.generation, waiter.waits.object);
-        in.room.extendLimit(waiter, endOfLimit(copy));
+        if (copy.kind() != CallHeader.GENERATED && copy.kind() != CallHeader.POSITIONAL && rules().hasTurns()) {
+            in.room.setLimit(waiter, endOfLimit(copy));
+        } else {
+            in.room.extendLimit(waiter, endOfLimit(copy));
+        }
     }
 
     private long endOfLimit(CallView call) {

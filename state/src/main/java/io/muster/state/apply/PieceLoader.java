@@ -19,6 +19,8 @@ import io.muster.state.namespace.StoredObject;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
+import io.muster.state.records.SavedTurns;
+import io.muster.state.records.Worker;
 import io.muster.state.table.SharedResult;
 import io.muster.state.types.TypeTable;
 import java.util.Objects;
@@ -174,7 +176,9 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
         CallRecord record = new CallRecord();
         if (tag == SnapshotFormat.CLIENT) {
             client.raiseFloor(number);
-            if (client.isPositional()) {
+            if (client instanceof Worker worker) {
+                worker.merge(SavedTurns.read(in));
+            } else if (client.isPositional()) {
                 long stamp = SnapshotFormat.readNumber(in);
                 client.stamp = Math.max(client.stamp, stamp);
                 if (number < client.floor() && host.rules().restoresOnlyRecordsSinceCheckpoints()) {

@@ -52,6 +52,7 @@ final class RoomAccount {
     private boolean overQuota;
     private int quotaStep;
     private boolean named;
+    private boolean isStoppedByQuota;
     private boolean farAboveFloor;
     private boolean waiting;
     private long prepaid;
@@ -126,6 +127,10 @@ final class RoomAccount {
         checked = false;
         overQuota = inNamespaceOverQuota;
         named = call.kind() != CallHeader.GENERATED;
+        isStoppedByQuota = overQuota
+                && call.kind() > CallHeader.GENERATED
+                && call.kind() != CallHeader.POSITIONAL
+                && rules().hasTurns();
         farAboveFloor = !named && call.sequence() - call.floor() >= MOST_REFUSALS_WHEN_OVERFULL;
         waiting = false;
         prepaid = PREPAID_PER_CALL + PREPAID_PER_BYTE * (long) (call.end() - call.operationOffset());
@@ -185,6 +190,18 @@ final class RoomAccount {
         return !wasPutOff;
     }
 
+    /** Charges a name's turn to the reserve, if that has room. A run needs it even to replay its calls up to a checkpoint. */
+    boolean admitTurn(CallView call, long bytes) {
+        begin(call, false, bytes);
+        prepaid = 0; // The call is for many names.
+        boolean admitted = admitWork(Purpose.CHECKPOINT, 0, 0) == RoomVerdict.ADMITTED;
+        if (admitted) {
+            settle();
+        }
+        cancel();
+        return admitted;
+    }
+
     /** As {@link ObjectHost#admitWork}. */
     RoomVerdict admitWork(Purpose purpose, long growthFootprint, long resultLength) {
         wasShort = wasPutOff = false;
@@ -205,6 +222,11 @@ final class RoomAccount {
     boolean hasRoomForNotice(int step) {
         return step < QuotaSteps.PAST_ALL_GROWTH
                 && (room.forRecords() == Room.NONE.forRecords() || room.forRecords() + 2 * reserveBytes() > 0);
+    }
+
+    /** A named client's records stay, so none may pass a quota, even if its call would free something. */
+    boolean isStoppedByQuota() {
+        return isStoppedByQuota;
     }
 
     boolean isChecking() {
@@ -392,6 +414,9 @@ final class RoomAccount {
 
     private boolean fits(long allData, long total) {
         long reserve = reserveBytes();
+        if (isStoppedByQuota) {
+            return false;
+        }
         if (checkpoint) {
             boolean small = allData <= SMALL_CHECKPOINT_BYTES;
             return total <= room.forRecords() + (small ? 2 * reserve : reserve)

@@ -49,6 +49,7 @@ public final class StateMachine implements GroupState {
     private final ExactlyOnce once;
     private final Withdrawals withdrawals;
     private final Floors floors;
+    private final Turns turns;
     private final Fences fences;
     private final Staging staging;
     private final StateView view;
@@ -68,6 +69,7 @@ public final class StateMachine implements GroupState {
         host = new ObjectHost(clocks, namespaces.snapshots);
         withdrawals = new Withdrawals(namespaces, host);
         floors = new Floors(namespaces);
+        turns = new Turns(namespaces, floors, host.account);
         fences = new Fences(namespaces, floors, host.account);
         HotSampler sampler = new HotSampler();
         dispatcher = new Dispatcher(types, namespaces, host, sampler, extension);
@@ -96,6 +98,8 @@ public final class StateMachine implements GroupState {
         }
         if (Withdrawals.isLapse(call)) {
             envelope.answer(withdrawals.applyLapse(call, replies), replies);
+        } else if (Turns.handles(call)) {
+            envelope.answer(turns.run(envelope, end), replies);
         } else if (Floors.handles(call)) {
             // A backup that is being taken must not have a floor without its checkpoint.
             envelope.answer(gate.isClosed() ? Values.result(false) : floors.run(call), replies);

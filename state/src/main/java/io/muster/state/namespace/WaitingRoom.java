@@ -106,10 +106,14 @@ public final class WaitingRoom {
     /** Never sets it back, since the copy that asks may be a late one. */
     public void extendLimit(Waiter waiter, long time) {
         if (time > waiter.time) {
-            silence(waiter);
-            waiter.time = time;
-            schedule(waiter);
+            setLimit(waiter, time);
         }
+    }
+
+    public void setLimit(Waiter waiter, long time) {
+        silence(waiter);
+        waiter.time = time;
+        schedule(waiter);
     }
 
     /** Moves the waits of the keys from {@code firstKey} on to an empty room. */

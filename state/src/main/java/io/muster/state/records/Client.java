@@ -73,9 +73,11 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
     }
 
     public static Client of(int kind, byte[] name, ResultPool results) {
-        return kind == CallHeader.POSITIONAL
-                ? new PositionalClient(name, results)
-                : new NumberedClient(kind, name, results);
+        return switch (kind) {
+            case CallHeader.NUMBERED -> new Worker(name, results);
+            case CallHeader.POSITIONAL -> new PositionalClient(name, results);
+            default -> new NumberedClient(kind, name, results);
+        };
     }
 
     /** Whether a record may have this number. */
@@ -207,7 +209,12 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
     /** About what recording the call adds, apart from a long result. */
     public static long bytesOfRecord(CallView call, boolean isFirstOfClient) {
         return (1L + EqualReads.linksOf(call)) * BYTES_PER_RECORD
-                + (isFirstOfClient ? (long) OVERHEAD_BYTES + call.client().length() : 0);
+                + (isFirstOfClient ? bytesOfClient(call.client().length()) : 0);
+    }
+
+    /** What a client is charged before it has any record. */
+    public static long bytesOfClient(int nameLength) {
+        return (long) OVERHEAD_BYTES + nameLength;
     }
 
     public int kind() {

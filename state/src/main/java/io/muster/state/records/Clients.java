@@ -58,12 +58,32 @@ public final class Clients {
     /** The client of another kind that has the call's name. */
     @Nullable
     Client find(int kind, CallView call) {
-        if ((kinds & (1 << kind)) == 0) {
+        if (!mayHave(kind)) {
             return null;
         }
         int offset = call.client().offset();
         int length = call.client().length();
         return table.find(Client.key(kind, call.bytes(), offset, length), call.bytes(), offset, length);
+    }
+
+    public @Nullable Worker findWorker(byte[] name) {
+        return (Worker) find(CallHeader.NUMBERED, name);
+    }
+
+    /** The worker, made if need be, whose turns may now be changed. */
+    public Worker changeWorker(byte[] name) {
+        Worker worker = findWorker(name);
+        if (worker == null) {
+            worker = new Worker(name, results);
+            add(worker);
+        }
+        touch(worker);
+        return worker;
+    }
+
+    /** False only if there is no client of that kind. */
+    public boolean mayHave(int kind) {
+        return (kinds & (1 << kind)) != 0;
     }
 
     public Client create(CallView call) {

@@ -21,6 +21,7 @@ public final class CombinedMembers {
         return call.kind() != CallHeader.UNRECORDED
                 && !call.isSystem()
                 && !call.isWithdrawal()
+                && !call.onlyLooksForRecord()
                 && call.waitLimitMillis() != 0;
     }
 

@@ -34,8 +34,7 @@ public final class Envelope {
     }
 
     /**
-     * What tells two calls with one number apart. A relay takes it, once for all the replicas. Its lower half depends
-     * on the operation alone.
+     * What tells two calls with one number apart. A relay takes it, once for all the replicas.
      */
     public static long fingerprintOf(CallView call) {
         int end = LeaseCalls.isNamedConfirm(call) ? call.argumentsOffset() : call.end();
@@ -45,12 +44,16 @@ public final class Envelope {
                 call.kind() == CallHeader.POSITIONAL && !call.position().isChange()
                         ? plainHashOf(call)
                         : Hashes.ofMany(call.bytes(), call.operationOffset(), end - call.operationOffset());
+        if (call.isBesideNext() || call.context() != 0) {
+            return Hashes.chain(Hashes.chain(operation, call.context()), call.isBesideNext() ? 1 : 0);
+        }
         return operation ^ ((long) call.nonce() << Integer.SIZE);
     }
 
     /** Whether this call left that fingerprint. One from before format 3 is recognised only if the call has its arguments. */
     public boolean hasFingerprint(long recorded) {
-        return recorded == fingerprint || (call.nonce() == 0 && recorded == plainHashOf(call));
+        return recorded == fingerprint
+                || (call.kind() != CallHeader.NUMBERED && call.nonce() == 0 && recorded == plainHashOf(call));
     }
 
     private static long plainHashOf(CallView call) {

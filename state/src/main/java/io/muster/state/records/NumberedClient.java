@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A client whose calls have rising numbers. Its records lie in that order in pages of longs, which keep the cost of a
  * call small however many are kept and in whatever order they come. Nearly every client has only its newest page.
  */
-final class NumberedClient extends Client {
+sealed class NumberedClient extends Client permits Worker {
     private static final int PAGE_CELLS = 128 * CELLS;
 
     private long[] newest = new long[CELLS];
@@ -138,6 +138,23 @@ final class NumberedClient extends Client {
         dropped = end = count = 0;
         highest = -1;
         return cells;
+    }
+
+    /** How many of its records in a range of slots have this number or a higher one. It looks at no lower ones. */
+    public long countFrom(long sequence, int fromSlot, int toSlot) {
+        CallRecord record = new CallRecord();
+        long found = 0;
+        for (int index = pageIndexOf(Long.MAX_VALUE); index >= 0; index--) {
+            long[] page = page(index);
+            for (int at = endOf(page) - CELLS; at >= 0; at -= CELLS) {
+                record.readFrom(page, at);
+                if (record.sequence < Math.max(sequence, floor)) {
+                    return found;
+                }
+                found += fromSlot <= record.slot && record.slot < toSlot ? 1 : 0;
+            }
+        }
+        return found;
     }
 
     /** Returns whether the floor has passed all of this page, which is the oldest. */

@@ -13,6 +13,12 @@ public final class Refusals {
         return status.result(describe(call) + " is below its floor of " + client.floor());
     }
 
+    /** For a call whose identity has the record of another. */
+    public static byte[] differs(CallView call) {
+        Status status = call.kind() == CallHeader.NUMBERED ? Status.DIVERGED : Status.CONFLICT;
+        return status.result(describe(call) + " was already a different call");
+    }
+
     public static String describe(CallView call) {
         return switch (call.kind()) {
             case CallHeader.STEP -> "step '" + call.step() + "' of client '" + call.client() + "'";

@@ -13,6 +13,7 @@ import io.muster.state.core.Slots;
 import io.muster.state.core.SnapshotFormat;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.records.CallRecord;
+import io.muster.state.records.SavedTurns;
 import io.muster.state.types.StoredType;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ final class SnapshotParser {
         default void endItem() {}
     }
 
-    record ClientNumbers(long floor, long stamp, long touchedAt, long reviewAt) {}
+    record ClientNumbers(long floor, long stamp, long touchedAt, long reviewAt, SavedTurns turns) {}
 
     private static final int NO_ITEM = 0;
 
@@ -170,7 +171,12 @@ final class SnapshotParser {
         long generation = readNumber(in);
         int kind = in.upTo(CallHeader.LAST_KIND);
         byte[] name = in.blob();
-        ClientNumbers numbers = new ClientNumbers(readNumber(in), readNumber(in), readNumber(in), readNumber(in));
+        ClientNumbers numbers = new ClientNumbers(
+                readNumber(in),
+                readNumber(in),
+                readNumber(in),
+                readNumber(in),
+                kind == CallHeader.NUMBERED ? SavedTurns.read(in) : SavedTurns.NONE);
 
         visitor.client(generation, kind, name, numbers);
     }

@@ -15,6 +15,8 @@ import io.muster.state.core.Slots;
 import io.muster.state.core.SnapshotFormat;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.records.CallRecord;
+import io.muster.state.records.SavedTurns;
+import io.muster.state.records.Worker;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -35,7 +37,7 @@ public final class Unpacker {
     // A piece is its first slot, how many slots it concerns, and a blob that starts with a snapshot's tag.
     //   HEADER, TYPE  as in a snapshot
     //   OBJECT  generation, type, name, whether first, a part, whether last, and then its timer and waiters
-    //   CLIENT  generation, kind, name, floor, and for a positional client its stamp
+    //   CLIENT  generation, kind, name, floor, and a worker's turns or a positional client's stamp
     //   RECORD  generation, kind, name, sequence number, fingerprint, form, and a value, a result or a result's hash
 
     /** Smaller results go with each of their records, which costs less than remembering where they have been. */
@@ -211,11 +213,28 @@ public final class Unpacker {
             identity = body.varint(generation).u8(kind).blob(name).take();
             wanted = kind != CallHeader.GENERATED;
             positional = kind == CallHeader.POSITIONAL;
-            if (wanted && numbers.floor() > 0) {
+            if (kind == CallHeader.NUMBERED) {
+                worker(name, numbers.floor(), numbers.turns().inNewCluster());
+            } else if (wanted && numbers.floor() > 0) {
                 body.u8(SnapshotFormat.CLIENT).raw(identity).varint(numbers.floor());
                 if (positional) {
                     body.varint(numbers.stamp());
                 }
+                floorPlaces.add(spill.put(body.array(), 0, body.size()));
+                body.clear();
+            }
+        }
+
+        private void worker(byte[] name, long floor, SavedTurns turns) {
+            if (!turns.choosesNumbers()) {
+                // After a salvage its own group may not know that it has run, and would give a rerun the first turn.
+                int ownSlot = Worker.slotOf(name);
+                SavedTurns.BEGUN.write(
+                        body.u8(SnapshotFormat.CLIENT).raw(identity).varint(1));
+                emit(ownSlot, ownSlot + 1);
+            }
+            if (floor > 1 || !turns.equals(SavedTurns.NONE)) {
+                turns.write(body.u8(SnapshotFormat.CLIENT).raw(identity).varint(floor));
                 floorPlaces.add(spill.put(body.array(), 0, body.size()));
                 body.clear();
             }

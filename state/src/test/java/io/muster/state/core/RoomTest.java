@@ -28,7 +28,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RoomTest {
     private static final int MIB = 1 << 20;
@@ -278,29 +277,31 @@ class RoomTest {
     @Test
     void aNamespaceThatIsFarOverItsQuotaTakesOnlySmallCheckpointsAndThenOnlyThoseThatAddNothing() {
         group.send(logged().call("$range", "0", "over-quota", new long[] {7}));
-        assertThat(checkpoint(group, "a", 1, MIB)).isNull();
+        assertThat(checkpoint(group, "a", 1, MIB)).isEqualTo(true);
 
         group.send(logged().call("$range", "0", "over-quota", new long[] {7, 7}));
-        assertThat(checkpoint(group.restored(), "b", 1, MIB)).isEqualTo(Status.NO_ROOM);
-        assertThat(checkpoint(group, "b", 1, 100)).isNull();
+        assertThat(checkpoint(group.restored(), "b", 1, MIB)).isEqualTo(Status.FULL);
+        assertThat(checkpoint(group, "b", 1, 100)).isEqualTo(true);
 
         group.send(logged().call("$range", "0", "over-quota", new long[] {7, 7, 7}));
-        assertThat(checkpoint(group.restored(), "c", 1, 100)).isEqualTo(Status.NO_ROOM);
-        assertThat(checkpoint(group, "a", 200, MIB)).isNull();
+        assertThat(checkpoint(group.restored(), "c", 1, 100)).isEqualTo(Status.FULL);
+        assertThat(checkpoint(group, "a", 200, MIB)).isEqualTo(true);
     }
 
     @Test
-    void aNamedWorkerCanDrainAQueueThatIsOverItsQuota() {
+    void onlyAnUnnamedClientCanDrainAQueueThatIsOverItsQuota() {
         group.call(generated(1, 1).in(7).call("queue", "q", "put", 5));
         group.send(logged().call("$range", "0", "over-quota", new long[] {7, 7, 7}));
 
-        assertThat(claimForTake(0)).isNotInstanceOf(Status.class);
-        assertThat(group.call(Caller.step("w", "job-0").in(7).call("queue", "q", "take")))
-                .isEqualTo(5L);
+        assertThat(group.call(generated(1, 2).in(7).call("queue", "q", "receive", new byte[16])))
+                .isEqualTo(List.of(1L, 5L));
+        assertThat(group.call(Caller.step("w", "job-0").in(7).call("queue", "q", "confirm-take", 1)))
+                .isEqualTo(Status.NO_ROOM);
+        assertThat(group.call(generated(1, 3).in(7).call("queue", "q", "confirm", 1)))
+                .isEqualTo(true);
     }
 
     @Test
-    @ExpectedToFail("a claim's group cannot know whether the take will free anything")
     void theClaimsOfTakesKeepNearTheQuota() {
         group.send(logged().call("$range", "0", "over-quota", new long[] {7, 7, 7}));
 
@@ -314,8 +315,9 @@ class RoomTest {
     }
 
     private static Object checkpoint(Replica replica, String worker, long sequence, int bytes) {
-        return replica.call(
-                named(worker, sequence).in(7).call("checkpoint", worker, "save", sequence, new byte[bytes]));
+        return replica.call(generated(worker.hashCode(), sequence)
+                .in(7)
+                .call("checkpoint", worker, "store", sequence, 1, new byte[0], new byte[bytes]));
     }
 
     @Test
