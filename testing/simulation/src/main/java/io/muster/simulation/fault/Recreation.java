@@ -57,7 +57,8 @@ public final class Recreation {
     }
 
     private SimulatedClient clientOf(List<Machine> founders, @Nullable Namespace namespace) {
-        Muster.Builder builder = cluster.builder()
+        Muster.Builder builder = Muster.builder()
+                .deadline(SimulatedClient.PATIENT)
                 .addresses(founders.stream().map(Machine::address).toList())
                 .pinned();
         return cluster.connect("client", builder, namespace);
