@@ -167,9 +167,18 @@ public final class Cluster {
     }
 
     /** For a client that knows every member, and never gives up on a call. */
+    /** With the cluster's id once it has one, since a machine with a stray copy is at no member's address. */
     public Muster.Builder builder() {
+        String id = members().stream()
+                .map(Machine::clusterId)
+                .filter(each -> !each.isEmpty() && !earlierClusterIds.contains(each))
+                .map(each -> each + "@")
+                .findFirst()
+                .orElse("");
         return Muster.builder()
-                .addresses(members().stream().map(Machine::address).toList())
+                .addresses(members().stream()
+                        .map(machine -> id + machine.address())
+                        .toList())
                 .deadline(SimulatedClient.PATIENT);
     }
 
