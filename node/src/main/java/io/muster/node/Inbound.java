@@ -15,6 +15,8 @@ import io.muster.node.replica.Replicas;
 import io.muster.node.route.Relays;
 import io.muster.node.route.ResultCache;
 import io.muster.node.route.Router;
+import io.muster.node.upgrade.ClusterUpgrade;
+import io.muster.node.upgrade.UpgradeMessage;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.Housekeeper;
 import io.muster.protocol.ByteReader;
@@ -27,6 +29,7 @@ record Inbound(
         int id,
         NodeClock clock,
         Ticker ticker,
+        ClusterUpgrade upgrade,
         Epochs epochs,
         LinkHealth links,
         Junctions junctions,
@@ -41,6 +44,9 @@ record Inbound(
         clock.advance();
         ByteReader in = new ByteReader(packet);
         clock.observePeer(in.varint());
+        if (!upgrade.admits(peer, address, in)) {
+            return;
+        }
         Origin origin = epochs.readHeader(peer, address, in);
         boolean forgotten = housekeeper.hasForgotten(peer);
         while (in.hasMore()) {
@@ -99,6 +105,12 @@ record Inbound(
                 byte[] message = in.blob();
                 if (epochs.admitsGossip(origin)) {
                     housekeeper.receive(peer, message);
+                }
+            }
+            case UPGRADE -> {
+                UpgradeMessage message = UpgradeMessage.read(in);
+                if (epochs.admitsGossip(origin)) {
+                    upgrade.onMessage(peer, message);
                 }
             }
             case HANDSHAKE -> epochs.onHandshake(origin, in, changes -> housekeeper.adopt(peer, changes));

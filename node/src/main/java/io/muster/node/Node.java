@@ -21,6 +21,7 @@ import io.muster.node.replica.GroupReplica;
 import io.muster.node.replica.LogWindow;
 import io.muster.node.replica.ReplicaServices;
 import io.muster.node.replica.Replicas;
+import io.muster.node.replica.TrialFindings;
 import io.muster.node.route.Relays;
 import io.muster.node.route.ReplyBatcher;
 import io.muster.node.route.ResultCache;
@@ -34,6 +35,7 @@ import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.tasks.BatchRecovery;
 import io.muster.node.tasks.Reminders;
+import io.muster.node.upgrade.ClusterUpgrade;
 import io.muster.placement.Housekeeper;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.MalformedException;
@@ -82,6 +84,7 @@ public final class Node {
     private final NodeCondition condition;
     private final Replicas groups;
     private final Epochs epochs;
+    private final ClusterUpgrade upgrade;
     private final HomeCombiner homeCombiner;
     private final AttemptBatchers taskBatchers;
     private final BatchRecovery batchRecovery;
@@ -130,15 +133,14 @@ public final class Node {
         replyBatcher =
                 new ReplyBatcher(id, peers, junctions, relays, sharedResults, settings.queuedBytes(), clock::nanos);
         condition = new NodeCondition(outside.store(), settings);
-        int upgradedFrom = UpgradedFrom.formatIn(contents.records());
         groups = new Replicas(new ReplicaServices(
                 id,
                 settings,
                 clock,
                 outside.random(),
                 outside.store(),
-                outside.states().upgradedFrom(upgradedFrom),
-                upgradedFrom,
+                outside.states().upgradedFrom(UpgradedFrom.formatIn(contents.records())),
+                outside.trial(),
                 outside.nodeThread(),
                 outside.followerThread(),
                 peers,
@@ -151,7 +153,8 @@ public final class Node {
                 this::map));
         epochs = new Epochs(
                 outside.self(), outside.store(), contents, clock, outside.random(), peers, groups.trust, this::map);
-        peers.useHeader(epochs);
+        upgrade = new ClusterUpgrade(outside, contents, clock, peers, new TrialFindings(groups), this::map);
+        peers.useHeader(upgrade.before(epochs));
         homeCombiner = new HomeCombiner(clock::nanos, settings.combiningBytes());
         taskBatchers = new AttemptBatchers(clock::nanos, settings.combiningBytes());
         combining =
@@ -190,6 +193,7 @@ public final class Node {
                 id,
                 clock,
                 ticker,
+                upgrade,
                 epochs,
                 peers.health(),
                 junctions,
@@ -283,6 +287,7 @@ public final class Node {
         replyBatcher.flush();
         peers.flush();
         boolean more = groups.applyAsFollower();
+        upgrade.refuseIfUnsound();
         more |= groups.stepBackground(!ticker.takeInput() && !more);
         flushStore();
         peers.flush();
@@ -321,7 +326,7 @@ public final class Node {
 
     /** Null, unless another process or folder has this node's place. Then this one must stop, and this says why. */
     public @Nullable String fencedBecause() {
-        return epochs.fencedBecause();
+        return upgrade.mustStopBecause() != null ? upgrade.mustStopBecause() : epochs.fencedBecause();
     }
 
     /** The operator says that this run began on a current disk, so its replicas need not wait for these nodes' word. */
@@ -386,7 +391,8 @@ public final class Node {
                 epochs.unreachedPartners(),
                 new FaultyLinks(peers.health().faultyPeers(), peers.health().givesWay()),
                 groups.absences(),
-                Objects.requireNonNullElse(outside.states().codeOutage(), ""));
+                Objects.requireNonNullElse(outside.states().codeOutage(), ""),
+                upgrade.status());
     }
 
     /** This node's replicas, for looking at. */
@@ -402,6 +408,7 @@ public final class Node {
     private void tick(long now) {
         downtime.tick();
         epochs.tick(now, readiness.hasStopped());
+        upgrade.tick(now);
         fencing.tick();
         codeOutage.tick(now);
         floorSweep.tick(now, condition.stateBytes());

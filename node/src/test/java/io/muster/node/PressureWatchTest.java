@@ -7,6 +7,7 @@ import io.muster.node.status.CredentialStatus;
 import io.muster.node.status.FaultyLinks;
 import io.muster.node.status.NodeStatus;
 import io.muster.node.status.PathCounters;
+import io.muster.node.status.UpgradeStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -67,7 +68,8 @@ class PressureWatchTest {
                 List.of(),
                 FaultyLinks.NONE,
                 List.of(),
-                "");
+                "",
+                UpgradeStatus.NONE);
         return NodeStatus.decode(status.encode()).pressure().warnings();
     }
 }

@@ -3,12 +3,14 @@ package io.muster.server;
 import io.muster.node.identity.NodeIdentity;
 import io.muster.server.net.Fatal;
 import io.muster.server.net.StartFailure;
+import io.muster.storage.FolderTrial;
 import io.muster.storage.Store;
 import io.muster.storage.StoreSettings;
 import io.muster.storage.StoreThreads;
 import io.muster.storage.disk.FileDisk;
 import io.muster.storage.disk.UnusableFolderException;
 import io.muster.storage.log.LogStore;
+import io.muster.storage.upgrade.FolderUpgrade;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,6 +36,7 @@ final class DataFolder implements AutoCloseable {
     private final ExecutorService snapshotWriter = Fatal.worker("snapshots");
     private final ExecutorService cleaner = Fatal.worker("cleaner");
     private final FileDisk disk;
+    private final FolderUpgrade upgrade;
     private final Store store;
     private final Store.Contents contents;
 
@@ -42,7 +45,8 @@ final class DataFolder implements AutoCloseable {
         try {
             disk = new FileDisk(path);
             StoreThreads threads = new StoreThreads(logWriter, snapshotWriter, cleaner, caller, Fatal::halt);
-            store = new LogStore(disk, StoreSettings.defaults(), threads, new SecureRandom());
+            upgrade = new FolderUpgrade(disk, new SecureRandom(), Fatal::halt);
+            store = new LogStore(upgrade.disk(), StoreSettings.defaults(), threads, new SecureRandom());
             contents = store.load();
         } catch (IOException | UncheckedIOException e) {
             throw failure(
@@ -67,6 +71,10 @@ final class DataFolder implements AutoCloseable {
                 || cause instanceof NoSuchFileException
                 || cause instanceof NotDirectoryException
                 || MISCONFIGURED.matcher(String.valueOf(cause.getMessage())).find();
+    }
+
+    FolderTrial trial() {
+        return upgrade;
     }
 
     Store store() {

@@ -85,6 +85,7 @@ public final class Server implements PeerNetwork.Receiver {
         NodeEnvironment environment = new NodeEnvironment(
                 self,
                 folder.store(),
+                folder.trial(),
                 peers,
                 nodeThread,
                 Fatal.worker("followers"),

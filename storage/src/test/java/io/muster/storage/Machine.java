@@ -6,9 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.muster.storage.Store.Contents;
 import io.muster.storage.Store.LoggedEntry;
 import io.muster.storage.Store.SnapshotWriter;
+import io.muster.storage.disk.Disk;
 import io.muster.storage.log.LogStore;
 import io.muster.storage.memory.MemoryDisk;
+import io.muster.storage.upgrade.FolderUpgrade;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,6 +24,7 @@ public final class Machine {
     private final List<Runnable> tasks = new ArrayList<>();
     private final StoreSettings settings;
     public LogStore store;
+    FolderTrial trial;
 
     public Machine(long seed, long segmentBytes) {
         random = new SplittableRandom(seed);
@@ -49,10 +53,20 @@ public final class Machine {
     }
 
     public Contents start() {
+        try {
+            var upgrade = new FolderUpgrade(disk, random, failures::add);
+            trial = upgrade;
+            return startOn(upgrade.disk());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Contents startOn(Disk folder) {
         tasks.clear();
         failures.clear();
         store = new LogStore(
-                disk,
+                folder,
                 settings,
                 new StoreThreads(tasks::add, tasks::add, tasks::add, tasks::add, failures::add),
                 random);

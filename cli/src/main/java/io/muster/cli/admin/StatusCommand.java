@@ -51,6 +51,7 @@ public final class StatusCommand implements Callable<Integer> {
             List<NodeRow> nodes,
             List<String> problems,
             List<String> warnings,
+            List<String> notices,
             List<Stuck> stuck) {}
 
     record NodeRow(
@@ -104,6 +105,7 @@ public final class StatusCommand implements Callable<Integer> {
                         .toList(),
                 problems,
                 NodeStatus.warningsOf(view.statuses().values()),
+                NodeStatus.upgradeNoticesOf(view.statuses().values()),
                 health.stuckGroups().stream()
                         .map(stuck -> new Stuck(
                                 stuck.group(),
@@ -146,6 +148,7 @@ public final class StatusCommand implements Callable<Integer> {
         if (report.warnings().size() > WARNINGS_SHOWN) {
             lines.add("  and " + (report.warnings().size() - WARNINGS_SHOWN) + " more, which --json lists");
         }
+        report.notices().forEach(notice -> lines.add("  since the upgrade, " + notice));
         int width = report.nodes().stream()
                 .mapToInt(node -> node.address().length())
                 .max()

@@ -29,7 +29,7 @@ public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses, Set
         Map<Integer, List<ReplicaReport>> replicas = new TreeMap<>();
         blank.forEach(node -> replicas.put(node, List.of()));
         statuses.forEach((node, status) -> replicas.put(node, status.replicas()));
-        return ClusterHealth.of(map, replicas);
+        return ClusterHealth.of(map, replicas).withUpgrade(NodeStatus.upgradeProblemsOf(statuses.values()));
     }
 
     public boolean hasFaultyLinks() {

@@ -27,9 +27,9 @@ class LabelTest {
 
     @Test
     void theBackupFromBeforeAnUpgradeIsNotReplaced() throws IOException {
-        label.requireMayReplace(backupOfFormat(4));
+        label.requireMayReplace(backupOfFormat(5));
 
-        Path old = backupOfFormat(3);
+        Path old = backupOfFormat(4);
         assertThatThrownBy(() -> label.requireMayReplace(old)).hasMessageContaining("another release's backup");
     }
 }

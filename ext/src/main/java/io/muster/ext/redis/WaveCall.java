@@ -15,6 +15,7 @@ import io.muster.state.api.HoldEvidence;
 import io.muster.state.apply.Dispatcher;
 import io.muster.state.apply.Purpose;
 import io.muster.state.apply.RoomVerdict;
+import io.muster.state.core.OldNumbers;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.namespace.Intent;
@@ -126,6 +127,10 @@ public final class WaveCall {
             return haveShortReplies(steps, object -> object.live.dataBytes()) && reservesRoom(steps) && lock(content);
         }
         HoldEvidence evidence = group.foreseenHolds.getOrDefault(id, HoldEvidence.NONE);
+        if (haveShortReplies(steps, WaveCall::leastOldEstimate)
+                && !haveShortReplies(steps, WaveCall::mostOldEstimate)) {
+            noteEstimate(evidence);
+        }
         return (evidence == HoldEvidence.GRANTED || haveShortReplies(steps, object -> oldEstimate(object, evidence)))
                 && lock(content);
     }
@@ -148,6 +153,27 @@ public final class WaveCall {
             case UNENDED -> map.hasLayeredSum() ? 4 * bytes : bytes;
             case NONE, GIVEN_UP, GRANTED -> bytes;
         };
+    }
+
+    private static long leastOldEstimate(StoredObject object) {
+        return object.live instanceof LiveMap map ? Math.min(object.bytes(), map.dataBytes()) / 2 : object.bytes();
+    }
+
+    /** A sum's layers can cancel, and so be gone once it has been saved. Other values change by a few bytes each. */
+    private static long mostOldEstimate(StoredObject object) {
+        if (!(object.live instanceof LiveMap map)) {
+            return object.bytes();
+        }
+        long more = map.bytesMoreIfMerged();
+        return (more > 0 || map.hasLayeredSum() ? 4 : 2) * (object.bytes() + more);
+    }
+
+    private void noteEstimate(HoldEvidence evidence) {
+        OldNumbers numbers = group.namespaces.clocks.oldNumbers;
+        numbers.noteEstimate();
+        if (evidence != HoldEvidence.GRANTED && evidence != HoldEvidence.REFUSED) {
+            numbers.noteGuess(OldNumbers.idOf(space.generation, Slots.firstKey(slot)));
+        }
     }
 
     /** Held commands must run, so this is their only check. Those that fail it go alone, and can then be put off. */

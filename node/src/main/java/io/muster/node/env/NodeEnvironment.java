@@ -2,6 +2,7 @@ package io.muster.node.env;
 
 import io.muster.placement.map.Member;
 import io.muster.state.api.GroupState;
+import io.muster.storage.FolderTrial;
 import io.muster.storage.Store;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -18,6 +19,7 @@ import java.util.random.RandomGenerator;
 public record NodeEnvironment(
         Member self,
         Store store,
+        FolderTrial trial,
         Network network,
         Executor nodeThread,
         Executor followerThread,

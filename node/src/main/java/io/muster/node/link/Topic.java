@@ -3,7 +3,7 @@ package io.muster.node.link;
 import io.muster.protocol.ByteReader;
 import java.util.List;
 
-/** What a message between nodes is about. A packet is the sender's cluster time and both ends' epochs, then messages that start with this. */
+/** What a message between nodes is about. A packet is the sender's cluster time, where it stands in an upgrade and both ends' epochs, then messages that start with this. */
 public enum Topic {
     /** Group, replication message. */
     REPLICATION,
@@ -40,6 +40,8 @@ public enum Topic {
     /** Follows the totals that a junction has added up, and asks for a {@link #RECEIPT}. */
     END_OF_TOTALS,
     RECEIPT,
+    /** A step of an upgrade's roll call. */
+    UPGRADE,
     /** Whether it is on the bulk lane, and its number. This and the rest are a {@link LinkCheck}'s. */
     MARK,
     /** The same two fields. */

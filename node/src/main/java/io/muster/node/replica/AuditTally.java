@@ -1,6 +1,5 @@
 package io.muster.node.replica;
 
-import io.muster.state.api.GroupState;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,28 +16,13 @@ final class AuditTally {
 
     private final Map<Integer, Long> findings = new TreeMap<>();
 
-    /** By finding, the highest {@link GroupState#unmadePiecesAtUpgrade} of the replicas that have it. */
-    private final Map<Long, Long> unmadePieces = new TreeMap<>();
-
     AuditTally(long index) {
         this.index = index;
     }
 
     /** Returns whether it is news. */
-    boolean add(int node, long finding, long unmade) {
-        if (unmade != GroupState.NOT_COUNTED) {
-            unmadePieces.merge(finding, unmade, Math::max);
-        }
+    boolean add(int node, long finding) {
         return findings.putIfAbsent(node, finding) == null;
-    }
-
-    /** Whether a voter made writes under an earlier release that the replicas with this finding skipped. */
-    boolean discredits(Long finding, List<Integer> voters) {
-        Long own = unmadePieces.get(finding);
-        return own != null
-                && voters.stream()
-                        .map(findings::get)
-                        .anyMatch(other -> other != null && unmadePieces.getOrDefault(other, own) < own);
     }
 
     @Nullable
@@ -71,16 +55,15 @@ final class AuditTally {
 
     /**
      * Whether the node's replica must be replaced. Without a majority, the primary's state stands, as it gave the answers.
-     * Only one voter then yields at each audit, so that the group keeps its quorum. None yields to a discredited state.
+     * Only one voter then yields at each audit, so that the group keeps its quorum.
      */
     boolean outvotes(int node, List<Integer> voters, int primary) {
         Long majority = majority(voters);
-        if (majority != null && !discredits(majority, voters)) {
+        if (majority != null) {
             return !majority.equals(findings.getOrDefault(node, majority));
         }
         Long primarys = findings.get(primary);
         return primarys != null
-                && !discredits(primarys, voters)
                 && voters.size() >= FEWEST_VOTERS_TO_YIELD
                 && hasHeardAll(voters)
                 && voters.stream()

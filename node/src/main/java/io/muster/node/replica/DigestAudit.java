@@ -5,7 +5,6 @@ import io.muster.node.env.Lane;
 import io.muster.node.link.Topic;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.Membership;
-import io.muster.state.api.GroupState;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,8 +17,7 @@ final class DigestAudit {
     private static final Logger LOG = LoggerFactory.getLogger(DigestAudit.class);
     private static final long ASK_EVERY_MILLIS = 1000;
 
-    // What a message holds after its group. The first two are followed by an index, a finding and a count of unmade
-    // pieces.
+    // What a message holds after its group. The first two are followed by an index and a finding.
     private static final int DIGEST = 0;
     private static final int FAULTS = 1;
     private static final int REQUEST = 2;
@@ -34,7 +32,6 @@ final class DigestAudit {
     private long confirmedFaults;
     private boolean differs;
     private boolean hasAgreed;
-    private boolean discredited;
     private boolean requested;
     private long nextRequestAt;
 
@@ -57,10 +54,6 @@ final class DigestAudit {
             if (replacement.hasBegun()) {
                 return;
             }
-            // Once all have agreed, the upgrade says nothing about a difference.
-            long unmade = ofFaults || hasAgreed
-                    ? GroupState.NOT_COUNTED
-                    : group.state().unmadePiecesAtUpgrade();
             for (int node : group.replica.log().membership().everyone()) {
                 if (node != services.self()) {
                     services.peers()
@@ -68,21 +61,23 @@ final class DigestAudit {
                             .varint(group.id)
                             .u8(ofFaults ? FAULTS : DIGEST)
                             .varint(index)
-                            .i64(finding)
-                            .signed(unmade);
+                            .i64(finding);
                 }
             }
-            count(services.self(), index, finding, unmade);
+            count(services.self(), index, finding);
         }
 
-        void count(int node, long index, long finding, long unmade) {
+        void count(int node, long index, long finding) {
             if (index > tally.index) {
                 tally = new AuditTally(index);
             }
-            if (index == tally.index && tally.add(node, finding, unmade)) {
+            if (index == tally.index && tally.add(node, finding)) {
                 noteDifference();
                 Long own = tally.findingOf(services.self());
-                if (index == appliedAt && own != null) {
+                // On trial, a difference refuses the upgrade, and nobody yields.
+                if (index == appliedAt
+                        && own != null
+                        && !(differs && services.trial().isOn())) {
                     judge(own);
                 }
             }
@@ -101,14 +96,12 @@ final class DigestAudit {
             } else if (!ofFaults
                     && tally.hasHeardAll(group.replica.log().membership().voters())) {
                 differs = false;
-                hasAgreed = true;
+                hasAgreed |= tally.index == appliedAt
+                        && tally.hasHeardAll(group.replica.log().membership().everyone());
             }
         }
 
         private void judge(Long own) {
-            if (!ofFaults && tally.hasHeardAll(voters)) {
-                discredited = tally.discredits(own, voters);
-            }
             if (tally.outvotes(services.self(), voters, primary)) {
                 replacement.begin(ofFaults && own > confirmedFaults);
             } else if (ofFaults && own.equals(tally.majority(voters))) {
@@ -130,9 +123,9 @@ final class DigestAudit {
         return differs;
     }
 
-    /** Whether a peer has writes that this replica skipped under an earlier release. That one should lead. */
-    boolean isDiscredited() {
-        return discredited;
+    /** Whether all the members have been found equal in this run. */
+    boolean hasAgreed() {
+        return hasAgreed;
     }
 
     /** Whether answers may be given from a state that has had so many exceptions. Others may be this replica's alone. */
@@ -150,7 +143,8 @@ final class DigestAudit {
         replacement.advance();
         int primary = group.replica.leaderId();
         long now = services.clock().now();
-        if (differs && primary >= 0 && primary != services.self() && now >= nextRequestAt) {
+        boolean wantsAudit = differs || (!hasAgreed && services.trial().isOn());
+        if (wantsAudit && primary >= 0 && primary != services.self() && now >= nextRequestAt) {
             nextRequestAt = now + ASK_EVERY_MILLIS;
             services.peers()
                     .begin(primary, Lane.CONTROL, Topic.DIGEST)
@@ -160,7 +154,7 @@ final class DigestAudit {
     }
 
     void apply(Commands.Audit entry, long index) {
-        if (groups.isLoading()) {
+        if (groups.isLoading() || (services.trial().isOn() && !isOfPresentPrimary(index))) {
             return;
         }
         Comparison comparison = entry.ofFaults() ? faults : digests;
@@ -176,15 +170,20 @@ final class DigestAudit {
         }
     }
 
+    /** Entries of the earlier release can follow any other, and must be compared too. */
+    private boolean isOfPresentPrimary(long index) {
+        return group.replica.leaderId() >= 0 && group.replica.log().termAt(index) == group.replica.term();
+    }
+
     void onOwnDigest(long index, long digest) {
         digests.report(index, digest);
     }
 
     /** What a peer has found, or its request for an audit. */
-    record Message(int kind, long index, long finding, long unmade) {
+    record Message(int kind, long index, long finding) {
         static Message read(ByteReader in) {
             int kind = in.upTo(REQUEST);
-            return kind == REQUEST ? new Message(kind, 0, 0, 0) : new Message(kind, in.varint(), in.i64(), in.signed());
+            return kind == REQUEST ? new Message(kind, 0, 0) : new Message(kind, in.varint(), in.i64());
         }
     }
 
@@ -192,7 +191,7 @@ final class DigestAudit {
         if (message.kind == REQUEST) {
             requested = true;
         } else {
-            (message.kind == FAULTS ? faults : digests).count(from, message.index, message.finding, message.unmade);
+            (message.kind == FAULTS ? faults : digests).count(from, message.index, message.finding);
         }
     }
 }

@@ -27,7 +27,6 @@ final class EntryApplier {
     private static final int NO_STEP = -1;
 
     final Pieces pieces = new Pieces();
-    final ReadAhead readAhead;
 
     /** Of the last entry that has been applied, or left to the other thread. */
     long index;
@@ -40,9 +39,6 @@ final class EntryApplier {
     private final GroupReplica group;
     private final SplitEntries splits;
     private long unnoticedBytes;
-
-    /** The commit index at which the next entry was last found to wait for later ones. */
-    private long stuckAtCommit = -1;
 
     /** The entries that the start found may be what ended the last run, so each is noted in {@link FailedStarts}. */
     private long watchedIndex;
@@ -59,11 +55,6 @@ final class EntryApplier {
         this.group = group;
         this.index = index;
         splits = new SplitEntries(services, groups, group);
-        readAhead = new ReadAhead(services, groups, group);
-    }
-
-    boolean awaitsLaterEntries() {
-        return stuckAtCommit == group.replica.commit();
     }
 
     void watchThrough(long lastIndex) {
@@ -114,10 +105,6 @@ final class EntryApplier {
                 return;
             }
             Entry entry = group.replica.log().entryAt(index + 1);
-            stuckAtCommit = readAhead.prepare(index + 1, entry) ? -1 : group.replica.commit();
-            if (awaitsLaterEntries()) {
-                return;
-            }
             endWatchedStep();
             isWatched = index < watchedIndex;
             int step = isWatched ? groups.leftOut.starts.begin(group.id, index + 1) : NO_STEP;

@@ -199,8 +199,7 @@ final class GroupHost implements ReplicaHost {
 
     @Override
     public boolean isImpaired() {
-        GroupReplica group = groups.find(id);
-        return services.states().codeOutage() != null || (group != null && group.audit.isDiscredited());
+        return services.states().codeOutage() != null;
     }
 
     @Override

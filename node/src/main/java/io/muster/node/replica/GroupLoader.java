@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,8 +107,17 @@ final class GroupLoader {
         return record.base() != GroupRecord.Base.NONE;
     }
 
+    /** Only a salvage guesses what release 0.3.0 did with a Redis pipeline. An upgrade is refused instead. */
+    private void foreseeHolds(GroupReplica group, Entry next) {
+        group.state()
+                .foreseeHolds(OldHolds.in(next, group.applier.pieces.toList()).stream()
+                        .distinct()
+                        .collect(Collectors.toMap(
+                                hold -> hold, hold -> oldHolds().of(hold))));
+    }
+
     /** Of all groups together, since a split can put a hold in one log and its end in another. */
-    OldHolds oldHolds() {
+    private OldHolds oldHolds() {
         if (oldHolds == null) {
             OldHolds found = new OldHolds();
             Map<Integer, OldCalls> logs = new HashMap<>();
@@ -131,8 +141,12 @@ final class GroupLoader {
             }
             return;
         }
-        group.replica.restore(
-                new Entry(entry.term(), entry.bytes()), recordOf(id).hardState().commit());
+        Entry next = new Entry(entry.term(), entry.bytes());
+        long commit = recordOf(id).hardState().commit();
+        group.replica.restore(next, commit);
+        if (commit == HardState.ALL_COMMITTED && OldCalls.areIn(next)) {
+            foreseeHolds(group, next);
+        }
         group.applier.watchThrough(entry.index());
         group.applier.applyAll();
         groups.leftOut.makeRoom(0);
@@ -184,9 +198,6 @@ final class GroupLoader {
         GroupReplica group = groups.add(id, current, log, start.state(), true);
         group.applier.pieces.restore(start.header().pieces());
         group.eras.use(start.header().eras());
-        if (record.hardState().commit() == HardState.ALL_COMMITTED) {
-            group.applier.readAhead.expectNoMore();
-        }
         if (start.parent() != null) {
             start.parent().dependants.add(group);
         }

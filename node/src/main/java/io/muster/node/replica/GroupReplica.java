@@ -238,7 +238,9 @@ public final class GroupReplica {
             tellLeadership(from);
         } else {
             notices.subscribe(from);
-            if (longCalls.admit(calls, primary)) {
+            if (services.trial().isOn()) {
+                primary.onTrial.accept(from, calls);
+            } else if (longCalls.admit(calls, primary)) {
                 primary.accept(from, calls.kind(), calls.bytes(), calls.offset(), calls.length());
             }
         }
@@ -292,11 +294,8 @@ public final class GroupReplica {
         return primary != null;
     }
 
-    /** Those that wait for later entries are left out, or they could keep those from being taken. */
     long unappliedBytes() {
-        return applier.awaitsLaterEntries()
-                ? 0
-                : replica.log().bytesAfter(applier.index) - replica.log().bytesAfter(replica.commit());
+        return replica.log().bytesAfter(applier.index) - replica.log().bytesAfter(replica.commit());
     }
 
     void replicate() {

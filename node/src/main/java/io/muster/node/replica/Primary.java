@@ -8,20 +8,15 @@ import io.muster.node.status.PathEvent;
 import io.muster.node.tasks.OfferedPieces;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
-import io.muster.node.wire.SystemCall;
-import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.replication.Leader;
 import io.muster.state.api.GroupState;
-import io.muster.state.apply.OperatorMethods;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 
 /** A group's front door for one term: takes writes for its {@link Proposer}, and holds reads until they are confirmed. */
 final class Primary {
@@ -54,6 +49,7 @@ final class Primary {
     final FollowerLags lags = new FollowerLags();
     final HeldCalls held;
     final VouchedReplies answers;
+    final TrialPrimary onTrial;
     final LeasedWaits leases;
 
     private final ReplicaServices services;
@@ -97,12 +93,7 @@ final class Primary {
         nextAuditAt = services.clock().now()
                 + services.random().nextLong(services.settings().auditMillis())
                 + services.settings().auditMillis() / 2;
-        if (LogRules.mayHaveReplayedWrongly(services.upgradedFrom())) {
-            String range = Integer.toString(group.id);
-            proposer.addOwn(Envelopes.unawaited(
-                    services.self(),
-                    new SystemCall(Operation.RANGE_TYPE, range, OperatorMethods.ALIGN_NUMBERS, List.of(), true)));
-        }
+        onTrial = new TrialPrimary(services, group, this, proposer);
     }
 
     boolean hasWork() {
@@ -188,13 +179,15 @@ final class Primary {
             return;
         }
         long now = services.clock().now();
+        if (services.trial().isOn()) {
+            onTrial.tick(now, auditMillis());
+            return;
+        }
         if (leases.check(state, now) && proposer.hasGathered()) {
             propose();
         }
         long lastIndex = group.replica.log().lastIndex();
-        if (group.applier.awaitsLaterEntries()
-                ? group.commitIndex() == lastIndex
-                : group.appliedIndex() == lastIndex && needsClockEntry(state, now)) {
+        if (group.appliedIndex() == lastIndex && needsClockEntry(state, now)) {
             proposer.proposeGathered();
         } else if (group.audit.isUrgent()
                 ? now >= lastAuditAt + auditMillis() / HASTE_WHILE_DIFFERING

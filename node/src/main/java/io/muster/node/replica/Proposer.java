@@ -105,6 +105,11 @@ final class Proposer {
         gathered.add(call, 0, call.length);
     }
 
+    /** The time since the last entry never reaches the group's clock. */
+    void skipTime() {
+        lastProposalAt = services.clock().now();
+    }
+
     void onApplied() {
         window.onApplied(group.appliedIndex());
     }

@@ -10,6 +10,7 @@ import io.muster.node.route.ReplyBatcher;
 import io.muster.node.status.PathCounters;
 import io.muster.placement.map.ClusterMap;
 import io.muster.state.api.GroupState;
+import io.muster.storage.FolderTrial;
 import io.muster.storage.Store;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -23,7 +24,7 @@ public record ReplicaServices(
         RandomGenerator random,
         Store store,
         GroupState.Factory states,
-        int upgradedFrom,
+        FolderTrial trial,
         Executor nodeThread,
         Executor followerThread,
         Peers peers,

@@ -19,7 +19,6 @@ import io.muster.replication.Membership;
 import io.muster.replication.RaftMessage;
 import io.muster.state.api.AbandonedBatch;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.HoldEvidence;
 import io.muster.state.api.Reminder;
 import io.muster.state.api.StateView;
 import io.muster.storage.Store;
@@ -329,11 +328,6 @@ public final class Replicas {
 
     boolean isLoading() {
         return loader != null;
-    }
-
-    /** Only a start can read the disk. */
-    HoldEvidence evidenceOnDisk(long hold) {
-        return loader == null ? HoldEvidence.NONE : loader.oldHolds().of(hold);
     }
 
     /** Whether the start that is under way will make this child itself. */

@@ -301,7 +301,7 @@ final class Snapshots {
                 return true;
             }
         }
-        return !wantedAt.isEmpty();
+        return !wantedAt.isEmpty() || services.trial().isOn();
     }
 
     private static boolean isAwaited(SnapshotJob job) {

@@ -12,6 +12,7 @@ import io.muster.placement.map.Member;
 import io.muster.replication.HardState;
 import io.muster.replication.Log;
 import io.muster.state.api.GroupState;
+import io.muster.storage.FolderTrial;
 import io.muster.storage.Store;
 import io.muster.storage.UpgradedFrom;
 import io.muster.storage.log.FrozenStore;
@@ -85,6 +86,7 @@ public final class StoredReplicas {
         NodeEnvironment nowhere = new NodeEnvironment(
                 self,
                 store,
+                FolderTrial.NONE,
                 new NoNetwork(),
                 _ -> {},
                 Runnable::run,

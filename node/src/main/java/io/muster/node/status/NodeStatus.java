@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -38,7 +39,8 @@ public record NodeStatus(
         List<Integer> unreachedPartners,
         FaultyLinks faultyLinks,
         List<Absence> absences,
-        String codeOutage) {
+        String codeOutage,
+        UpgradeStatus upgrade) {
 
     /** Whether it is short of memory or disk, and so refuses growth. */
     public boolean full() {
@@ -67,6 +69,25 @@ public record NodeStatus(
                         strains,
                         inOrder.stream().flatMap(status -> status.describeAbsences(false)))
                 .flatMap(lines -> lines)
+                .toList();
+    }
+
+    /** Why an upgrade keeps these nodes from serving, if one does. */
+    public static List<String> upgradeProblemsOf(Collection<NodeStatus> nodes) {
+        return distinct(nodes, UpgradeStatus::problem);
+    }
+
+    public static List<String> upgradeNoticesOf(Collection<NodeStatus> nodes) {
+        return distinct(nodes, UpgradeStatus::notice);
+    }
+
+    private static List<String> distinct(Collection<NodeStatus> nodes, Function<UpgradeStatus, String> line) {
+        return nodes.stream()
+                .map(NodeStatus::upgrade)
+                .map(line)
+                .filter(each -> !each.isEmpty())
+                .distinct()
+                .sorted()
                 .toList();
     }
 
@@ -109,7 +130,7 @@ public record NodeStatus(
         faultyLinks.write(out);
         out.varint(absences.size());
         absences.forEach(absence -> absence.write(out));
-        return out.text(codeOutage).toArray();
+        return upgrade.write(out.text(codeOutage)).toArray();
     }
 
     public static NodeStatus decode(byte[] bytes) {
@@ -135,7 +156,8 @@ public record NodeStatus(
                 Membership.readNodes(in),
                 FaultyLinks.read(in),
                 Stream.generate(() -> Absence.read(in)).limit(in.count()).toList(),
-                in.text());
+                in.text(),
+                UpgradeStatus.read(in));
     }
 
     private static Map<PathEvent, Long> readEvents(ByteReader in) {

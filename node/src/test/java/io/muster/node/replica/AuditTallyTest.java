@@ -1,6 +1,5 @@
 package io.muster.node.replica;
 
-import static io.muster.state.api.GroupState.NOT_COUNTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,23 +11,11 @@ class AuditTallyTest {
 
     /** Node 0 is the primary. The findings are by node. */
     private static int[] outvoted(List<Integer> voters, long... findings) {
-        return outvoted(new long[findings.length], voters, findings);
-    }
-
-    private static int[] outvoted(long[] unmade, List<Integer> voters, long... findings) {
         AuditTally tally = new AuditTally(1);
-        IntStream.range(0, findings.length).forEach(node -> tally.add(node, findings[node], unmade[node]));
+        IntStream.range(0, findings.length).forEach(node -> tally.add(node, findings[node]));
         return IntStream.range(0, findings.length)
                 .filter(node -> tally.outvotes(node, voters, 0))
                 .toArray();
-    }
-
-    @Test
-    void noneYieldsToReplicasThatAreKnownToHaveSkippedMorePieces() {
-        assertThat(outvoted(new long[] {0, 1, NOT_COUNTED}, THREE, 7, 8, 8)).containsExactly(2);
-        assertThat(outvoted(new long[] {1, 1, 0}, THREE, 8, 8, 7)).isEmpty();
-        assertThat(outvoted(new long[] {1, 0, 2}, THREE, 7, 8, 9)).isEmpty();
-        assertThat(outvoted(new long[] {NOT_COUNTED, 1, 1}, THREE, 7, 8, 8)).containsExactly(0);
     }
 
     @Test

@@ -33,10 +33,12 @@ public final class ClusterHealth {
 
     private final ClusterMap map;
     private final Diagnosis diagnosis;
+    private final List<String> upgradeProblems;
     private final Map<Integer, List<ReplicaReport>> answers;
     private final Map<Integer, NavigableMap<Integer, ReplicaReport>> replicasByGroup = new TreeMap<>();
 
-    private ClusterHealth(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
+    private ClusterHealth(ClusterMap map, Map<Integer, List<ReplicaReport>> answers, List<String> upgradeProblems) {
+        this.upgradeProblems = upgradeProblems;
         this.map = map;
         this.answers = answers;
         diagnosis = new Diagnosis(map, answers);
@@ -48,7 +50,16 @@ public final class ClusterHealth {
 
     /** {@code answers} holds the replicas of each node that answered, by the node's id. */
     public static ClusterHealth of(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
-        return new ClusterHealth(map, answers);
+        return new ClusterHealth(map, answers, List.of());
+    }
+
+    /** Adds what the nodes say of an upgrade that is under way or refused. */
+    public ClusterHealth withUpgrade(List<String> problems) {
+        return problems.isEmpty() ? this : new ClusterHealth(map, answers, problems);
+    }
+
+    public boolean isClosedByUpgrade() {
+        return !upgradeProblems.isEmpty();
     }
 
     /** Whether every group has a primary and all its replicas caught up, and no move is left to make. */
@@ -65,7 +76,7 @@ public final class ClusterHealth {
                 counts.merge(trouble, 1, Integer::sum);
             }
         }
-        List<String> problems = new ArrayList<>();
+        List<String> problems = new ArrayList<>(upgradeProblems);
         counts.forEach((trouble, count) -> problems.add(count + (count == 1 ? " group " : " groups ") + trouble));
         replicasByGroup.forEach((group, replicas) -> {
             if (replicas.values().stream().anyMatch(ReplicaReport::differs)) {

@@ -91,7 +91,9 @@ record Overview(
         Map<Integer, List<ReplicaReport>> replicas = new HashMap<>();
         blank.forEach(id -> replicas.put(id, List.of()));
         reports.forEach((id, report) -> replicas.put(id, report.status.replicas()));
-        ClusterHealth health = ClusterHealth.of(map, replicas);
+        ClusterHealth health = ClusterHealth.of(map, replicas)
+                .withUpgrade(NodeStatus.upgradeProblemsOf(
+                        reports.values().stream().map(Report::status).toList()));
         List<Activity> activities =
                 reports.values().stream().map(Report::activity).toList();
         List<NodeRow> nodes = health.nodes().stream()

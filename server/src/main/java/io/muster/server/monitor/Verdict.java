@@ -24,7 +24,7 @@ record Verdict(String state, String text) {
         name(nodes, "down", "is down", "are down", sentences);
         name(nodes, "blank", "runs on an empty folder", "run on empty folders", sentences);
         boolean degraded = !sentences.isEmpty();
-        if (closedSlots == Slots.COUNT) {
+        if (closedSlots == Slots.COUNT || health.isClosedByUpgrade()) {
             sentences.add("No calls are served.");
         } else if (closedSlots > 0) {
             sentences.add("Calls to about %d%% of the objects are not served."
@@ -35,7 +35,9 @@ record Verdict(String state, String text) {
             sentences.add("All calls are served.");
         }
         String well = !health.isHealthy() ? "unsettled" : strained ? "strained" : "healthy";
-        return new Verdict(!stuck.isEmpty() ? "stuck" : degraded ? "degraded" : well, String.join(" ", sentences));
+        return new Verdict(
+                !stuck.isEmpty() || health.isClosedByUpgrade() ? "stuck" : degraded ? "degraded" : well,
+                String.join(" ", sentences));
     }
 
     private static void name(List<NodeRow> nodes, String state, String one, String many, List<String> sentences) {

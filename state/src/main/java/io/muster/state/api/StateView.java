@@ -55,6 +55,12 @@ public interface StateView {
     /** How often objects' code has thrown while the log was applied. It may be asked of a busy state. */
     long faults();
 
+    /** Whether this copy has replayed an entry of release 0.3.0 that went by an estimate of the heap, which it cannot repeat. */
+    boolean restsOnEstimate();
+
+    /** Takes time in proportion to the objects. */
+    void surveyOldWorkers(HalfDoneWorkers workers);
+
     /** An estimate of the heap held, in constant time. */
     long bytes();
 

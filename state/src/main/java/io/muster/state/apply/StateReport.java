@@ -2,11 +2,13 @@ package io.muster.state.apply;
 
 import io.muster.protocol.CallView;
 import io.muster.state.api.AbandonedBatch;
+import io.muster.state.api.HalfDoneWorkers;
 import io.muster.state.api.HotObject;
 import io.muster.state.api.Reminder;
 import io.muster.state.api.ResultHolder;
 import io.muster.state.api.RoundSummary;
 import io.muster.state.api.StateView;
+import io.muster.state.compat.OldWorkerSurvey;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.Intent;
@@ -106,6 +108,19 @@ record StateReport(
     @Override
     public long faults() {
         return namespaces.clocks.faults;
+    }
+
+    @Override
+    public boolean restsOnEstimate() {
+        return namespaces.clocks.oldNumbers.restsOnEstimate();
+    }
+
+    @Override
+    public void surveyOldWorkers(HalfDoneWorkers workers) {
+        namespaces
+                .all()
+                .forEach(
+                        space -> OldWorkerSurvey.of(space, name -> floors.savedFloor(space.generation, name), workers));
     }
 
     @Override

@@ -50,11 +50,23 @@ public final class OldNumbers {
     /** Those for which none can. */
     private LongOpenHashSet guessed = new LongOpenHashSet(0);
 
+    private boolean restsOnEstimate;
+
     /** It keeps the key's slot. */
     public static long idOf(long generation, long key) {
         return key ^ Integer.toUnsignedLong(Long.hashCode(generation));
     }
 
+    /** A hold showed a map whose size does not say whether it was granted. Nothing else can put the numbers apart. */
+    public void noteEstimate() {
+        restsOnEstimate = true;
+    }
+
+    public boolean restsOnEstimate() {
+        return restsOnEstimate;
+    }
+
+    /** Only a salvage calls this, and without it nothing is translated. */
     public void noteHold(long nextNumber) {
         if (holds.isEmpty() || holds.topLong() < nextNumber) {
             holds.add(nextNumber);
@@ -187,6 +199,7 @@ public final class OldNumbers {
         OldNumbers copy = new OldNumbers();
         copy.holds = holds.clone();
         copy.shift = shift;
+        copy.restsOnEstimate = restsOnEstimate;
         copy.gone = gone.clone();
         copy.unconfirmed = unconfirmed.clone();
         copy.guessed = guessed.clone();

@@ -164,6 +164,9 @@ public final class FileDisk implements Disk, Closeable {
         for (FileHandle handle : handles) {
             handle.followRename(from, to);
         }
+        if (FileNames.holdsData(to)) {
+            watch.watch(to); // In case it is not open.
+        }
     }
 
     @Override

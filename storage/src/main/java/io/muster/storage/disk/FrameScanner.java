@@ -65,6 +65,13 @@ public final class FrameScanner {
         return version < Framing.VERSION;
     }
 
+    public FilePosition skipToEnd() throws IOException {
+        while (next() != null) {
+            // Only the end matters.
+        }
+        return end();
+    }
+
     /** Where the frames read so far end. */
     public FilePosition end() {
         return new FilePosition(salt, position);

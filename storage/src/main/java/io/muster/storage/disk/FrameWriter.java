@@ -30,10 +30,14 @@ public final class FrameWriter implements Closeable {
 
     /** Starts a file, over whatever it held. */
     public static FrameWriter begin(Disk.Handle file, long salt) throws IOException {
-        var preamble = new ByteWriter().i32(Framing.MAGIC).i32(Framing.VERSION).i64(salt);
-        preamble.i32(Framing.checksum(preamble.array(), 0, preamble.size()));
+        ByteWriter preamble = preamble(Framing.VERSION, salt);
         file.write(0, preamble.array(), preamble.size());
         return new FrameWriter(file, new FilePosition(salt, preamble.size()));
+    }
+
+    public static ByteWriter preamble(int version, long salt) {
+        var preamble = new ByteWriter().i32(Framing.MAGIC).i32(version).i64(salt);
+        return preamble.i32(Framing.checksum(preamble.array(), 0, preamble.size()));
     }
 
     public FilePosition end() {

@@ -138,13 +138,7 @@ final class MarkFile implements Closeable {
         }
         try (var file = ReadOnlyDisk.openToRead(folder.resolve(newest))) {
             FrameScanner frames = FrameScanner.open(file, newest);
-            if (frames == null || frames.version() != 1) {
-                return null;
-            }
-            while (frames.next() != null) {
-                // Only the end matters.
-            }
-            return frames.end();
+            return frames == null || frames.version() != 1 ? null : frames.skipToEnd();
         }
     }
 

@@ -87,7 +87,11 @@ final class LogRecovery {
         if (scan.newestSegment() > 0) {
             var newest = disk.open(FileNames.segment(scan.newestSegment()));
             persistLastFrame(newest);
-            segments.sealLater(new FrameWriter(newest, state.end()));
+            if (scan.endsInEarlierFormat()) {
+                newest.close(); // A seal would tell its own release that the next segment is missing.
+            } else {
+                segments.sealLater(new FrameWriter(newest, state.end()));
+            }
         }
         if (behindMark) {
             LOG.warn("The data folder is an old copy: this machine has since synced more to it, or to a copy of it");

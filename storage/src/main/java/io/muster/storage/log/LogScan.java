@@ -35,6 +35,7 @@ final class LogScan {
     private long newestSegment;
     private long lastFrameOffset;
     private boolean endsInBrokenFrame;
+    private boolean endsInEarlierFormat;
     private @Nullable String damage;
 
     LogScan(Disk disk, List<String> files, @Nullable Mark mark) throws IOException {
@@ -99,7 +100,8 @@ final class LogScan {
                 return;
             }
             Replay chain = chainFor(head);
-            if (frames.isOfEarlierRelease()) {
+            endsInEarlierFormat = frames.isOfEarlierRelease();
+            if (endsInEarlierFormat) {
                 UpgradedFrom.note(frames.version(), chain.logIndex().records());
             }
             boolean sealed = replay(frames, chain);
@@ -160,6 +162,10 @@ final class LogScan {
     /** Only a mark can tell a last frame that a crash tore from one that was acknowledged and has rotted since. */
     boolean mayHaveLostItsEnd() {
         return endsInBrokenFrame && (mark == null || !latestWholeState().covers(mark));
+    }
+
+    boolean endsInEarlierFormat() {
+        return endsInEarlierFormat;
     }
 
     /** Every unbroken stretch of the log, whole or not. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import io.muster.ext.deployed.CodeThread;
+import io.muster.node.status.NodeStatus;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.ReplicaReport;
@@ -193,13 +194,15 @@ public final class Cluster {
     /** What {@code muster status} would say if every running node answered at this instant. */
     public ClusterHealth health() {
         Map<Integer, List<ReplicaReport>> answers = new TreeMap<>();
+        List<NodeStatus> statuses = new ArrayList<>();
         for (int id : byId.keySet()) {
             RunningNode node = machineOf(id).running();
             if (node != null) {
-                answers.put(id, node.status().replicas());
+                statuses.add(node.status());
+                answers.put(id, statuses.getLast().replicas());
             }
         }
-        return ClusterHealth.of(newestMap(), answers);
+        return ClusterHealth.of(newestMap(), answers).withUpgrade(NodeStatus.upgradeProblemsOf(statuses));
     }
 
     /** Throws if any replica's digest differs from one that was seen earlier at the same index. */

@@ -14,10 +14,12 @@ import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.simulation.kernel.World;
 import io.muster.state.api.GroupState;
+import io.muster.storage.FolderTrial;
 import io.muster.storage.Store;
 import io.muster.storage.StoreThreads;
-import io.muster.storage.UpgradedFrom;
+import io.muster.storage.disk.Disk;
 import io.muster.storage.log.LogStore;
+import io.muster.storage.upgrade.FolderUpgrade;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -50,7 +52,8 @@ public final class Machine {
     private boolean retired;
     private boolean copies;
     private boolean upgrading;
-    private int upgradedFrom = UpgradedFrom.NONE;
+    private boolean runsEarlierRelease;
+    private FolderTrial trial = FolderTrial.NONE;
     private long hiddenFromClientsUntil;
     private long wallClockError;
     private long chunkCost;
@@ -241,11 +244,6 @@ public final class Machine {
         upgrading = true;
     }
 
-    /** From its next start, the folder says that a release of this format has run on it. */
-    public void markUpgradedFrom(int format) {
-        upgradedFrom = format;
-    }
-
     void foundAgain(ReplicaAudit fresh) {
         exit();
         wipeAndInit();
@@ -275,12 +273,33 @@ public final class Machine {
         Executor writer = drive.writerFor(life);
         StoreThreads threads =
                 new StoreThreads(writer, writer, writer, task -> onNodeThread(life, task), this::diskFailed);
-        Store store = new LogStore(drive.disk(), cluster.setup().store, threads, dice.split());
         try {
+            Store store = new LogStore(openFolder(), cluster.setup().store, threads, dice.split());
             boot(life, new WatchedStore(store, this, audit, life));
         } catch (UncheckedIOException e) {
             diskFailed(e.getCause());
+        } catch (IOException e) {
+            diskFailed(e);
         }
+    }
+
+    private Disk openFolder() throws IOException {
+        trial = FolderTrial.NONE;
+        if (runsEarlierRelease) {
+            return drive.disk();
+        }
+        FolderUpgrade upgrade = new FolderUpgrade(drive.disk(), dice, this::diskFailed);
+        trial = upgrade;
+        return upgrade.disk();
+    }
+
+    FolderTrial trial() {
+        return trial;
+    }
+
+    /** From its next start, the node stands in for an earlier release: it knows nothing of trials. */
+    public void runEarlierRelease(boolean value) {
+        runsEarlierRelease = value;
     }
 
     private void boot(SimulatedProcess life, Store store) {
@@ -291,9 +310,6 @@ public final class Machine {
         if (upgrading) {
             upgrading = false;
             contents.records().headMap(Store.LAST_COPIED_KEY).clear();
-        }
-        if (upgradedFrom != UpgradedFrom.NONE) {
-            UpgradedFrom.note(upgradedFrom, contents.records());
         }
         NodeIdentity identity = NodeIdentity.load(contents);
         if (identity != null) {

@@ -69,6 +69,7 @@ public final class RunningNode {
         NodeEnvironment environment = new NodeEnvironment(
                 machine.member(),
                 store,
+                machine.trial(),
                 new Links(),
                 thread,
                 new SimulatedThread(world, process, this::backupDelay, this::countDeferred),

@@ -150,9 +150,10 @@ class BadBytesTest extends Story {
     @Test
     void malformedCallsFromAPeerDoNotPoisonTheLog() {
         add(1);
-        // Cluster time and epochs, then three bytes that claim to be writes for the group.
+        // Cluster time, no upgrade and epochs, then three bytes that claim to be writes for the group.
         byte[] packet = new ByteWriter()
                 .varint(0)
+                .u8(0)
                 .i64(1)
                 .i64(0)
                 .varint(0)

@@ -11,103 +11,66 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Values;
 import io.muster.simulation.cluster.Machine;
-import io.muster.simulation.cluster.Setup;
 import io.muster.state.core.Replies;
 import io.muster.state.records.Envelope;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The primary's replica has numbered one waiter more than its peers, as an earlier release's upgrade could leave it. */
-class InheritedDifferenceTest extends TaskStory {
-    @Override
-    Setup setup() {
-        return super.setup().logBytes(LOG_BYTES);
-    }
-
+/** An earlier release has left one replica different, and nothing on the disks says which of them gave the answers. */
+class InheritedDifferenceTest extends TrialStory {
     /** The stories plant a difference between replicas, which that check would report. */
     @Override
     void everyPromiseWasKept() {}
 
     @Test
-    void aTasksWriteFromAfterTheUpgradeOutlivesTheOutvotedPrimary() {
-        upgradeWithDifference();
-        mergeInTask();
-        untilOutvotedAndRefilled();
-        assertThat(a.running().status().outvotedCopies()).isNotEmpty();
-        assertThat(sum()).isEqualTo(7L);
+    void aChangeThatOnlyThePrimaryMadeRefusesTheUpgradeAndIsKept() {
+        upgradeAfter(a, "counter", TAG + "trees", "add", 7);
+
+        untilRefusedFor("the replicas of group 0 differ");
+        assertThat(problemOn(b)).contains("release 0.4.0", "Restore a backup");
+
+        goBack(cluster.members());
+        untilHealthy();
+        assertReturns(send(GET), 107);
     }
 
     @Test
-    void aWriteFromBeforeTheUpgradeWinsOverTheMajorityThatSkippedIt() {
-        parkPrivately(a);
-        mergeInTask();
-        upgradeFromSnapshots();
-        untilOutvotedAndRefilled();
-        assertThat(sum()).isEqualTo(7L);
+    void soDoesAWaiterThatOnlyOneFollowerHasNumbered() {
+        upgradeAfter(c, "value", "other", "await");
+
+        untilRefusedFor("the replicas of group 0 differ");
     }
 
     @Test
-    void soItDoesIfItsReplicaIsNotTheOneThatIsMeantToLead() {
-        parkPrivately(b);
-        groupOn(a).handOver(b.id());
-        within(MINUTE, () -> groupOn(b).isPrimary());
-        mergeInTask();
-        assertThat(groupOn(b).isPrimary()).isTrue();
-        upgradeFromSnapshots();
-        untilOutvotedAndRefilled();
-        assertThat(sum()).isEqualTo(7L);
+    void aMajorityThatAgreesDoesNotOutvoteALatecomer() {
+        upgradeAfter(c, "counter", TAG + "trees", "add", 7);
+        within(MINUTE, () -> !replicaOn(a).recovering() && !replicaOn(b).recovering());
+        Runnable resume = c.pause();
+        world.runFor(5 * SECOND);
+
+        resume.run();
+
+        untilRefusedFor("the replicas of group 0 differ");
+        assertThat(c.running().status().outvotedCopies()).isEmpty();
     }
 
     @Test
-    @ExpectedToFail("nothing on the disks says which state gave the answers")
-    void soDoesAnyOtherChangeThatOnlyThePrimaryMade() {
-        applyPrivately(a, "map", SUM, "merge", "k", 7);
-        assertThat(sum()).isEqualTo(7L);
-        upgradeFromSnapshots();
-        untilOutvotedAndRefilled();
-        assertThat(sum()).isEqualTo(7L);
+    void restartingNodesOneByOneDoesNotWearTheRefusalDown() {
+        upgradeAfter(a, "counter", TAG + "trees", "add", 7);
+        for (int restarts = 0; restarts < 7; restarts++) {
+            untilRefusedFor("the replicas of group 0 differ");
+            cluster.forgetReplicas();
+            restart(cluster.machineOf(restarts % 3));
+        }
     }
 
     /** A planted difference outlives a stop only in a snapshot. */
-    private void upgradeFromSnapshots() {
+    private void upgradeAfter(Machine machine, String type, String name, String method, Object... arguments) {
+        applyPrivately(machine, type, name, method, arguments);
         add(100);
         world.runFor(SECOND / 2);
-        cluster.members().forEach(Machine::crash);
-        cluster.members().forEach(machine -> machine.markUpgradedFrom(3));
-        cluster.members().forEach(Machine::start);
-    }
-
-    private void upgradeWithDifference() {
-        cluster.members().forEach(Machine::crash);
-        cluster.members().forEach(machine -> machine.markUpgradedFrom(3));
-        a.start();
-        within(MINUTE, () -> a.running() != null);
-        parkPrivately(a);
-        cluster.members().stream().filter(machine -> !machine.equals(a)).forEach(Machine::start);
-        untilHealthy();
-    }
-
-    private void mergeInTask() {
-        assertThat(resultOf(work(clientOf(a), 1, task -> task.map(SUM).merge("k", 7)))
-                        .isOk())
-                .isTrue();
-        assertThat(sum()).isEqualTo(7L);
-    }
-
-    private void untilOutvotedAndRefilled() {
-        within(
-                3 * MINUTE,
-                () -> cluster.members().stream()
-                        .anyMatch(machine ->
-                                !machine.running().status().outvotedCopies().isEmpty()));
-        untilHealthy();
-    }
-
-    private static void parkPrivately(Machine machine) {
-        applyPrivately(machine, "value", SUM + "-other", "await");
-        assertThat(groupOn(machine).state().view().waiterCount()).isEqualTo(1);
+        upgradeAll();
     }
 
     private static void applyPrivately(Machine machine, String type, String name, String method, Object... arguments) {

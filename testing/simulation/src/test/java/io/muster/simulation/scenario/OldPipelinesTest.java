@@ -21,7 +21,6 @@ import io.muster.replication.Entry;
 import io.muster.replication.HardState;
 import io.muster.replication.LogPosition;
 import io.muster.simulation.cluster.Machine;
-import io.muster.simulation.cluster.Setup;
 import io.muster.state.api.GroupState;
 import io.muster.state.api.HoldEvidence;
 import io.muster.state.core.Room;
@@ -40,23 +39,22 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The nodes start on entries of 0.3.0, with holds on a hash whose size in a replay does not say whether they were granted. */
-class OldPipelinesTest extends Story {
+/**
+ * The folders have entries of 0.3.0, with holds on a hash whose size in a replay does not say whether they were granted. An
+ * upgrade is then refused, and a salvage goes by what follows in the log.
+ */
+class OldPipelinesTest extends TrialStory {
     private static final String HASH = "{b}hash";
     private static final String COUNTER = "{b}count";
     private static final int SLOT = Slots.ofName(HASH);
     private static final Wave WAVE = new Wave(1, SLOT);
 
+    private static final String GUESS = "the log of group 0 does not say what release 0.3.0 did";
+
     private final List<byte[]> log = new ArrayList<>();
     private long sequence;
     private long floor;
-
-    @Override
-    Setup setup() {
-        return new Setup(3).groups(1, 3);
-    }
 
     @BeforeEach
     void fillTheHash() {
@@ -66,16 +64,7 @@ class OldPipelinesTest extends Story {
     @Test
     void aCallThatAHoldPutOffIsReplayedAfterIt() {
         logHoldThatPutsOffACall();
-        startOn(log, log, log);
-        assertThat(count()).isEqualTo(11);
-    }
-
-    @Test
-    void soItIsOnAReplicaWhoseDiskEndsBeforeTheHoldDoes() {
-        logHoldThatPutsOffACall();
-        startOn(log, log, log.subList(0, 3));
-        cluster.compareReplicas();
-        assertThat(count()).isEqualTo(11);
+        assertThat(salvagedCount()).isEqualTo(11);
     }
 
     @Test
@@ -85,8 +74,7 @@ class OldPipelinesTest extends Story {
             log(hold(new Wave(2 + i, SLOT), "SET {b}note " + "x".repeat(45_000)));
         }
         log(WAVE.run(SLOT, 2));
-        startOn(log, log, log);
-        assertThat(count()).isEqualTo(10);
+        assertThat(salvagedCount()).isEqualTo(10);
     }
 
     @Test
@@ -97,8 +85,7 @@ class OldPipelinesTest extends Story {
         log(hold(refused));
         log(operation("counter", COUNTER, "add", 1));
         log(finish(refused, 0));
-        startOn(log, log, log);
-        assertThat(count()).isEqualTo(11);
+        assertThat(salvagedCount()).isEqualTo(11);
     }
 
     @Test
@@ -108,8 +95,7 @@ class OldPipelinesTest extends Story {
             log.add(Commands.piece(run, 0, 30));
             log.add(Commands.asLastPiece(entry(Arrays.copyOfRange(run, 30, run.length))));
         }
-        startOn(log, log, log.subList(0, 4));
-        assertThat(count()).isEqualTo(10);
+        assertThat(salvagedCount()).isEqualTo(10);
     }
 
     @Test
@@ -131,22 +117,11 @@ class OldPipelinesTest extends Story {
         log(finish(WAVE, 0));
         log(operation("counter", COUNTER, "set", 2));
         log.add(putOff);
-        startOn(log, log, log);
-        assertThat(count()).isEqualTo(1);
+        assertThat(salvagedCount()).isEqualTo(1);
     }
 
     @Test
-    void aHoldThatNothingEndsPutsOffNoCallWhereverADiskEnds() {
-        makeTheHashJustFitWithASum();
-        log(hold(WAVE));
-        log(operation("counter", COUNTER, "add", 1));
-        startOn(log, log, log.subList(0, log.size() - 1));
-        cluster.compareReplicas();
-        assertThat(count()).isEqualTo(1);
-    }
-
-    @Test
-    void norDoesItInASalvage() {
+    void aHoldThatNothingEndsPutsOffNoCall() {
         makeTheHashJustFitWithASum();
         log(hold(WAVE));
         log(operation("counter", COUNTER, "add", 1));
@@ -157,24 +132,22 @@ class OldPipelinesTest extends Story {
 
     @Test
     void aCallThatWasAnsweredShowsARefusalHoweverSmallTheHashIsNow() {
-        shrinkTheHashTo(1);
+        resizeTheHashTo(1);
         log(hold(WAVE));
         log(hold(new Wave(2, SLOT)));
         log(operation("counter", COUNTER, "add", 1));
         floor = sequence + 1;
         log(operation("counter", COUNTER, "add", 1));
         log(finish(WAVE, 0));
-        startOn(log, log, log);
-        assertThat(count()).isEqualTo(2);
+        assertThat(salvagedCount()).isEqualTo(2);
     }
 
     @Test
     void soDoesALaterHoldThatWasGranted() {
-        shrinkTheHashTo(1);
+        resizeTheHashTo(1);
         log(hold(new Wave(2, SLOT)));
         logHoldThatPutsOffACall();
-        startOn(log, log, log);
-        assertThat(count()).isEqualTo(11);
+        assertThat(salvagedCount()).isEqualTo(11);
     }
 
     @Test
@@ -192,30 +165,62 @@ class OldPipelinesTest extends Story {
 
     @Test
     void aDecidedPipelineOnASmallHashIsFinishedThoughTheLogEndsUnderItsLock() {
-        shrinkTheHashTo(1);
+        resizeTheHashTo(1);
         logDecidedPipelineThatNeverRan();
-        assertThat(count()).isEqualTo(10);
+        upgradeFrom(log, log, log);
+        assertThat(servedCount()).isEqualTo(10);
     }
 
     @Test
-    @ExpectedToFail("only the wave's home, which may be another group, knows that the hold counts")
-    void soIsOneOnALargeHash() {
+    void oneOnAHashNearTheLimitRefusesTheUpgrade() {
         logDecidedPipelineThatNeverRan();
-        assertThat(count()).isEqualTo(10);
+        upgradeFrom(log, log, log);
+
+        untilRefusedFor(GUESS);
     }
 
     @Test
-    void aTasksWriteIsMadeThoughARestartHadLeftItsTicketLower() {
+    void andSalvageDoesNotVouchForIt() {
+        logDecidedPipelineThatNeverRan();
+
+        assertThat(salvageAll().verdictOn(COUNTER)).isEqualTo(Verdict.UNSURE);
+    }
+
+    @Test
+    void aHoldThatRanRefusesItTooSinceARestartMayHaveCountedOnOtherwise() {
         logHoldThatPutsOffACall();
-        logStep(stageAdd(100));
-        logStep(applyStaged(0));
-        startOn(log, log, log.subList(0, log.size() - 1));
-        cluster.compareReplicas();
-        assertThat(count()).isEqualTo(111);
+        upgradeFrom(log, log, log.subList(0, 1));
+
+        untilRefusedFor(GUESS);
     }
 
     @Test
-    void salvageVouchesForSuchAWrite() {
+    void noSnapshotOfARefusedUpgradeHidesTheHoldFromTheNext() {
+        logHoldThatPutsOffACall();
+        upgradeFrom(log, log, log);
+        untilRefusedFor(GUESS);
+        assertThat(cluster.members())
+                .allSatisfy(machine ->
+                        assertThat(machine.drive().disk().list()).anyMatch(name -> name.contains("snapshot-0-")));
+
+        cluster.members().forEach(Machine::cutPower);
+        cluster.members().forEach(Machine::start);
+
+        untilRefusedFor(GUESS);
+    }
+
+    @Test
+    void aHoldOnAHashFarPastTheLimitWasSurelyRefused() {
+        resizeTheHashTo(20_000);
+        log(hold(WAVE));
+        log(operation("counter", COUNTER, "add", 1));
+        upgradeFrom(log, log, log);
+
+        assertThat(servedCount()).isEqualTo(1);
+    }
+
+    @Test
+    void salvageMakesATasksWriteThoughARestartHadLeftItsTicketLower() {
         logHoldThatPutsOffACall();
         logStep(stageAdd(100));
         logStep(applyStaged(0));
@@ -261,11 +266,10 @@ class OldPipelinesTest extends Story {
         log(hold(WAVE));
         log(operation("counter", COUNTER, "add", 1));
         log(WAVE.decide(2));
-        startOn(log, log, log);
     }
 
     private void makeTheHashJustFitWithASum() {
-        shrinkTheHashTo(5000);
+        resizeTheHashTo(5000);
         for (double term : List.of(1e12, 1e-12)) {
             double[] vector = new double[100];
             Arrays.fill(vector, term);
@@ -273,7 +277,7 @@ class OldPipelinesTest extends Story {
         }
     }
 
-    private void shrinkTheHashTo(int bytes) {
+    private void resizeTheHashTo(int bytes) {
         log(operation("map", HASH, "set", "ballast", "x".repeat(bytes)));
     }
 
@@ -285,19 +289,23 @@ class OldPipelinesTest extends Story {
         log.add(putOff);
     }
 
-    private long count() {
+    private long salvagedCount() {
+        return salvageAll().counter(COUNTER);
+    }
+
+    private long servedCount() {
+        untilCommitted();
+        world.runFor(SECOND);
         var reader = cluster.connect("reader", null);
         return resultOf(reader.follow(reader.muster().readAsync("counter", COUNTER, "get")))
                 .number();
     }
 
-    private void startOn(List<byte[]> onA, List<byte[]> onB, List<byte[]> onC) {
+    private void upgradeFrom(List<byte[]> onA, List<byte[]> onB, List<byte[]> onC) {
         stopAndAppend(a, onA);
         stopAndAppend(b, onB);
         stopAndAppend(c, onC);
-        cluster.members().forEach(Machine::start);
-        untilHealthy();
-        world.runFor(SECOND);
+        upgradeAll();
     }
 
     private static void stopAndAppend(Machine machine, List<byte[]> committed) {

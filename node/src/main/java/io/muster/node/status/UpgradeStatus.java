@@ -1,0 +1,22 @@
+package io.muster.node.status;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+
+/**
+ * Where a node stands in its cluster's upgrade.
+ *
+ * @param problem why it serves nothing, or empty if no upgrade is under way or refused
+ * @param notice what an operator should know of an upgrade that was committed in this run, or empty
+ */
+public record UpgradeStatus(String problem, String notice) {
+    public static final UpgradeStatus NONE = new UpgradeStatus("", "");
+
+    ByteWriter write(ByteWriter out) {
+        return out.text(problem).text(notice);
+    }
+
+    static UpgradeStatus read(ByteReader in) {
+        return new UpgradeStatus(in.text(), in.text());
+    }
+}

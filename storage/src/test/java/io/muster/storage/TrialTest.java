@@ -1,0 +1,192 @@
+package io.muster.storage;
+
+import static io.muster.storage.Machine.bytes;
+import static io.muster.storage.Machine.entries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.storage.Store.Contents;
+import io.muster.storage.memory.EarlierRelease;
+import java.util.Map;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+class TrialTest {
+    private static final byte[] VERDICT = bytes("verdict");
+
+    private Machine machine;
+    private Model old;
+
+    @Property(tries = 200, seed = "1", shrinking = ShrinkingMode.OFF)
+    void aTrialOutlivesCrashesAndLeavesTheOldFilesAsTheyWere(@ForAll long seed) {
+        runEarlierRelease(seed);
+        Map<String, String> before = oldFiles();
+        Model found = old;
+        for (int life = 0; life < 6; life++) {
+            CrashTest.startHalfway(machine);
+            crash(machine.random.nextBoolean());
+            assertThat(Model.of(machine.start())).isEqualTo(found);
+            var allowed = new Workload(machine, found).run(100).allowedStates();
+            crash(machine.random.nextBoolean());
+
+            Contents contents = machine.start();
+            found = Model.of(contents);
+
+            assertThat(contents.damaged()).isFalse();
+            assertThat(found).isIn(allowed);
+            assertThat(oldFiles()).isEqualTo(before);
+            crash(false);
+        }
+        assertThat(Model.of(startEarlierRelease())).isEqualTo(old);
+    }
+
+    @Property(tries = 40, seed = "1", shrinking = ShrinkingMode.OFF)
+    void aCrashAtEveryStepOfTheCommitLeavesOneReleasesFolderWhole(@ForAll long seed, @ForAll boolean losesPower) {
+        int keptOld = 0;
+        int step = 0;
+        for (boolean halted = true; halted; step++) {
+            runEarlierRelease(seed);
+            Map<String, String> before = oldFiles();
+            machine.start();
+            var allowed = new Workload(machine, old).run(150).allowedStates();
+            machine.disk.haltAfter(step);
+            machine.trial.commit(VERDICT);
+            halted = machine.trial.isOn();
+            crash(losesPower);
+            boolean isOld = EarlierRelease.startsOn(machine.disk);
+            if (isOld) {
+                keptOld++;
+                assertThat(halted).isTrue();
+                assertThat(oldFiles()).isEqualTo(before);
+            }
+            CrashTest.startHalfway(machine);
+            crash(losesPower);
+
+            Contents contents = machine.start();
+
+            assertThat(contents.damaged()).isFalse();
+            assertThat(Model.of(contents)).isIn(allowed);
+            assertThat(machine.trial.verdict()).isEqualTo(isOld ? null : VERDICT);
+            assertThat(machine.files("trial-").isEmpty()).isEqualTo(!isOld);
+            assertThat(machine.store.folderCreatedAt())
+                    .as("not taken for a copy")
+                    .isEqualTo(machine.disk.createdAt());
+        }
+        assertThat(keptOld).isStrictlyBetween(3, step - 10);
+    }
+
+    @Property(tries = 100, seed = "1", shrinking = ShrinkingMode.OFF)
+    void theStoreGoesOnThroughTheCommitAndKeepsItsLineage(@ForAll long seed) {
+        runEarlierRelease(seed);
+        long lineage = machine.store.lineage();
+        machine.start();
+        Workload workload = new Workload(machine, old).run(100);
+
+        machine.trial.commit(VERDICT);
+
+        Model expected = workload.run(machine.random.nextInt(2) * 100).settle();
+        assertThat(machine.failures).isEmpty();
+        assertThat(Model.of(machine.restartProcess())).isEqualTo(expected);
+        assertThat(machine.store.lineage()).isEqualTo(lineage);
+    }
+
+    @Test
+    void theEarlierReleaseKeepsItsMarkAndItsRunEndsTheTrial() {
+        runEarlierRelease(1);
+        long lineage = machine.store.lineage();
+        machine.start();
+        long first = machine.trial.id();
+        machine.commit(77, 1, "on trial");
+
+        assertThat(startEarlierRelease().damaged()).isFalse();
+        assertThat(machine.store.lineage()).isEqualTo(lineage);
+        machine.commit(77, 1, "went on");
+        stopEarlierRelease();
+
+        assertThat(entries(machine.start(), 77)).containsExactly("went on");
+        assertThat(machine.trial.id()).isNotZero().isNotEqualTo(first);
+    }
+
+    @Test
+    void aTrialIsResumedWithoutAMarkUntilItIsAbandoned() {
+        runEarlierRelease(1);
+        machine.start();
+        long first = machine.trial.id();
+        long lineage = machine.store.lineage();
+        machine.commit(77, 1, "on trial");
+        assertThat(entries(machine.restartProcess(), 77)).containsExactly("on trial");
+        assertThat(machine.trial.id()).isEqualTo(first);
+        assertThat(machine.store.lineage()).isNotEqualTo(lineage);
+
+        machine.trial.abandon();
+
+        assertThat(Model.of(machine.reboot())).isEqualTo(old);
+        assertThat(machine.trial.id()).isNotZero().isNotEqualTo(first);
+    }
+
+    @Test
+    void aCopyFromBeforeTheCommitIsKnownToBeOld() {
+        runEarlierRelease(1);
+        var copy = machine.disk.copy();
+        machine.start();
+        machine.trial.commit(VERDICT);
+
+        machine.disk.restore(copy);
+
+        assertThat(machine.start().damaged()).isTrue();
+    }
+
+    @Test
+    void aDamagedOldFileIsSetAsideOnlyByTheCommit() {
+        runEarlierRelease(1);
+        startEarlierRelease();
+        machine.snapshot(77, 1, "state");
+        stopEarlierRelease();
+
+        machine.start().setSnapshotAside(77);
+        machine.reboot();
+        assertThat(machine.files("snapshot-77")).hasSize(1);
+        machine.trial.commit(VERDICT);
+
+        assertThat(machine.files("snapshot-77")).isEmpty();
+        assertThat(machine.files("damaged-snapshot-77")).hasSize(1);
+    }
+
+    private void runEarlierRelease(long seed) {
+        machine = new Machine(seed, 300);
+        machine.start();
+        old = new Workload(machine, new Model()).run(200).settle();
+        machine.disk.losePower();
+        machine.start();
+        machine.settle();
+        stopEarlierRelease();
+    }
+
+    private Contents startEarlierRelease() {
+        crash(false);
+        assertThat(EarlierRelease.startsOn(machine.disk)).isTrue();
+        return machine.startOn(machine.disk);
+    }
+
+    private void stopEarlierRelease() {
+        crash(false);
+        EarlierRelease.leave(machine.disk);
+        machine.disk.restoreSnapshot(machine.disk.copy()); // Makes all of it durable.
+    }
+
+    private void crash(boolean losesPower) {
+        machine.disk.crashProcess();
+        if (losesPower) {
+            machine.disk.losePower();
+        }
+    }
+
+    private Map<String, String> oldFiles() {
+        Map<String, String> files = new TreeMap<>();
+        machine.disk.copy().files().forEach((name, contents) -> files.put(name, Model.hex(contents)));
+        files.keySet().removeIf(name -> name.startsWith("trial-"));
+        return files;
+    }
+}

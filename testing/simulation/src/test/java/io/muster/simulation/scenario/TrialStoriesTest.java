@@ -1,0 +1,216 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Moment;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.storage.memory.MemoryDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An upgrade is committed once every member is ready. Until then nothing is served, and the earlier release can go on. */
+class TrialStoriesTest extends TrialStory {
+    @Test
+    void aMajorityServesNothingAndNamesTheAbsentMember() {
+        add(5);
+        Machine spare = joinNodeThatHoldsNothing();
+        stopEarlierRelease(cluster.members());
+        List.of(a, b, c).forEach(Machine::start);
+
+        untilAllSay(List.of(a, b, c), "waits for " + spare.address() + " to run this release");
+        Answer read = send(GET);
+        assertNoAnswerFor(5 * SECOND, read, send(ModelRequest.of("counter", "other", "add", 1)));
+        assertThat(cluster.members()).allMatch(TrialStory::isEarlierReleases);
+
+        spare.start();
+        assertReturns(read, 5);
+        untilCommitted();
+    }
+
+    @Test
+    void theFirstMemberIsNamedToo() {
+        stopEarlierRelease(cluster.members());
+        c.start();
+
+        untilAllSay(List.of(c), "waits for " + a.address() + ", " + b.address() + " to");
+    }
+
+    @Test
+    void theWaitTakesNoTimeFromTheGroupsClock() {
+        Machine spare = joinNodeThatHoldsNothing();
+        var waiter = cluster.connectAs("waiter", null);
+        waiter.follow(waiter.muster().withWaitLimit(Duration.ofSeconds(20)).awaitAsync("value", "never", "await"));
+        within(SECOND, () -> replicaOn(a).waiters() == 1);
+        waiter.kill();
+        holdUpAnUpgradeFor(spare);
+        world.runFor(30 * SECOND);
+
+        spare.start();
+        assertReturns(send(ADD), 1);
+
+        assertThat(cluster.members().stream().flatMap(machine -> machine.replicas().stream()))
+                .anyMatch(replica -> replica.waiters() == 1);
+    }
+
+    @Test
+    void theEarlierReleaseGoesOnAndTheNextUpgradeKeepsWhatItWrote() {
+        add(5);
+        holdUpAnUpgradeFor(joinNodeThatHoldsNothing());
+
+        goBack(cluster.members());
+        add(5);
+        untilHealthy();
+        upgradeAll();
+
+        assertReturns(send(GET), 10);
+        untilCommitted();
+    }
+
+    @Test
+    void theEarlierReleaseDrainsAMemberThatIsGoneForGood() {
+        add(5);
+        Machine gone = joinNodeThatHoldsNothing();
+        holdUpAnUpgradeFor(gone);
+        gone.abandon();
+
+        goBack(List.of(a, b, c));
+        cluster.operator().drain(gone);
+        within(2 * MINUTE, () -> cluster.hasRemoved(gone.id()));
+        upgradeAll();
+
+        assertReturns(send(GET), 5);
+    }
+
+    @Test
+    void aTrialThatWasLeftOverCannotUndoWhatTheEarlierReleaseWroteElsewhere() {
+        add(5);
+        Machine spare = joinNodeThatHoldsNothing();
+        holdUpAnUpgradeFor(spare);
+        a.crash();
+        goOnWithEarlierRelease(List.of(b, c));
+
+        a.start();
+        List.of(b, c, spare).forEach(Machine::start);
+        untilAllSay(List.of(a), "has begun it afresh");
+        assertNoAnswerFor(5 * SECOND, send(GET));
+        cluster.members().forEach(Machine::crash);
+        cluster.forgetReplicas();
+        cluster.members().forEach(Machine::start);
+
+        assertReturns(send(GET), 10);
+    }
+
+    @Test
+    void aVerdictOutlivesAPowerCutAndIsObeyedWhileAMemberIsDown() {
+        add(5);
+        cutPowerAtTheVerdict();
+
+        List.of(a, b).forEach(Machine::start);
+
+        within(10 * SECOND, () -> problemOn(b).isEmpty());
+        assertThat(isEarlierReleases(b)).isFalse();
+        c.start();
+        assertReturns(send(GET), 5);
+        untilCommitted();
+    }
+
+    @Test
+    void aVerdictDoesNotBindFoldersOnWhichTheEarlierReleaseHasRunSince() {
+        add(5);
+        cutPowerAtTheVerdict();
+        goOnWithEarlierRelease(List.of(b, c));
+
+        cluster.members().forEach(Machine::start);
+
+        within(10 * SECOND, () -> !b.isMember() && !c.isMember());
+        assertThat(List.of(b, c)).allMatch(TrialStory::isEarlierReleases);
+        assertNoAnswerFor(5 * SECOND, clientOnlyOf(a).call(GET));
+    }
+
+    @Test
+    void aCopyFromBeforeTheUpgradeStopsAndDisturbsNobody() {
+        add(5);
+        stopEarlierRelease(cluster.members());
+        MemoryDisk.Copy copy = c.drive().disk().copy();
+        cluster.members().forEach(Machine::start);
+        add(5);
+        untilCommitted();
+
+        c.crash();
+        c.drive().disk().restore(copy);
+        c.start();
+
+        within(10 * SECOND, () -> !c.isMember());
+        assertReturns(send(GET), 10);
+        c.drive().disk().wipe();
+        c.comeOutOfRetirement();
+        untilCommitted();
+    }
+
+    @Test
+    void anEmptyFolderDoesNotStandInForAMember() {
+        add(5);
+        stopEarlierRelease(cluster.members());
+        MemoryDisk.Copy real = c.drive().disk().copy();
+        wipe(c);
+        cluster.members().forEach(Machine::start);
+
+        untilAllSay(List.of(a, b), "the data folders that release 0.4.0 left on " + c.address());
+        List.of(a, b).forEach(cluster.operator()::trustDisk);
+        assertNoAnswerFor(5 * SECOND, send(GET));
+        assertThat(bytesOn(c)).isZero();
+
+        c.crash();
+        c.drive().disk().restoreSnapshot(real);
+        c.start();
+        assertReturns(send(GET), 5);
+    }
+
+    @Test
+    void aReplicaThatWasFarBehindIsLevelledAndNotTakenForADifference() {
+        c.crash();
+        add(200);
+
+        upgradeAll();
+
+        assertReturns(send(GET), 200);
+        untilCommitted();
+    }
+
+    /** It is down from the moment of its join, so the others can elect and compare without it. */
+    private Machine joinNodeThatHoldsNothing() {
+        Machine spare = cluster.operator().join();
+        until(spare, Moment.STARTED);
+        spare.crash();
+        world.runFor(SECOND);
+        return spare;
+    }
+
+    private void holdUpAnUpgradeFor(Machine absent) {
+        stopEarlierRelease(cluster.members());
+        List.of(a, b, c).forEach(Machine::start);
+        untilAllSay(List.of(a, b, c), absent.address());
+        primary();
+        world.runFor(2 * SECOND);
+    }
+
+    private void cutPowerAtTheVerdict() {
+        upgradeAll();
+        assertThat(world.runUntil(() -> problemOn(a).isEmpty(), MINUTE)).isTrue();
+        cluster.members().forEach(Machine::cutPower);
+        assertThat(cluster.members()).filteredOn(TrialStory::isEarlierReleases).containsExactly(b, c);
+    }
+
+    private void goOnWithEarlierRelease(List<Machine> machines) {
+        goBack(machines);
+        world.runFor(3 * SECOND);
+        machines.forEach(cluster.operator()::trustDisk);
+        add(5);
+        stopEarlierRelease(machines);
+    }
+}

@@ -1,0 +1,72 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.simulation.cluster.Machine;
+import io.muster.storage.memory.EarlierRelease;
+import java.util.List;
+
+/** The stage for upgrades. Whatever a story does before {@link #stopEarlierRelease} counts as that release's doing. */
+abstract class TrialStory extends Story {
+    TrialStory() {}
+
+    TrialStory(long seed) {
+        super(seed);
+    }
+
+    void stopEarlierRelease(List<Machine> machines) {
+        for (Machine machine : machines) {
+            machine.crash();
+            machine.runEarlierRelease(false);
+            EarlierRelease.leave(machine.drive().disk());
+        }
+    }
+
+    void upgradeAll() {
+        stopEarlierRelease(cluster.members());
+        cluster.members().forEach(Machine::start);
+    }
+
+    void goBack(List<Machine> machines) {
+        machines.forEach(Machine::crash);
+        assertThat(machines).allMatch(TrialStory::isEarlierReleases);
+        cluster.forgetReplicas();
+        for (Machine machine : machines) {
+            machine.runEarlierRelease(true);
+            machine.start();
+        }
+    }
+
+    static boolean isEarlierReleases(Machine machine) {
+        return EarlierRelease.startsOn(machine.drive().disk());
+    }
+
+    static String problemOn(Machine machine) {
+        return machine.running() == null
+                ? "down"
+                : machine.running().status().upgrade().problem();
+    }
+
+    void untilAllSay(List<Machine> machines, String words) {
+        world.pollUntil(
+                () -> machines.stream().allMatch(machine -> problemOn(machine).contains(words)),
+                50 * MILLISECOND,
+                MINUTE);
+        assertThat(machines)
+                .allSatisfy(machine -> assertThat(problemOn(machine)).contains(words));
+    }
+
+    void untilRefusedFor(String reason) {
+        untilAllSay(cluster.members(), "the upgrade is refused: " + reason);
+        assertNoAnswerFor(5 * SECOND, send(GET));
+        assertThat(cluster.members()).allMatch(TrialStory::isEarlierReleases);
+    }
+
+    void untilCommitted() {
+        untilHealthy();
+        assertThat(cluster.members()).noneMatch(TrialStory::isEarlierReleases);
+    }
+}
