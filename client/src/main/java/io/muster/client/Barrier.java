@@ -6,8 +6,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A shared cyclic barrier. Every {@code await} returns the round in which it was released, from 0. After a missed
- * deadline or an interrupt the arrival still counts, and awaiting again resumes it. A round's first arrival fixes its
- * number of parties, so a fleet that changes takes a new handle for each round.
+ * deadline or an interrupt the arrival still counts. A party with a name or a number can then await again, but a client
+ * without a name refuses further anonymous waits here. A round's first arrival fixes its number of parties, so a fleet that
+ * changes takes a new handle for each round.
  */
 public final class Barrier extends SharedObject {
     private final int parties;

@@ -57,7 +57,7 @@ record Caller(Engine engine, CallOptions options, @Nullable ChainBuilder chain, 
         if (chain != null) {
             throw new IllegalStateException("a chain cannot be inside another");
         }
-        ChainBuilder builder = new ChainBuilder(engine, options);
+        ChainBuilder builder = new ChainBuilder(engine, engine.clientNameBytes(), options);
         Request<T> request;
         try {
             request = builder.build(calls.apply(new Caller(engine, options, builder, lends)));

@@ -146,6 +146,6 @@ final class HeldTasks {
 
     private Request<Object> request(Caller via, String method, Object... arguments) {
         return via.request(Request.Kind.CHANGE, Decoding::anything, TaskCalls.TYPE, name, method, arguments)
-                .outsideProgramOrder();
+                .anonymous();
     }
 }

@@ -111,8 +111,7 @@ public final class Muster implements AutoCloseable {
 
     public CompletableFuture<@Nullable Object> callAsync(
             String type, String name, String method, @Nullable Object... arguments) {
-        return caller.submit(caller.request(Kind.of(type, method), Decoding::anything, type, name, method, arguments)
-                .generic());
+        return caller.submit(caller.request(Kind.of(type, method), Decoding::anything, type, name, method, arguments));
     }
 
     /** Calls a method that only reads, and keeps no record: it uses none of a named client's numbers. */
@@ -125,7 +124,7 @@ public final class Muster implements AutoCloseable {
         return caller.submit(caller.request(Kind.UNRECORDED, Decoding::anything, type, name, method, arguments));
     }
 
-    /** Calls a method that may wait. It has no deadline unless one is asked for, and can be resumed like any wait. */
+    /** Calls a method that may wait. It has no deadline unless one is asked for. */
     public @Nullable Object await(String type, String name, String method, @Nullable Object... arguments) {
         return caller.block(() -> withLentArrays().awaitAsync(type, name, method, arguments));
     }
@@ -175,8 +174,8 @@ public final class Muster implements AutoCloseable {
     }
 
     /**
-     * Saves a named client's small state with its place in the program, which frees its earlier results. All earlier
-     * calls must have finished, and a rerun that gets here must save the same bytes.
+     * Saves a named client's small state with its place in the program, which frees its earlier results. Runs may
+     * save their checkpoints at different places, as by the clock.
      */
     public void checkpoint(byte[] state) {
         caller.block(() -> checkpointAsync(state));
@@ -196,6 +195,14 @@ public final class Muster implements AutoCloseable {
 
     public CompletableFuture<Optional<byte[]>> resumeAsync() {
         return caller.submit(Request.resume(caller.engine(), caller.options()));
+    }
+
+    /**
+     * A view of this named client whose reads, and waits that only watch, are never recorded. They see the present, so a
+     * rerun may skip or add them. Its changes are numbered as usual.
+     */
+    public Muster unrecorded() {
+        return new Muster(caller.with(caller.options().withUnrecordedReads()));
     }
 
     /** A view of this named client for one call, which is known by {@code key} and not by its place in the program. */
@@ -248,10 +255,11 @@ public final class Muster implements AutoCloseable {
     }
 
     /**
-     * Closes the client and all its views. Calls without an answer fail, and arrivals that were made still count. Takes
-     * and acquires are withdrawn, and what came for callers that had given up is given back.
+     * Closes the client and all its views. Calls without an answer fail, and arrivals that were made still count. Leases
+     * are released, unless they have a time to live.
      *
-     * @throws OutcomeUnknownException if that failed. On an I/O thread, which cannot wait, it is logged instead.
+     * @throws OutcomeUnknownException with any items that it took for callers who had given up, and could not put back.
+     *     On an I/O thread, which cannot wait, it is logged instead.
      */
     @Override
     public void close() {

@@ -3,10 +3,7 @@ package io.muster.client;
 import io.muster.protocol.Status;
 import java.util.List;
 
-/**
- * The call may have taken effect, or may still. A named client finds out by making the same call again, and so does
- * any client whose call was a wait.
- */
+/** The call may have taken effect, or may still. A named client finds out by making the same call again. */
 public final class OutcomeUnknownException extends MusterException {
     private static final long serialVersionUID = 1L;
 
@@ -22,7 +19,7 @@ public final class OutcomeUnknownException extends MusterException {
         this.items = List.copyOf(items);
     }
 
-    /** From {@link Muster#close}: the queue items in its hands that it may have failed to put back. */
+    /** From a {@code take}, a {@code poll} or {@link Muster#close}: the items that may have left their queues. */
     public List<Object> items() {
         return items;
     }

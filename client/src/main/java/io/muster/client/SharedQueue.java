@@ -1,11 +1,20 @@
 package io.muster.client;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A shared first-in, first-out queue. */
 public final class SharedQueue extends SharedObject {
+    /** An item that is held under a lease, whose number is higher than any before it in its queue. */
+    public record Item(Object value, long lease) {
+        private static Item of(Object result) {
+            List<Object> numberAndValue = Decoding.list(result);
+            return new Item(numberAndValue.get(1), (Long) numberAndValue.get(0));
+        }
+    }
+
     SharedQueue(Caller caller, String name) {
         super(caller, "queue", name);
     }
@@ -19,7 +28,7 @@ public final class SharedQueue extends SharedObject {
         return change(Long.class::cast, "put", item);
     }
 
-    /** Removes the oldest item, waiting until there is one. */
+    /** Removes the oldest item, waiting until there is one. A taker that dies then loses it, which {@link #receive} avoids. */
     public Object take() {
         return block(() -> takeAsync());
     }
@@ -46,7 +55,55 @@ public final class SharedQueue extends SharedObject {
         return waitUpTo(limit, Decoding::anything, () -> null, "take");
     }
 
-    /** Returns the oldest item without removing it, or null. */
+    /**
+     * Waits for the oldest free item, and holds it until it is confirmed or released. The client renews the lease, so the
+     * item returns to its place ten seconds after the client has died, frozen or been cut off.
+     */
+    public Item receive() {
+        return block(() -> receiveAsync());
+    }
+
+    public CompletableFuture<Item> receiveAsync() {
+        return waitFor(Item::of, "receive");
+    }
+
+    /** As {@link #receive()}, or null if no item is free within {@code limit}. */
+    public @Nullable Item receive(Duration limit) {
+        return block(() -> receiveAsync(limit));
+    }
+
+    public CompletableFuture<@Nullable Item> receiveAsync(Duration limit) {
+        return waitUpTo(limit, Item::of, () -> null, "receive");
+    }
+
+    /** Removes a received item for good, or fails with {@code Status.LEASE_LOST}, as do the other calls on a lease. */
+    public void confirm(long lease) {
+        block(() -> confirmAsync(lease));
+    }
+
+    public CompletableFuture<Void> confirmAsync(long lease) {
+        return change(Decoding::nothing, "confirm", lease);
+    }
+
+    /** Returns a received item to its place. */
+    public void release(long lease) {
+        block(() -> releaseAsync(lease));
+    }
+
+    public CompletableFuture<Void> releaseAsync(long lease) {
+        return change(Decoding::nothing, "release", lease);
+    }
+
+    /** Gives a lease a time to live, in place of its client's renewals. Another client can then confirm it. */
+    public void renew(long lease, Duration ttl) {
+        block(() -> renewAsync(lease, ttl));
+    }
+
+    public CompletableFuture<Void> renewAsync(long lease, Duration ttl) {
+        return change(Decoding::nothing, "renew", lease, ttl.toMillis());
+    }
+
+    /** Returns the oldest free item without removing it, or null. */
     public @Nullable Object peek() {
         return block(() -> peekAsync());
     }
@@ -55,7 +112,7 @@ public final class SharedQueue extends SharedObject {
         return read(Decoding::anything, "peek");
     }
 
-    /** Returns the number of items. */
+    /** Returns the number of items, with those that are held. */
     public long size() {
         return block(() -> sizeAsync());
     }

@@ -4,7 +4,10 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
-/** A shared, fair semaphore. Permits are held under a numbered lease, which may be given a time to live. */
+/**
+ * A shared, fair semaphore, for clients without a name. Permits are held under a lease, whose number is higher than any
+ * before it. The client renews the lease, so it expires ten seconds after the client has died, frozen or been cut off.
+ */
 public final class SharedSemaphore extends SharedObject {
     SharedSemaphore(Caller caller, String name) {
         super(caller, "semaphore", name);
@@ -41,7 +44,7 @@ public final class SharedSemaphore extends SharedObject {
         return waitFor(Long.class::cast, "acquire", permits);
     }
 
-    /** Waits for the permits and returns their lease, which lapses after {@code ttl} unless it is renewed. */
+    /** Waits for the permits and returns their lease, which the client does not renew: it expires after {@code ttl}. */
     public long acquire(long permits, Duration ttl) {
         return block(() -> acquireAsync(permits, ttl));
     }
@@ -68,7 +71,7 @@ public final class SharedSemaphore extends SharedObject {
         return waitUpTo(limit, SharedSemaphore::lease, OptionalLong::empty, "acquire", permits, ttl.toMillis());
     }
 
-    /** Gives back a lease's permits, and says whether it was still held. */
+    /** Gives back a lease's permits and returns true, or fails with {@code Status.LEASE_LOST}. */
     public boolean release(long lease) {
         return block(() -> releaseAsync(lease));
     }
@@ -77,7 +80,7 @@ public final class SharedSemaphore extends SharedObject {
         return change(Boolean.class::cast, "release", lease);
     }
 
-    /** Gives a lease a new time to live, and says whether it was still held. */
+    /** Gives a lease a time to live, in place of its client's renewals. Returns true, or fails with {@code Status.LEASE_LOST}. */
     public boolean renew(long lease, Duration ttl) {
         return block(() -> renewAsync(lease, ttl));
     }

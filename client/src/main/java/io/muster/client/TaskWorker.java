@@ -8,15 +8,16 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.muster.client.engine.Request;
 import io.muster.client.engine.Request.Kind;
 import io.muster.client.engine.TaskHistory;
-import io.muster.client.engine.TaskLoop;
 import io.muster.client.engine.TaskWrite;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
+import io.muster.protocol.TurnCalls;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -52,7 +53,6 @@ final class TaskWorker {
     private final String holder;
     private final long number;
     private final HeldTasks held;
-    private final TaskLoop loop;
     private final TaskHistory.Trail trail;
     private final AtomicBoolean stopped = new AtomicBoolean();
     private final AtomicReference<@Nullable String> lostWrite = new AtomicReference<>();
@@ -63,6 +63,7 @@ final class TaskWorker {
     private volatile @Nullable String error;
     private volatile @Nullable CompletableFuture<?> underWay;
     private volatile boolean allDone;
+    private volatile boolean setAborted;
 
     /** The map and key that it asks to be sent when all tasks are done, and their value in a list if it came. */
     private List<String> finalRead = List.of();
@@ -83,7 +84,7 @@ final class TaskWorker {
         number = caller.engine().nonce();
         held = new HeldTasks(caller, name, number, terms.lease());
         trail = caller.engine().taskHistory().take(name, count);
-        loop = caller.engine().beginTasks();
+        caller.engine().beginTasks();
     }
 
     /** A named client's read must take its place in its program, so it is always made apart. */
@@ -101,17 +102,14 @@ final class TaskWorker {
 
     void run(Consumer<Task> work) {
         try {
-            loop.call(() -> {
-                for (Task task = awaitNext(); task != null; task = awaitNext()) {
-                    try {
-                        work.accept(task);
-                    } catch (Throwable failure) {
-                        noteFailure(failure);
-                        throw failure;
-                    }
+            for (Task task = awaitNext(); task != null; task = awaitNext()) {
+                try {
+                    work.accept(task);
+                } catch (Throwable failure) {
+                    noteFailure(failure);
+                    throw failure;
                 }
-                return this;
-            });
+            }
         } finally {
             caller.engine().taskHistory().giveBack(trail, count);
             stopAndWait();
@@ -150,7 +148,7 @@ final class TaskWorker {
                         return;
                     }
                     caller.engine().taskHistory().giveBack(trail, count);
-                    stop(); // Before what follows the run, whose calls are in program order again.
+                    stop(); // Before what follows the run, whose calls are numbered again.
                     if (failure != null) {
                         run.completeExceptionally(causeOf(failure));
                     } else {
@@ -161,7 +159,7 @@ final class TaskWorker {
 
     private CompletableFuture<Boolean> attempt(Function<Task, ? extends CompletionStage<?>> work, Task task) {
         return completedFuture(task)
-                .thenCompose(begun -> requireNonNull(loop.call(() -> work.apply(begun)), "the work returned no stage")
+                .thenCompose(begun -> requireNonNull(work.apply(begun), "the work returned no stage")
                         .thenApply(TaskWorker::requireDone))
                 .whenComplete((worked, failure) -> {
                     if (failure != null) {
@@ -205,7 +203,7 @@ final class TaskWorker {
         if (stopped.getAndSet(true)) {
             return completedFuture(this);
         }
-        caller.engine().endTasks(loop, name, count, allDone);
+        caller.engine().endTasks(this::endingKey);
         CompletableFuture<?> request = underWay;
         if (request != null) {
             request.cancel(false);
@@ -215,6 +213,14 @@ final class TaskWorker {
             task.giveUp();
         }
         return held.release(error);
+    }
+
+    /** A rerun ends in either of these ways again. One that left the set unfinished must match one that never began it. */
+    private OptionalLong endingKey() {
+        if (allDone) {
+            return OptionalLong.of(TurnCalls.keyOfFinishedTasks(name));
+        }
+        return setAborted ? OptionalLong.of(TurnCalls.keyOfAbortedTasks(name)) : OptionalLong.empty();
     }
 
     private void stopAndWait() {
@@ -231,7 +237,13 @@ final class TaskWorker {
     private CompletableFuture<@Nullable Task> next() {
         Task ended = current;
         current = null;
-        return (ended == null ? begin() : finish(ended)).thenApply(this::unlessAWriteWasLost);
+        return (ended == null ? begin() : finish(ended))
+                .thenApply(this::unlessAWriteWasLost)
+                .whenComplete((task, failure) -> {
+                    if (failure != null && causeOf(failure) instanceof MusterException refusal) {
+                        setAborted = refusal.status() == Status.ABORTED || refusal.status() == Status.DELETED;
+                    }
+                });
     }
 
     /** The set may be done before its abort arrives. */
@@ -353,7 +365,7 @@ final class TaskWorker {
 
     private Request<Object> request(Kind kind, String method, @Nullable Object... arguments) {
         return caller.request(kind, Decoding::anything, TaskCalls.TYPE, name, method, arguments)
-                .outsideProgramOrder();
+                .anonymous();
     }
 
     private CompletableFuture<Object> send(Request<Object> request) {

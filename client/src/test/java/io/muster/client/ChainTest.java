@@ -68,7 +68,7 @@ class ChainTest {
         node.answer(0);
         assertThat(chain).isNotDone();
         node.answer(12);
-        assertNextCallIs("ada#3");
+        assertNextCallIs("ada#4");
 
         assertThat(chain).isCompletedWithValue(12L);
         assertThat(links).map(CompletableFuture::join).containsExactly(5L, 0L, 12L);
@@ -126,21 +126,19 @@ class ChainTest {
 
     @ParameterizedTest
     @EnumSource(names = {"NO_ROOM", "SUPERSEDED", "DENIED", "CONFLICT"})
-    void afterAnUnrecordedRefusalOnlyTheWholeChainGoesOn(Status status) {
+    void afterAnUnrecordedRefusalTheWholeChainKeepsItsNumbers(Status status) {
         var refused = ada.chainAsync(this::round);
         Received node = sent("ada#1", "ada#2", "ada#3");
         node.answer(5);
         node.refuse(status);
         assertThat(failureOf(refused).status()).isEqualTo(status);
 
-        assertDidNotHappen(ada.barrier("step", 2).awaitAsync(), Status.CONFLICT);
-        assertDidNotHappen(ada.chainAsync(next -> next.counter("trees").addAndGetAsync(5)), Status.CONFLICT);
         ada.chainAsync(this::round);
-        sent("ada#2", "ada#3");
+        sent("ada#1", "ada#2", "ada#3");
     }
 
     @Test
-    void aRepeatAfterADeadlineKeepsTheEarlierResultsAndIgnoresLateReplies() {
+    void aRepeatAfterADeadlineIgnoresLateReplies() {
         var missed = ada.withDeadline(Duration.ofSeconds(1)).chainAsync(this::round);
         Received late = sent("ada#1", "ada#2", "ada#3");
         late.answer(5);
@@ -150,12 +148,13 @@ class ChainTest {
         assertUnknown(links.get(1), Status.NO_ANSWER);
 
         ada.chainAsync(this::round);
-        Received node = sent("ada#2", "ada#3");
+        Received node = sent("ada#1", "ada#2", "ada#3");
         late.answer(0);
+        node.answer(5);
         node.answer(0);
         node.answer(12);
         assertThat(links).map(CompletableFuture::join).containsExactly(5L, 0L, 12L);
-        assertNextCallIs("ada#3");
+        assertNextCallIs("ada#4");
     }
 
     @Test
@@ -168,7 +167,7 @@ class ChainTest {
         assertThat(links.get(0)).isCompletedWithValue(5L);
         assertThat(links.subList(1, 3)).allMatch(CompletableFuture::isCancelled);
         ada.chainAsync(this::round);
-        sent("ada#2", "ada#3");
+        sent("ada#1", "ada#2", "ada#3");
     }
 
     @Test
@@ -192,7 +191,10 @@ class ChainTest {
     @Test
     void onlyAChainWithAWaitHasNoDeadline() {
         var waiting = ada.chainAsync(this::round);
-        var brief = ada.chainAsync(next -> next.counter("trees").getAsync());
+        var brief = threeNodes()
+                .clientName("bob")
+                .build(cluster)
+                .chainAsync(next -> next.counter("trees").getAsync());
         cluster.run(30_000);
         assertUnknown(brief, Status.NO_ANSWER);
         assertThat(waiting).isNotDone();
@@ -209,10 +211,10 @@ class ChainTest {
     }
 
     @Test
-    void aWaitThatReachesItsLimitBreaksTheChainEvenIfAloneItWouldGiveNull() {
+    void aWaitThatReachesItsLimitBreaksTheChainEvenIfAloneItWouldGiveFalse() {
         Duration limit = Duration.ofMillis(50);
         var chain =
-                ada.withWaitLimit(limit).chainAsync(next -> next.queue("jobs").pollAsync(limit));
+                ada.withWaitLimit(limit).chainAsync(next -> next.latch("done").awaitAsync(limit));
         sent("ada#1").refuse(Status.WAIT_LIMIT);
         assertDidNotHappen(chain, Status.WAIT_LIMIT);
     }
@@ -262,7 +264,11 @@ class ChainTest {
                 next -> next.counter("trees").getAsync().join(),
                 next -> next.readAsync("counter", "trees", "add", 1),
                 next -> next.step("claim").counter("trees").getAsync(),
-                next -> next.queue("jobs").pollAsync(Duration.ofSeconds(1)),
+                next -> next.latch("done").awaitAsync(Duration.ofSeconds(1)),
+                next -> next.unrecorded().counter("trees").getAsync(),
+                next -> next.queue("jobs").takeAsync(),
+                next -> next.queue("jobs").pollAsync(),
+                next -> next.semaphore("gpus").releaseAsync(7),
                 next -> next.chainAsync(inner -> inner.counter("trees").getAsync()),
                 next -> next.checkpointAsync(new byte[1]),
                 next -> next.namespaces().dropAsync("night"),

@@ -14,7 +14,6 @@ import io.muster.protocol.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -48,20 +47,20 @@ class GeneratedIdTest {
     @Test
     void aLargeResultGetsAReceiptOnceTheFloorHasPassedIt() {
         trees.incrementAndGetAsync();
-        muster.queue("jobs").pollAsync();
+        muster.map("jobs").removeAsync("first");
         Received older = cluster.next();
         cluster.next().answer(new byte[20_000]);
         older.answer(1);
 
         CallView receipt = cluster.next().call().view();
         assertThat(receipt.name()).hasToString("jobs");
-        assertThat(receipt.isWithdrawal()).isTrue();
+        assertThat(receipt.method()).hasToString("$receipt");
         assertThat(receipt.floor()).isEqualTo(3);
     }
 
     @Test
     void aSmallerResultGetsItsReceiptWhenTheClientCloses() {
-        muster.queue("jobs").pollAsync();
+        muster.map("jobs").removeAsync("first");
         cluster.next().answer(new byte[1000]);
         trees.incrementAndGetAsync();
         cluster.next().answer(1);
@@ -167,37 +166,6 @@ class GeneratedIdTest {
         assertDidNotHappen(muster.counter("").getAsync(), Status.BAD_ARGUMENT);
         trees.incrementAndGetAsync();
         assertThat(cluster.next().call().identity()).isEqualTo("id1#1");
-    }
-
-    @Test
-    void awaitingAgainAfterADeadlineResumesTheSameArrival() {
-        var first =
-                muster.withDeadline(Duration.ofSeconds(1)).barrier("step", 3).awaitAsync();
-        Received arrival = cluster.next();
-        cluster.run(1000);
-        assertUnknown(first, Status.NO_ANSWER);
-        trees.incrementAndGetAsync();
-        assertThat(cluster.next().call().view().floor()).isEqualTo(1);
-
-        var second = muster.barrier("step", 3).awaitAsync();
-        cluster.assertNothingSent();
-        arrival.answer(7);
-        assertThat(second).isCompletedWithValue(7L);
-    }
-
-    @Test
-    void aReleaseThatCameAfterCancellingIsKeptForTheNextAwait() {
-        Barrier step = muster.barrier("step", 3);
-        var first = step.awaitAsync();
-        Received arrival = cluster.next();
-        assertThat(first.cancel(true)).isTrue();
-        arrival.answer(7);
-
-        var second = step.awaitAsync();
-        cluster.next().answer(Map.of("round", 8));
-        assertThat(second).isCompletedWithValue(7L);
-        step.awaitAsync();
-        assertThat(cluster.next().call().identity()).isEqualTo("id1#2");
     }
 
     @Test

@@ -423,15 +423,4 @@ class HomeNodeTest {
                 .isInstanceOf(OutcomeUnknownException.class)
                 .hasMessageContaining("unknown token");
     }
-
-    @Test
-    void aClientThatOnlyReceivesIsStillHeardEverySecond() {
-        IntStream.range(0, 101).forEach(take -> muster.queue("jobs").takeAsync());
-        Connection home = cluster.next().connection();
-        for (int item = 0; item < 100; item++) {
-            cluster.run(100);
-            cluster.next().answer(item);
-        }
-        assertThat(home.pings).isEqualTo(10);
-    }
 }

@@ -1,6 +1,5 @@
 package io.muster.client;
 
-import static io.muster.client.ScriptedCluster.assertDidNotHappen;
 import static io.muster.client.ScriptedCluster.assertUnknown;
 import static io.muster.client.ScriptedCluster.failureOf;
 import static io.muster.client.ScriptedCluster.threeNodes;
@@ -133,7 +132,7 @@ class LentArraysTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aNamedClientRepeatsTheValuesThatItFirstGave(boolean answeredUnknown) {
+    void aNamedClientKnowsARepeatByTheValuesThatItFirstGave(boolean answeredUnknown) {
         Muster named = threeNodes().clientName("w").build(cluster).withDeadline(Duration.ofSeconds(1));
         var merge = named.withLentArrays().map("m").mergeAsync("k", lent);
         Received first = cluster.next();
@@ -144,9 +143,10 @@ class LentArraysTest {
         assertUnknown(merge, Status.NO_ANSWER);
 
         lent[0]++;
-        assertDidNotHappen(named.withLentArrays().map("m").mergeAsync("k", lent), Status.CONFLICT);
         named.map("m").mergeAsync("k", original);
-        assertThat(vectorOf(cluster.next())).isEqualTo(original);
+        Received repeat = cluster.next();
+        assertThat(repeat.call().view().turn()).isEqualTo(1);
+        assertThat(vectorOf(repeat)).isEqualTo(original);
     }
 
     @Test

@@ -8,9 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.client.ScriptedCluster.Received;
-import io.muster.protocol.Position;
-import io.muster.protocol.PriorSteps;
+import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
+import io.muster.protocol.TurnCalls;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,15 +30,19 @@ class NamedClientTest {
     }
 
     @Test
-    void callsAndReadsAreNumberedInProgramOrder() {
-        trees.incrementAndGetAsync();
+    void onlyCallsThatHaveNoOtherIdentityAreNumbered() {
         ada.readAsync("counter", "trees", "get");
         ada.step("claim").counter("trees").incrementAndGetAsync();
         ada.withSequence(40).callAsync("counter", "trees", "add", 1);
         ada.namespaces().dropAsync("old");
+        ada.semaphore("gpus").releaseAsync(7);
+        List<Received> sent = cluster.takeAll();
+        assertThat(sent)
+                .map(each -> each.call().identity())
+                .containsExactly("unrecorded", "ada/claim", "ada#40", "id1#1", "id1#2");
+        sent.get(1).answer(1);
         trees.getAsync();
-        assertThat(IntStream.range(0, 6).mapToObj(i -> cluster.next().call().identity()))
-                .containsExactly("ada#1", "unrecorded", "ada/claim", "ada#40", "id1#1", "ada#2");
+        assertThat(cluster.next().call().identity()).isEqualTo("ada#1");
     }
 
     @Test
@@ -48,19 +53,15 @@ class NamedClientTest {
         assertDidNotHappen(retried, Status.TOO_LARGE);
 
         trees.addAndGetAsync(5);
-        assertThat(cluster.next().call().identity()).isEqualTo("ada#1");
+        assertThat(cluster.next().call().identity()).isEqualTo("ada#2");
     }
 
     @Test
-    void afterAMissedDeadlineOnlyTheSameCallGoesOn() {
+    void afterAMissedDeadlineTheSameCallKeepsItsNumber() {
         var missed = trees.addAndGetAsync(5);
         cluster.next();
         cluster.run(30_000);
         assertUnknown(missed, Status.NO_ANSWER);
-
-        var different = trees.addAndGetAsync(6);
-        assertDidNotHappen(different, Status.CONFLICT);
-        assertThat(failureOf(different)).hasMessageContainingAll("client ada", "counter trees add");
 
         trees.addAndGetAsync(5);
         Received repeat = cluster.next();
@@ -98,80 +99,39 @@ class NamedClientTest {
     }
 
     @Test
-    void aGapAmongCallsMadeTogetherIsFilledByItsUserCall() {
-        trees.addAndGetAsync(1);
-        trees.addAndGetAsync(2);
-        cluster.next().refuse(Status.NO_ROOM);
-        cluster.next().answer(2);
-        trees.addAndGetAsync(1);
-        trees.addAndGetAsync(3);
-        assertThat(cluster.next().call().identity()).isEqualTo("ada#1");
-        assertThat(cluster.next().call().identity()).isEqualTo("ada#3");
-    }
-
-    @Test
-    void theFloorRisesOnlyOnceTheCheckpointIsAcknowledged() {
-        trees.incrementAndGetAsync();
-        cluster.next().answer(1);
-        ada.checkpointAsync(STATE);
-        Received save = cluster.next();
-        assertThat(save.call().identity()).isEqualTo("ada#2");
-        assertThat(save.call().view().name()).hasToString("$checkpoint/ada");
-        assertThat(save.call().arguments()).containsExactly(Position.LIMIT + 3, STATE);
-
-        trees.getAsync();
-        cluster.assertNothingSent();
-        save.answer(null);
-        assertThat(cluster.next().call().view().floor()).isEqualTo(3);
-    }
-
-    @Test
-    void aCheckpointThatWentUnansweredIsRepeatedUnchanged() {
-        ada.checkpointAsync(STATE);
-        cluster.next().refuse(Status.NO_ROOM);
-        ada.checkpointAsync(STATE);
-        SeenCall again = cluster.next().call();
-        assertThat(again.identity()).isEqualTo("ada#1");
-        assertThat(again.arguments()).containsExactly(Position.LIMIT + 2, STATE);
-    }
-
-    @Test
     void aRerunThatResumesIsInStepWithTheFirstRun() {
         var nothing = ada.resumeAsync();
         cluster.next().answer(null);
         assertThat(nothing.join()).isEmpty();
         trees.incrementAndGetAsync();
         cluster.next().answer(1);
+        ada.step("one").counter("trees").incrementAndGetAsync();
+        cluster.next().answer(2);
         ada.checkpointAsync(STATE);
         Received save = cluster.next();
-        save.answer(null);
+        save.answer(true);
         trees.incrementAndGetAsync();
-        String firstRun = cluster.next().call().identity();
+        SeenCall firstRun = cluster.next().call();
 
         Muster rerun = run();
         var state = rerun.resumeAsync();
         cluster.next().answer(save.call().arguments());
         rerun.counter("trees").incrementAndGetAsync();
         assertThat(state.join()).hasValue(STATE);
-        assertThat(cluster.next().call().identity()).isEqualTo(firstRun).isEqualTo("ada#3");
+        assertThat(List.of(firstRun, cluster.next().call())).allSatisfy(call -> {
+            assertThat(call.identity()).isEqualTo("ada#2");
+            assertThat(call.view().context()).isEqualTo(TurnCalls.keyOfStep("one"));
+        });
     }
 
     @Test
-    void aRunThatWasOvertakenCanResume() {
+    void aCheckpointThatIsTooLargeFailsByItself() {
         trees.incrementAndGetAsync();
-        cluster.next().refuse(Status.SUPERSEDED);
-        ada.resumeAsync();
-        cluster.next().answer(List.of(Position.LIMIT + 9, STATE));
+        var large = ada.checkpointAsync(new byte[Limits.MAX_PAYLOAD_BYTES]);
         trees.getAsync();
-        assertThat(cluster.next().call().identity()).isEqualTo("ada#9");
-    }
-
-    @Test
-    void aCheckpointCannotSkipAnUnfinishedCall() {
-        trees.incrementAndGetAsync();
-        assertThatThrownBy(ada.checkpointAsync(STATE)::join).hasMessageContaining("earlier calls have finished");
-        cluster.next().refuse(Status.EXPIRED);
-        assertDidNotHappen(ada.checkpointAsync(STATE), Status.CONFLICT);
+        cluster.next().answer(1);
+        assertDidNotHappen(large, Status.TOO_LARGE);
+        assertThat(cluster.next().call().identity()).isEqualTo("ada#2");
     }
 
     @Test
@@ -183,47 +143,44 @@ class NamedClientTest {
     }
 
     @Test
-    void aSmallerCheckpointTakesThePlaceOfOneThatFoundNoRoom() {
-        ada.checkpointAsync(new byte[1000]);
+    void aRerunThatDivergesIsToldWhereAndWhatToWrite() {
+        var read = ada.value("settings").getAsync();
+        cluster.next().refuse(Status.DIVERGED);
+        assertThat(failureOf(read))
+                .hasMessageContainingAll("call 1 of client 'ada'", "value settings get", "unrecorded()");
+    }
+
+    @Test
+    void aLongQueueFailsInOrderWithTheCallAtItsFront() {
+        List<Integer> failed = new ArrayList<>();
+        List<Integer> all = IntStream.range(0, 20_000).boxed().toList();
+        all.forEach(i -> trees.addAndGetAsync(i).whenComplete((sum, failure) -> failed.add(i)));
         cluster.next().refuse(Status.NO_ROOM);
-        ada.checkpointAsync(STATE);
-        trees.incrementAndGetAsync();
-        Received save = cluster.next();
-        assertThat(save.call().identity()).isEqualTo("ada#1");
-        assertThat(save.call().arguments()).containsExactly(Position.LIMIT + 2, STATE);
+        assertThat(failed).isEqualTo(all);
         cluster.assertNothingSent();
-        save.answer(null);
-        assertThat(cluster.next().call().identity()).isEqualTo("ada#2");
     }
 
     @Test
-    void aReadAfterAStepIsANewOneWhateverTheOrderOfTheSteps() {
-        assertThat(positionAfter("a", "b")).isEqualTo(positionAfter("b", "a", "b"));
-        assertThat(List.of(positionAfter(), positionAfter("a"), positionAfter("a", "b")))
-                .extracting(position -> position.steps().sum())
-                .doesNotHaveDuplicates();
+    void aQueuedCallThatIsCancelledFailsOnlyThoseBehindIt() {
+        var first = trees.addAndGetAsync(1);
+        var second = trees.addAndGetAsync(2);
+        var third = trees.addAndGetAsync(3);
+        second.cancel(false);
+        assertUnknown(third, Status.NO_ANSWER);
+        cluster.next().answer(1);
+        assertThat(first).isCompletedWithValue(1L);
+        cluster.assertNothingSent();
     }
 
     @Test
-    void aWaitingStepOfAnotherThreadLeavesAReadInItsPlace() {
-        try (OwnThread other = new OwnThread()) {
-            OwnThread.on(other, ada.step("ready").latch("go")::awaitAsync);
-        }
-        cluster.next().answer(true);
-
-        trees.getAsync();
-        assertThat(cluster.next().call().view().position())
-                .isEqualTo(new Position(1, 1, 0, 1, positionAfter().anchor(), new PriorSteps(1, 0, false, 0, 0)));
-    }
-
-    private static Position positionAfter(String... steps) {
-        ScriptedCluster nodes = new ScriptedCluster();
-        Muster run = threeNodes().clientName("ada").build(nodes);
-        for (String step : steps) {
-            run.step(step).counter("trees").incrementAndGetAsync();
-            nodes.next().answer(1);
-        }
-        run.counter("trees").getAsync();
-        return nodes.next().call().view().position();
+    void queuedCallsCountAgainstTheClientsBound() {
+        SharedValue value = threeNodes()
+                .clientName("bob")
+                .maxQueuedBytes(1000)
+                .build(cluster)
+                .value("v");
+        value.setAsync(1);
+        assertThat(value.setAsync(new byte[5000])).isNotDone();
+        assertThat(failureOf(value.setAsync(1))).hasMessageContaining("cannot wait for room");
     }
 }

@@ -7,17 +7,16 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.ScriptedCluster.Received;
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
-import io.muster.protocol.Position;
-import io.muster.protocol.PriorSteps;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +29,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs the traces that the Python client runs too. The file explains its own form. */
 class PublishedTracesTest {
-    private static final int DIGEST_BYTES = 32;
     private static final byte[] STATE = "state".getBytes(UTF_8);
 
     private final Map<String, CompletableFuture<?>> requests = new HashMap<>();
@@ -60,7 +58,22 @@ class PublishedTracesTest {
         switch (words.get(0)) {
             case "client" -> {
                 cluster = new ScriptedCluster();
+                cluster.grantsFirstTurns = false;
                 muster = (words.size() > 1 ? threeNodes().clientName(words.get(1)) : threeNodes()).build(cluster);
+            }
+            case "begun" -> {
+                Received begin = cluster.next();
+                assertThat(describe(begin.call())).as(line).matches("logged \\$turns \\S+ begin");
+                begin.answer(value(words.get(1)));
+            }
+            case "limit" ->
+                assertThat(limitOf(sent.get(words.get(1)).call().view()))
+                        .as(line)
+                        .isEqualTo(String.join(" ", rest));
+            case "part" -> {
+                Received chain = sent.get(words.get(1));
+                byte[] result = result(Status.valueOf(rest.get(1)), rest.get(rest.size() - 1));
+                chain.connection().deliver(NodeFrames.part(chain.call(), Integer.parseInt(rest.get(0)), result));
             }
             case "cancel" -> requests.get(words.get(1)).cancel(true);
             case "break" ->
@@ -98,39 +111,42 @@ class PublishedTracesTest {
         if (verb.equals("step")) {
             return request(client.step(words.get(0)), "call", words.subList(1, words.size()));
         }
+        if (verb.equals("unrecorded")) {
+            return request(client.unrecorded(), "call", words);
+        }
         Object[] arguments =
                 words.stream().skip(3).map(PublishedTracesTest::value).toArray();
         return switch (verb) {
             case "checkpoint" -> client.checkpointAsync(STATE);
             case "resume" -> client.resumeAsync();
-            case "chain" ->
-                client.chainAsync(next -> {
-                    List<CompletableFuture<?>> links = Stream.of(
-                                    String.join(" ", words).split(" ; "))
-                            .<CompletableFuture<?>>map(link -> request(next, "call", List.of(link.split(" "))))
-                            .toList();
-                    return links.get(links.size() - 1);
-                });
+            case "chain" -> client.chainAsync(next -> chain(next, String.join(" ", words)));
             case "wait" -> client.awaitAsync(words.get(0), words.get(1), words.get(2), arguments);
             default -> client.callAsync(words.get(0), words.get(1), words.get(2), arguments);
         };
     }
 
-    private static void reply(Received call, Status status, String word) {
-        String[] parts = word.split("@", 2);
-        if (parts.length == 2) {
-            ByteWriter result = new ByteWriter().raw(Values.result(value(parts[0])));
-            Values.write(result, value(parts[1]));
-            call.connection().deliver(NodeFrames.reply(call.call(), 0, result.toArray()));
-        } else if (status == Status.OK) {
-            call.answer(word.equals("null") ? null : value(word));
-        } else if (word.equals("old")) {
-            ByteWriter result = new ByteWriter().raw(status.result(word)).u8(Status.OLD_MARK);
-            call.connection().deliver(NodeFrames.reply(call.call(), 0, result.toArray()));
-        } else {
-            long time = word.equals("timeless") ? CallHeader.NO_TIME : 0;
-            call.connection().deliver(NodeFrames.reply(call.call(), time, status.result(word)));
+    private static CompletableFuture<?> chain(Muster next, String text) {
+        List<CompletableFuture<?>> links = new ArrayList<>();
+        for (String stage : text.split(" ; ", -1)) {
+            Runnable calls = () -> Stream.of(stage.split(" & "))
+                    .forEach(link -> links.add(request(next, "call", List.of(link.split(" ")))));
+            if (stage.contains(" & ")) {
+                next.sideBySide(calls);
+            } else {
+                calls.run();
+            }
         }
+        return links.get(links.size() - 1);
+    }
+
+    private static void reply(Received call, Status status, String word) {
+        long time =
+                word.equals("timeless") ? CallHeader.NO_TIME : call.connection().clusterTime();
+        call.connection().deliver(NodeFrames.reply(call.call(), time, result(status, word)));
+    }
+
+    private static byte[] result(Status status, String word) {
+        return status == Status.OK ? Values.result(word.equals("null") ? null : value(word)) : status.result(word);
     }
 
     private static Object value(String word) {
@@ -140,30 +156,34 @@ class PublishedTracesTest {
         String[] parts = word.split("=", 2);
         return switch (parts[0]) {
             case "true", "false" -> Boolean.valueOf(word);
-            case "round" -> Map.of("round", value(parts[1]));
-            case "saved" -> Arrays.asList(value(parts[1]), STATE);
+            case "turn" ->
+                Stream.of(parts[1].split("/")).mapToLong(Long::parseLong).toArray();
+            case "saved" -> Arrays.asList(value(parts[1]), 1, new byte[0], STATE);
             default -> word.matches("[0-9]+") ? Long.valueOf(word) : word;
         };
     }
 
     private static String describe(SeenCall call) {
         CallView view = call.view();
-        String identity =
-                view.kind() == CallHeader.POSITIONAL ? view.client() + describe(view.position()) : call.identity();
-        return Stream.concat(
-                        Stream.of(
-                                identity + placeOf(view) + (view.isRetry() ? "*" : ""),
-                                view.type(),
-                                view.name(),
-                                view.method()),
-                        call.arguments().stream())
+        String identity = identityOf(call) + (view.isBesideNext() ? "+" : "") + (view.isRetry() ? "*" : "");
+        return Stream.concat(Stream.of(identity, view.type(), view.name(), view.method()), call.arguments().stream())
                 .map(PublishedTracesTest::show)
-                .collect(joining(" "))
-                .replaceFirst("(reacquire \\S+) [0-9]+", "$1 ATTEMPT");
+                .collect(joining(" "));
     }
 
-    private static String placeOf(CallView step) {
-        return step.place() == 0 ? "" : "@%04x".formatted(step.place() & 0xFFFF);
+    private static String identityOf(SeenCall call) {
+        CallView view = call.view();
+        if (view.kind() != CallHeader.NUMBERED) {
+            return view.kind() == CallHeader.UNRECORDED && !view.isRead() ? "logged" : call.identity();
+        }
+        String context = view.context() == 0 ? "" : " %04x".formatted(view.context() & 0xFFFF);
+        return "%s[%d %d %d%s]".formatted(view.client(), view.floor(), view.sequence(), view.turn(), context);
+    }
+
+    private static String limitOf(CallView view) {
+        long limit = view.waitLimitMillis();
+        return (limit == CallHeader.NO_WAIT_LIMIT ? "none" : Long.toString(limit))
+                + (view.extendsLimit() ? " extend" : "");
     }
 
     private static String show(Object part) {
@@ -171,24 +191,18 @@ class PublishedTracesTest {
             return list.stream().map(PublishedTracesTest::show).collect(joining(" ", "[", "]"));
         }
         if (part instanceof byte[] bytes) {
-            return bytes.length == DIGEST_BYTES ? "DIGEST" : new String(bytes, UTF_8);
+            return switch (bytes.length) {
+                case LeaseCalls.KEY_BYTES -> "KEY";
+                case 0, Long.BYTES -> bytes.length / Long.BYTES + "keys";
+                default -> new String(bytes, UTF_8);
+            };
         }
-        return part.toString();
-    }
-
-    private static String describe(Position at) {
-        String read = at.isChange() ? "" : " %d %04x".formatted(at.repeat(), at.anchor() & 0xFFFF);
-        PriorSteps steps = at.steps();
-        if (!steps.isEmpty()) {
-            read += " after %d %d%s".formatted(steps.begun(), steps.own(), steps.isCallerShared() ? " shared" : "");
-            read += steps.repeat() == 0 ? "" : " %d %04x".formatted(steps.repeat(), steps.sum() & 0xFFFF);
-        }
-        return "[%d %d %d%s]".formatted(at.floor(), at.sequence(), at.count(), read);
+        return String.valueOf(part);
     }
 
     private static String outcomeOf(CompletableFuture<?> request) {
         if (!request.isCompletedExceptionally()) {
-            return request.isDone() ? String.valueOf(request.join()) : "pending";
+            return request.isDone() ? show(request.join()) : "pending";
         }
         if (request.handle((value, thrown) -> thrown instanceof IllegalStateException)
                 .join()) {
@@ -198,6 +212,10 @@ class PublishedTracesTest {
         if (failure instanceof ChainBrokenException broken) {
             return "broken " + broken.callsDone() + " " + failure.status();
         }
-        return (failure instanceof OutcomeUnknownException ? "unknown " : "refused ") + failure.status();
+        if (failure instanceof OutcomeUnknownException unknown) {
+            return "unknown " + failure.status()
+                    + unknown.items().stream().map(item -> " " + show(item)).collect(joining());
+        }
+        return "refused " + failure.status();
     }
 }

@@ -1,13 +1,16 @@
 package io.muster.client;
 
+import static io.muster.client.ScriptedCluster.failureOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.engine.Environment;
 import io.muster.client.engine.Link;
 import io.muster.client.engine.Suspects;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
+import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
 import io.muster.protocol.eras.EraQuestion;
 import java.util.ArrayDeque;
@@ -47,6 +50,9 @@ final class ScriptedCluster implements Environment {
     boolean mayBlock;
     boolean hasRoom = true;
     boolean lineMoves;
+
+    /** Whether the nodes tell every named client by themselves that it is its name's first run. */
+    boolean grantsFirstTurns = true;
 
     private final Queue<Received> received = new ArrayDeque<>();
     private final Queue<Event> events =
@@ -111,7 +117,7 @@ final class ScriptedCluster implements Environment {
                     }
                 }
                 case Frames.CHAIN -> SeenCall.readChain(in).forEach(call -> received.add(new Received(this, call)));
-                default -> received.add(new Received(this, SeenCall.read(in)));
+                default -> receive(new Received(this, SeenCall.read(in)));
             }
             return !congested;
         }
@@ -119,6 +125,17 @@ final class ScriptedCluster implements Environment {
         @Override
         public void close() {
             closed = true;
+        }
+
+        private void receive(Received next) {
+            CallView call = next.call().view();
+            if (grantsFirstTurns
+                    && TurnCalls.include(call)
+                    && call.method().toString().equals(TurnCalls.BEGIN)) {
+                answerLater(NodeFrames.reply(next.call(), clusterTime(), Values.result(1)));
+            } else {
+                received.add(next);
+            }
         }
 
         void deliver(byte[] bytes) {

@@ -45,8 +45,7 @@ record SeenCall(long requestId, CallView view, List<Object> arguments, boolean b
         return switch (view.kind()) {
             case CallHeader.GENERATED ->
                 "id" + LittleEndian.getLong(view.bytes(), view.client().offset()) + "#" + view.sequence();
-            case CallHeader.NAMED -> view.client() + "#" + view.sequence();
-            case CallHeader.POSITIONAL -> view.client() + "#" + view.sequence();
+            case CallHeader.NAMED, CallHeader.NUMBERED -> view.client() + "#" + view.sequence();
             case CallHeader.STEP -> view.client() + "/" + view.step();
             default -> "unrecorded";
         };

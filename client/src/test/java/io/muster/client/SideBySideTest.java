@@ -48,35 +48,6 @@ class SideBySideTest {
     }
 
     @Test
-    void equalChainsThatACheckpointGaveUpEachGoOnFromTheirOwnResults() {
-        Runnable addTwo = () -> ada.chainAsync(next -> {
-            adds.clear();
-            next.sideBySide(() -> Stream.of("a", "b")
-                    .forEach(name -> adds.add(next.counter(name).addAndGetAsync(1))));
-            return adds.get(1);
-        });
-        addTwo.run();
-        addTwo.run();
-        List<Received> sent = cluster.takeAll();
-        for (int chain = 0; chain < 2; chain++) {
-            node = sent.get(2 * chain);
-            answer(0, chain + 1);
-            refuse(1, Status.NO_ROOM);
-        }
-        ada.checkpointAsync(new byte[1]);
-        cluster.next().answer(List.of(2, 1 << 20, 0));
-        cluster.next().answer(List.of(2, 1 << 20, 0));
-        cluster.next().answer(true);
-
-        for (long count = 1; count <= 2; count++) {
-            addTwo.run();
-            assertSent("b");
-            node.answer(count);
-            assertThat(adds.get(0)).isCompletedWithValue(count);
-        }
-    }
-
-    @Test
     void answersComeInAnyOrderAndEachCallGetsItsOwn() {
         var chain = addThreeThenWait();
         assertSent("a+", "b+", "c", "step");
@@ -135,7 +106,7 @@ class SideBySideTest {
         assertThatThrownBy(chain::join).hasCauseInstanceOf(OutcomeUnknownException.class);
 
         addThreeThenWait();
-        assertSent("a+", "b", "step");
+        assertSent("a+", "b+", "c", "step");
     }
 
     @Test

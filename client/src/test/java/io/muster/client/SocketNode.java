@@ -2,7 +2,6 @@ package io.muster.client;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Frames;
-import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -11,7 +10,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -94,16 +92,9 @@ public final class SocketNode implements AutoCloseable {
     }
 
     private void answer(Socket socket, SeenCall call) throws IOException {
-        if (call.view().isWithdrawal()) {
-            write(socket, NodeFrames.reply(call, 0, Status.WITHDRAWN.result("")));
-            return;
-        }
-        if (call.view().method().toString().equals("status")) {
-            write(socket, NodeFrames.reply(call, 0, Values.result(Map.of("round", Long.MAX_VALUE))));
-            return;
-        }
+        List<Object> arguments = call.arguments();
         byte[] reply = NodeFrames.reply(
-                call, 0, Values.result(call.arguments().get(call.arguments().size() - 1)));
+                call, 0, Values.result(arguments.isEmpty() ? null : arguments.get(arguments.size() - 1)));
         if (call.view().name().toString().equals("held")) {
             held.add(() -> write(socket, reply));
         } else {

@@ -102,7 +102,7 @@ class SocketTest {
     }
 
     @Test
-    void anInterruptedAwaitIsResumed() throws Exception {
+    void anInterruptedAwaitIsGivenUp() throws Exception {
         Barrier barrier = muster.barrier("held", 3);
         Thread.currentThread().interrupt();
         assertThatThrownBy(barrier::await)
@@ -111,17 +111,17 @@ class SocketTest {
         assertThat(Thread.interrupted()).isTrue();
 
         node.held.take().run();
-        assertThat(barrier.await()).isEqualTo(3);
+        assertThatThrownBy(barrier::await).hasMessageContaining("was given up");
         assertThat(node.held).isEmpty();
     }
 
     @Test
-    void anAwaitThatTimedOutAsAFutureIsResumed() throws Exception {
+    void anAwaitThatTimedOutAsAFutureIsGivenUp() throws Exception {
         Barrier barrier = muster.barrier("held", 3);
         assertThatThrownBy(barrier.awaitAsync().orTimeout(1, TimeUnit.MILLISECONDS)::join)
                 .hasMessageContaining("Timeout");
         node.held.take().run();
-        assertThat(barrier.await()).isEqualTo(3);
+        assertThatThrownBy(barrier::await).hasMessageContaining("was given up");
     }
 
     @Test

@@ -11,6 +11,8 @@ import io.muster.client.net.SocketEnvironment;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -159,26 +161,22 @@ class TasksTest {
     }
 
     @Test
-    void onlyTheChangesOfATaskAndItsCallbacksLeaveProgramOrder() {
-        ada.tasks("t", 3)
-                .runAsync(task -> ada.counter("task")
-                        .addAndGetAsync(1)
-                        .thenCompose(sum -> ada.counter("callback").addAndGetAsync(1)));
+    void duringALoopANamedClientsReadsAreUnrecordedAndItsChangesNeedKeys() {
+        ada.tasks("t", 3).runAsync(task -> new CompletableFuture<>());
         cluster.next().answer(new long[] {2});
-        Received own = cluster.next();
-        ada.counter("other")
-                .addAndGetAsync(1)
-                .thenRun(() -> ada.counter("other").addAndGetAsync(1));
-        Received other = cluster.next();
-        own.answer(1);
-        Received ownCallback = cluster.next();
-        other.answer(1);
 
-        assertThat(List.of(own, ownCallback, other, cluster.next()))
-                .map(each -> each.call().view().kind() == CallHeader.GENERATED)
-                .containsExactly(true, true, false, false);
         ada.value("weights").getAsync();
-        assertThat(cluster.next().call().identity()).isEqualTo("unrecorded");
+        ada.callAsync("tally", "votes", "total");
+        ada.value("weights").awaitAsync();
+        ada.step("log-2").counter("log").incrementAndGetAsync();
+        assertThatThrownBy(ada.counter("log").incrementAndGetAsync()::join)
+                .hasMessageContainingAll("counter log add", "write through the task", "step key");
+        assertThatThrownBy(ada.chainAsync(next -> next.counter("log").getAsync())::join)
+                .hasMessageContaining("cannot make a chain");
+        assertThatThrownBy(ada.resumeAsync()::join).hasMessageContaining("loop over tasks");
+        assertThat(sent(4))
+                .map(each -> each.call().identity())
+                .containsExactly("unrecorded", "unrecorded", "id1#2", "ada/log-2");
     }
 
     @Test
@@ -268,17 +266,27 @@ class TasksTest {
     }
 
     @Test
-    void aNamedClientsCallsForATaskAreNotReplayedNorItsReadsAfterTheLoopTakenForThoseBefore() {
-        ada.counter("sum").getAsync();
-        Received before = cluster.next();
-        before.answer(0);
-        CompletableFuture<Void> run = run(task -> ada.value("weights").getAsync());
-        assertThat(cluster.next().call().identity()).isEqualTo("unrecorded");
-        run.thenRun(() -> ada.counter("sum").getAsync());
-        sent(1).get(0).answer(null);
+    void theCallAfterALoopTellsHowItEndedButNotWhichStepsItMade() {
+        run(task -> ada.step("log-2").counter("log").incrementAndGetAsync());
+        List<Received> stepAndFinish = sent(2);
+        stepAndFinish.get(0).answer(1);
+        stepAndFinish.get(1).answer(null);
+        assertThat(contextOfNextCall()).isEqualTo(TurnCalls.keyOfFinishedTasks("t"));
 
-        var after = cluster.next().call().view().position();
-        assertThat(after.repeat()).isEqualTo(1);
-        assertThat(after.anchor()).isNotEqualTo(before.call().view().position().anchor());
+        run(Task::leave);
+        sent(1).get(0).answer(new long[0]);
+        assertThat(contextOfNextCall()).isZero();
+
+        ada.tasks("t", 3).runAsync(CompletableFuture::completedFuture);
+        cluster.next().refuse(Status.ABORTED);
+        assertThat(contextOfNextCall()).isEqualTo(TurnCalls.keyOfAbortedTasks("t"));
+    }
+
+    private long contextOfNextCall() {
+        ada.counter("sum").getAsync();
+        Received read = sent(1).get(0);
+        read.answer(0);
+        assertThat(read.call().view().kind()).isEqualTo(CallHeader.NUMBERED);
+        return read.call().view().context();
     }
 }

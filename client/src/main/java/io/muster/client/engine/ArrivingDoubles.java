@@ -65,7 +65,7 @@ final class ArrivingDoubles {
     }
 
     Result result() {
-        return new Result(Status.OK, values, "", null, filledBytes, false);
+        return Result.of(values, filledBytes);
     }
 
     private int missingBytes() {

@@ -1,40 +1,54 @@
 package io.muster.client.engine;
 
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a view of a client changes about its calls. A sequence of 0 leaves the numbering to the client. */
 public record CallOptions(
-        @Nullable Duration deadline, @Nullable Duration waitLimit, byte @Nullable [] step, long sequence) {
-    public static final CallOptions DEFAULTS = new CallOptions(null, null, null, 0);
+        @Nullable Duration deadline,
+        @Nullable Duration waitLimit,
+        @Nullable String step,
+        long sequence,
+        boolean recordsReads) {
+    public static final CallOptions DEFAULTS = new CallOptions(null, null, null, 0, true);
 
     public CallOptions withDeadline(Duration deadline) {
-        return new CallOptions(checkDeadline(deadline), waitLimit, step, sequence);
+        return new CallOptions(checkDeadline(deadline), waitLimit, step, sequence, recordsReads);
     }
 
     /** As in java.util.concurrent, a limit below zero means not to wait at all. */
     public CallOptions withWaitLimit(Duration limit) {
-        return new CallOptions(deadline, limit.isNegative() ? Duration.ZERO : limit, step, sequence);
+        return new CallOptions(deadline, limit.isNegative() ? Duration.ZERO : limit, step, sequence, recordsReads);
     }
 
     public CallOptions withStep(String key) {
-        return new CallOptions(deadline, waitLimit, Operations.name("a step key", key), 0);
+        Operations.name("a step key", key);
+        return new CallOptions(deadline, waitLimit, key, 0, recordsReads);
     }
 
     public CallOptions withSequence(long sequence) {
         if (sequence < 1) {
             throw new IllegalArgumentException("sequence numbers start at 1, not " + sequence);
         }
-        return new CallOptions(deadline, waitLimit, null, sequence);
+        return new CallOptions(deadline, waitLimit, null, sequence, recordsReads);
     }
 
     public CallOptions withoutIdentity() {
-        return new CallOptions(deadline, waitLimit, null, 0);
+        return new CallOptions(deadline, waitLimit, null, 0, recordsReads);
+    }
+
+    public CallOptions withUnrecordedReads() {
+        return new CallOptions(deadline, waitLimit, step, sequence, false);
     }
 
     /** Whether the caller chose the call's identity. */
     boolean isExplicit() {
         return step != null || sequence != 0;
+    }
+
+    boolean hasIdentityOf(CallOptions other) {
+        return Objects.equals(step, other.step) && sequence == other.sequence;
     }
 
     static Duration checkDeadline(Duration deadline) {

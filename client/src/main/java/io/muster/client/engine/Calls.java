@@ -3,16 +3,16 @@ package io.muster.client.engine;
 import static io.muster.client.engine.Time.NEVER;
 
 import io.muster.client.engine.Call.Stage;
+import io.muster.protocol.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The calls that have no outcome yet, in the order in which they were made, and where each one's latest copy is. */
+/** The calls that have no answer yet, in the order in which they were made, and where each one's latest copy is. */
 final class Calls {
-    /** By this long after a wait's limit, its group has usually said so. */
-    private static final long LIMIT_GRACE = 200 * Time.MILLIS;
+    private static final Result UNANSWERED = new Result(Status.NO_ANSWER, null, "no answer came in time");
 
     private final CallTable byRequestId = new CallTable();
     private final Deque<Call> queued = new ArrayDeque<>(2);
@@ -23,11 +23,8 @@ final class Calls {
     private long lastRequestId;
     private long bytes;
 
-    /** No deadline or resend is due before this. One bound for all calls saves each a timer. */
+    /** No resend or expiry is due before this. One bound for all calls saves each a timer. */
     private long due = NEVER;
-
-    /** A deadline that the user did not choose is put off until then. */
-    private long patientUntil = Long.MIN_VALUE;
 
     int size() {
         return byRequestId.size();
@@ -39,14 +36,6 @@ final class Calls {
 
     long due() {
         return due;
-    }
-
-    void dueBy(long time) {
-        due = Math.min(due, time);
-    }
-
-    void bePatientUntil(long time) {
-        patientUntil = time;
     }
 
     @Nullable
@@ -62,66 +51,55 @@ final class Calls {
         return all;
     }
 
-    /** A repeated call gets a new request id, so that a reply to its earlier life is not taken for this one's. */
     void add(Call call) {
+        addAfter(call, 0, 0);
+    }
+
+    /** Sends its first copy after a pause. */
+    void addAfter(Call call, long pause, long now) {
         call.requestId = ++lastRequestId;
         byRequestId.add(call);
         bytes += call.weight();
-        enqueue(call);
+        sendAgainAfter(call, pause, now);
     }
 
-    void hold(Call call) {
-        // It is near the front, as calls mostly expire in order.
-        if (call.stage == Stage.QUEUED && !queuedBulk.remove(call)) {
-            queued.remove(call);
-        }
-        call.retry = call.mayHaveHappened();
-        call.stage = Stage.HELD;
-        call.shortcut = null;
-    }
-
-    /** Its request is overdue unless it is released by then. */
-    void holdUntil(Call call, long time) {
-        hold(call);
-        call.heldUntil = time;
-        dueBy(time);
-    }
-
-    void release(Call call) {
-        if (call.stage == Stage.HELD) {
-            call.heldUntil = NEVER;
-            enqueue(call);
-        }
-    }
-
+    /** No more copies are sent, and its listener hears nothing. Does nothing if the call is over. */
     void remove(Call call) {
-        hold(call);
-        call.stage = Stage.OVER;
-        byRequestId.remove(call);
-        bytes -= call.weight();
-        if (call.id != null) {
-            call.id.release(call.sequence);
+        if (call.stage != Stage.OVER) {
+            takeOut(call);
+            if (call.identity instanceof Identity.Generated generated && generated.id != null) {
+                generated.id.release(generated.sequence);
+            }
         }
     }
 
-    /** From now on its copies take it back. */
-    void withdraw(Call call) {
-        call.withdrawing = true;
-        sendAfresh(call);
+    void answer(Call call, Result result, long now) {
+        Result told = call.retry ? result.ofRetry() : result;
+        remove(call);
+        if (result.status() == Status.CONFLICT
+                && !call.wasRenumbered
+                && call.identity instanceof Identity.Generated used) {
+            used.id = null; // A clone of this process has used the number.
+            call.retry = false;
+            call.wasRenumbered = true;
+            add(call);
+        } else {
+            call.listener.answered(told, now);
+        }
     }
 
-    /** A new request id keeps the replies to earlier copies out of it. */
-    void sendAfresh(Call call) {
-        hold(call);
-        byRequestId.remove(call);
-        bytes -= call.weight();
-        add(call);
+    /** Sends a copy that has no time left, which ends the wait. Its new request id keeps earlier copies' replies out. */
+    void endWait(Call call, long now) {
+        if (call.stage != Stage.OVER) {
+            call.waitLimitAt = now;
+            takeOut(call);
+            add(call);
+        }
     }
 
-    /** It may be waiting under another limit than its request's. If so, a copy that has no time left will end it. */
-    void enforceLimit(Call call, long at) {
-        call.enforceLimitAt = at + LIMIT_GRACE;
-        dueBy(call.enforceLimitAt);
+    void expireAt(Call call, long time) {
+        call.expiresAt = time;
+        due = Math.min(due, time);
     }
 
     @Nullable
@@ -149,7 +127,7 @@ final class Calls {
             call.stage = Stage.BACKING_OFF;
             call.shortcut = null;
             call.resendAt = now + pause;
-            dueBy(call.resendAt);
+            due = Math.min(due, call.resendAt);
         }
     }
 
@@ -158,17 +136,15 @@ final class Calls {
         queued.clear();
         queuedBulk.clear();
         for (Call call = byRequestId.oldest(); call != null; call = call.newer) {
-            if (call.stage != Stage.HELD) {
-                call.retry = call.mayHaveHappened();
-                enqueue(call);
-            }
+            call.retry = call.mayHaveHappened();
+            enqueue(call);
         }
     }
 
-    /** The same for a shortcut. */
-    void sendAgainFrom(Channel shortcut) {
+    /** The same for the shortcut to one address. */
+    void sendAgainFrom(String address) {
         for (Call call = byRequestId.oldest(); call != null; call = call.newer) {
-            if (call.shortcut == shortcut) {
+            if (address.equals(call.shortcut)) {
                 call.retry = true;
                 enqueue(call);
             }
@@ -196,40 +172,34 @@ final class Calls {
         return false;
     }
 
-    /** Queues the calls whose pause is over, and returns the requests whose deadline has passed. */
-    List<Request<?>> review(long now) {
-        List<Request<?>> overdue = new ArrayList<>();
-        List<Call> pastLimit = new ArrayList<>(0);
+    /** Queues the calls whose pause is over, and answers those that have expired. */
+    void tick(long now) {
+        if (now < due) {
+            return;
+        }
         due = NEVER;
-        for (Call call = byRequestId.oldest(); call != null; call = call.newer) {
+        for (Call call : all()) {
             if (call.stage == Stage.BACKING_OFF) {
                 sendAgainAfter(call, Math.max(0, call.resendAt - now), now);
             }
-            if (now < call.enforceLimitAt) {
-                dueBy(call.enforceLimitAt);
-            } else {
-                pastLimit.add(call);
-            }
-            Request<?> request = call.request;
-            if (request != null) {
-                long deadline = request.options.deadline() == null
-                        ? Math.max(request.deadline, patientUntil)
-                        : request.deadline;
-                deadline = Math.min(deadline, call.heldUntil);
-                if (now >= deadline) {
-                    overdue.add(request);
-                } else {
-                    dueBy(deadline);
-                }
+            if (now < call.expiresAt) {
+                due = Math.min(due, call.expiresAt);
+            } else if (call.stage != Stage.OVER) {
+                answer(call, UNANSWERED, now);
             }
         }
-        for (Call call : pastLimit) {
-            call.enforceLimitAt = NEVER;
-            if (call.stage == Stage.SENT && now >= call.waitLimitAt) {
-                sendAfresh(call);
-            }
+    }
+
+    private void takeOut(Call call) {
+        // It is near the front, as calls are mostly given up in order.
+        if (call.stage == Stage.QUEUED && !queuedBulk.remove(call)) {
+            queued.remove(call);
         }
-        return overdue;
+        call.retry = call.mayHaveHappened();
+        call.stage = Stage.OVER;
+        call.shortcut = null;
+        byRequestId.remove(call);
+        bytes -= call.weight();
     }
 
     private void enqueue(Call call) {

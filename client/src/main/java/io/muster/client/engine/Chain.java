@@ -1,26 +1,34 @@
 package io.muster.client.engine;
 
-import io.muster.protocol.Frames;
-import io.muster.protocol.LittleEndian;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far a chain has got. The engine treats it as one call that has several positions, so it is sent, repeated and given
- * up as a whole, always without the operations that have succeeded.
+ * Several operations that are sent as one call, always without those that have succeeded. A stage is one of them, or a run
+ * of them side by side. Those are answered in any order, and their answers count once all have come, so that the chain
+ * then goes on or ends as it would after a single one.
  */
 final class Chain implements Payload {
-    /** More than a call's header takes, apart from the client's name. */
-    static final int HEADER_BYTES = 48;
-
     private final EncodedOperation[] operations;
-    final ChainProgress progress;
+    private final BitSet besideNext;
+    private final BitSet done = new BitSet();
+    private final BitSet recorded = new BitSet();
+    private final @Nullable Object[] values;
+    private int current;
+
+    /** The answers so far to the calls that are running side by side, in the order in which those were sent. */
+    private @Nullable Result @Nullable [] parts;
+
+    private int partsLeft;
 
     Chain(EncodedOperation[] operations, BitSet besideNext) {
         this.operations = operations;
-        progress = new ChainProgress(operations.length, besideNext);
+        this.besideNext = besideNext;
+        values = new Object[operations.length];
     }
 
     @Override
@@ -37,10 +45,6 @@ final class Chain implements Payload {
         return bytes;
     }
 
-    long bytesWithHeaders(int clientNameBytes) {
-        return bytes() + (long) length() * (HEADER_BYTES + clientNameBytes);
-    }
-
     @Override
     public EncodedOperation operation(int index) {
         return operations[index];
@@ -49,32 +53,32 @@ final class Chain implements Payload {
     /** The last, once all have succeeded. */
     @Override
     public EncodedOperation current() {
-        return operations[Math.min(progress.current(), operations.length - 1)];
+        return operations[Math.min(current, operations.length - 1)];
     }
 
     @Override
-    public List<EncodedOperation> remaining() {
-        return Arrays.asList(operations).subList(progress.current(), operations.length);
-    }
-
-    @Override
-    public boolean advance(@Nullable Object result) {
-        return progress.advance(result);
+    public boolean isBesideNext(int index) {
+        return besideNext.get(index);
     }
 
     @Override
     public int doneCount() {
-        return progress.doneCount();
+        return done.cardinality();
     }
 
     @Override
-    public boolean isDone(int index) {
-        return progress.isDone(index);
+    public int recordedCount() {
+        return recorded.cardinality();
     }
 
     @Override
-    public int begunCount() {
-        return Math.min(progress.lastBesideCurrent() + 1, operations.length);
+    public int stageStart() {
+        return besideNext.previousClearBit(current - 1) + 1;
+    }
+
+    @Override
+    public int stageEnd() {
+        return Math.min(besideNext.nextClearBit(current) + 1, operations.length);
     }
 
     @Override
@@ -82,28 +86,112 @@ final class Chain implements Payload {
         return "a chain at " + current();
     }
 
-    @Override
-    public OutgoingFrame frame(Call call, long namespace, ProgramOrder program, long now) {
-        progress.restart();
-        int capacity = 0;
-        for (EncodedOperation operation : operations) {
-            capacity += HEADER_BYTES + program.name().length + operation.copiedBytes();
+    boolean isDone(int index) {
+        return done.get(index);
+    }
+
+    /** Hands over the result of an operation that has succeeded. */
+    @Nullable
+    Object takeValue(int index) {
+        Object value = values[index];
+        values[index] = null;
+        return value;
+    }
+
+    /** The next operation that has yet to succeed. */
+    int nextAfter(int index) {
+        return done.nextClearBit(index + 1);
+    }
+
+    /** Whether the operation runs beside a later one that has yet to succeed. */
+    boolean runsBesideNext(int index) {
+        return nextAfter(index) <= besideNext.nextClearBit(index);
+    }
+
+    long remainingBytes() {
+        long bytes = 0;
+        for (int i = nextAfter(-1); i < operations.length; i = nextAfter(i)) {
+            bytes += operations[i].length;
         }
-        OutgoingFrame frame = OutgoingFrame.begin(Frames.CHAIN, call.requestId, capacity);
-        for (int i = progress.current(); i < length(); i = progress.nextAfter(i)) {
-            int link = frame.out.beginSection();
-            int start = frame.length();
-            call.writeHeader(frame.out, namespace, program, i, now);
-            operations[i].addTo(frame);
-            int flag = progress.runsBesideNext(i) ? Frames.BESIDE_NEXT : 0;
-            LittleEndian.putInt(frame.out.array(), link, (frame.length() - start) | flag);
+        return bytes;
+    }
+
+    /** The operations that have not succeeded are about to be sent. Returns the first. */
+    int restart() {
+        parts = null;
+        current = nextAfter(-1);
+        return current;
+    }
+
+    /** Takes the current operation's result, and says whether more follow. */
+    boolean advance(@Nullable Object value) {
+        succeed(current, value);
+        current = nextAfter(-1);
+        return current < operations.length;
+    }
+
+    /** Takes one answer. After a stage's last, returns the one that decides its course, whose operation is then current. */
+    @Nullable
+    Result onPart(int place, Result result) {
+        if (parts == null) {
+            partsLeft = 1;
+            for (int index = current; runsBesideNext(index); index = nextAfter(index)) {
+                partsLeft++;
+            }
+            parts = new Result[partsLeft];
         }
-        return frame.end();
+        if (place >= parts.length || parts[place] != null) {
+            throw new MalformedException("an answer is for no call of its chain");
+        }
+        parts[place] = result;
+        return --partsLeft > 0 ? null : conclude(parts);
+    }
+
+    private Result conclude(@Nullable Result[] answers) {
+        parts = null;
+        int deciding = 0;
+        for (int i = 1; i < answers.length; i++) {
+            if (gravity(answers[i]) > gravity(answers[deciding])) {
+                deciding = i;
+            }
+        }
+        for (int i = 0, index = current; i < answers.length; i++, index = nextAfter(index)) {
+            Result answer = Objects.requireNonNull(answers[i]);
+            if (i == deciding) {
+                current = index;
+            } else if (answer.isOk()) {
+                succeed(index, answer.value());
+            } else if (answer.status().isRecorded()) {
+                recorded.set(index);
+            }
+        }
+        return Objects.requireNonNull(answers[deciding]);
+    }
+
+    private void succeed(int index, @Nullable Object value) {
+        done.set(index);
+        recorded.set(index);
+        values[index] = value;
+    }
+
+    /** The less that an answer settles, the more it weighs. */
+    private static int gravity(@Nullable Result answer) {
+        Status status = Objects.requireNonNull(answer).status();
+        return switch (status) {
+            case OK -> 0;
+            case NOT_YOURS -> 2;
+            case DIVERGED -> 4;
+            case SUPERSEDED, EXPIRED -> 5;
+            case NOT_SENT -> 6;
+            default -> status.isRecorded() ? 1 : status.outcome() == Status.Outcome.SEND_AGAIN ? 7 : 3;
+        };
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Chain chain && Arrays.equals(operations, chain.operations);
+        return other instanceof Chain chain
+                && besideNext.equals(chain.besideNext)
+                && Arrays.equals(operations, chain.operations);
     }
 
     @Override

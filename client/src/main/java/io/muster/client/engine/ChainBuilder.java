@@ -15,22 +15,31 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects a chain's requests, on one thread, and makes of them the one request that the engine gets. */
 public final class ChainBuilder {
-    private final Engine engine;
+    private final Request.Owner owner;
+    private final int clientNameBytes;
     private final CallOptions options;
     private final List<Request<?>> links = new ArrayList<>(4);
     private final BitSet besideNext = new BitSet();
     private boolean sideBySide;
     private boolean ended;
 
-    public ChainBuilder(Engine engine, CallOptions options) {
+    public ChainBuilder(Request.Owner owner, int clientNameBytes, CallOptions options) {
         require(!options.isExplicit(), "a chain is numbered in program order, and takes no step key or number");
-        this.engine = engine;
+        this.owner = owner;
+        this.clientNameBytes = clientNameBytes;
         this.options = options;
     }
 
     public void add(Request<?> link) {
         require(!ended, "the chain has been sent: its view of the client is of no further use");
-        require(!link.system && link.kind.canBeChained(), "only recorded calls to objects can be in a chain");
+        EncodedOperation operation = link.payload.current();
+        require(
+                !operation.isSystem && link.kind.canBeChained() && link.options.recordsReads(),
+                "only recorded calls to objects can be in a chain");
+        if (operation.effect.beginsLease() || operation.effect.actsOnLease()) {
+            throw new IllegalStateException("a chain cannot hold " + operation
+                    + ", since it needs a lease: make that call before or after the chain");
+        }
         require(
                 link.options.equals(options),
                 "a chain's calls take no step keys, and share the deadline and wait limit that are set on the chain");
@@ -64,33 +73,39 @@ public final class ChainBuilder {
             Request<?> link = links.get(i);
             link.collected = false;
             operations[i] = link.payload.current();
-            kind = link.kind == Kind.WAIT ? Kind.WAIT : kind;
+            kind = link.kind.waits() && kind != Kind.WAIT ? link.kind : kind;
             refusal = refusal == null ? link.failure : refusal;
         }
         if (refusal == null && hasReadSideBySide()) {
             keepReadsApartFromChanges();
         }
         Chain chain = new Chain(operations, besideNext);
-        Request<T> request = new ChainRequest<>(engine, options, kind, links, chain, result);
-        request.failure = refusal == null ? sizeRefusal(chain.bytesWithHeaders(engine.clientNameBytes())) : refusal;
+        Request<T> request = new ChainRequest<>(owner, options, kind, links, chain, result);
+        request.failure = refusal == null
+                ? sizeRefusal(chain.bytes() + (long) chain.length() * (Call.HEADER_BYTES + clientNameBytes))
+                : refusal;
         return request;
     }
 
     private boolean hasReadSideBySide() {
         for (int i = besideNext.nextSetBit(0); i >= 0; i = besideNext.nextSetBit(i + 1)) {
-            if (!Positions.isChange(links.get(i)) || !Positions.isChange(links.get(i + 1))) {
+            if (!isChange(links.get(i)) || !isChange(links.get(i + 1))) {
                 return true;
             }
         }
         return false;
     }
 
-    /** A read that its own client's later change overtook would be taken for a rerun's, and answered from the past. */
+    private static boolean isChange(Request<?> link) {
+        return link.kind != Kind.READ && link.payload.current().effect != MethodEffect.READ;
+    }
+
+    /** Reads of an object stay in order with its changes. */
     private void keepReadsApartFromChanges() {
         Map<String, Boolean> isChanged = new HashMap<>();
         for (int i = 0; i < links.size(); i++) {
             String object = links.get(i).payload.current().object;
-            boolean changes = Positions.isChange(links.get(i));
+            boolean changes = isChange(links.get(i));
             if (i > 0 && (!besideNext.get(i - 1) || isChanged.getOrDefault(object, changes) != changes)) {
                 besideNext.clear(i - 1);
                 isChanged.clear();

@@ -1,5 +1,6 @@
 package io.muster.client.engine;
 
+import io.muster.client.engine.Request.Kind;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -14,36 +15,17 @@ final class ChainRequest<T> extends Request<T> {
     /** What the caller makes of the links' results. */
     private final CompletableFuture<T> result;
 
-    private @Nullable Result[] linkResults = {};
-
     ChainRequest(
-            Engine engine,
+            Owner owner,
             CallOptions options,
             Kind kind,
             List<Request<?>> links,
             Chain chain,
             CompletableFuture<T> result) {
-        super(engine, options, kind, ignored -> result.join());
+        super(owner, options, kind, ignored -> result.join());
         this.links = links;
         this.result = result;
         payload = chain;
-    }
-
-    @Override
-    List<Request<?>> parts() {
-        return links;
-    }
-
-    @Override
-    boolean mayWait() {
-        return links.stream().anyMatch(Request::mayWait);
-    }
-
-    /** The results are the call's, which may have been begun by an earlier request. */
-    @Override
-    void detachFrom(Call ended) {
-        linkResults = ((Chain) ended.payload).progress.results();
-        super.detachFrom(ended);
     }
 
     @Override
@@ -71,12 +53,11 @@ final class ChainRequest<T> extends Request<T> {
 
     /** Links without a result fail as the chain does. */
     private void deliverLinks(@Nullable Throwable chainFailure) {
+        Chain chain = (Chain) payload;
         for (int i = 0; i < links.size(); i++) {
             Request<?> link = links.get(i);
-            Result done = i < linkResults.length ? linkResults[i] : null;
-            if (done != null) {
-                linkResults[i] = null;
-                link.value = done.value();
+            if (chain.isDone(i)) {
+                link.value = chain.takeValue(i);
                 link.deliver();
             } else {
                 link.failWithdrawn(Objects.requireNonNull(chainFailure));

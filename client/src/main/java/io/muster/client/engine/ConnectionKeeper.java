@@ -104,9 +104,6 @@ final class ConnectionKeeper implements Channel.Keeper {
             open(failback.beginTry(now), now);
             due = now + ATTEMPT_LIMIT;
         }
-        if (current != null) {
-            silence.keepInTouch(current, busy, now);
-        }
         if (busy && current != null) {
             silence.expectAnswer(now);
         }

@@ -1,6 +1,7 @@
 package io.muster.client.engine;
 
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Operation;
 import io.muster.protocol.ValueWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ final class EncodedOperation {
     final String object;
     final String method;
     final MethodEffect effect;
+    final boolean isSystem;
     final int length;
 
     /** All of it, but for the elements of lent arrays. */
@@ -31,6 +33,7 @@ final class EncodedOperation {
         this.object = object;
         this.method = method;
         this.effect = effect;
+        isSystem = type.charAt(0) == Operation.SYSTEM_PREFIX;
         length = Math.toIntExact(encoded.size());
         if (borrows && encoded.gapBytes() >= LEAST_LENT_BYTES) {
             own = encoded.withoutGaps();
@@ -50,14 +53,10 @@ final class EncodedOperation {
         this.object = object;
         this.method = method;
         this.effect = effect;
+        isSystem = type.charAt(0) == Operation.SYSTEM_PREFIX;
         this.own = own;
         this.loans = loans;
         length = own.length + loans.stream().mapToInt(loan -> loan.piece.length).sum();
-    }
-
-    /** Whether it arrives at a barrier without waiting. */
-    boolean isArrive() {
-        return method.equals("arrive") && type.equals("barrier");
     }
 
     /** Makes it part of another operation, which takes over its loans. */
@@ -68,17 +67,6 @@ final class EncodedOperation {
             loans.forEach(loan -> outerLoans.add(new Loan(outer.size() + loan.at, loan.piece)));
             outer.raw(own);
         }
-    }
-
-    /** Whether it may wait for something that it would then take from other clients. */
-    boolean takes() {
-        return effect == MethodEffect.TAKE
-                || effect == MethodEffect.ACQUIRE
-                || (type.equals("semaphore") && method.equals("reacquire"));
-    }
-
-    boolean takesOrPolls() {
-        return takes() || effect == MethodEffect.POLL;
     }
 
     /** About how much of it a frame copies. */

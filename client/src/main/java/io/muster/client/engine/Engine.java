@@ -3,26 +3,29 @@ package io.muster.client.engine;
 import static io.muster.client.engine.Time.MILLIS;
 import static io.muster.client.engine.Time.NEVER;
 import static io.muster.client.engine.Time.SECONDS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.client.DidNotHappenException;
 import io.muster.client.MusterException;
 import io.muster.client.Namespace;
+import io.muster.client.OutcomeUnknownException;
 import io.muster.client.engine.Request.Kind;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
-import io.muster.protocol.TaskCalls;
 import io.muster.protocol.eras.SeenEras;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One client. Every request, tick and event of a link is a turn under this object's lock, which ends by sending what
  * can be sent. Futures are completed after the lock has been released. Only closing blocks.
  */
-public final class Engine {
+public final class Engine implements Request.Owner {
     /** Cluster time that is older than this is refreshed before it stamps a call. */
     private static final long STAMP_LIFE = 5 * SECONDS;
 
@@ -32,9 +35,11 @@ public final class Engine {
     /** How often a result is fetched that the heap cannot hold, in case that is only for a moment. */
     private static final int FETCHES = 3;
 
+    /** How long a client that closes waits for its releases and receipts, whose loss only costs time and memory. */
+    private static final long TIDYING_LIMIT = 1 * SECONDS;
+
     private static final Result CLOSED = new Result(Status.NOT_SENT, null, "the client is closed");
     private static final Result SPOILED = new Result(Status.NO_ANSWER, null, LentArrayChangedException.MESSAGE);
-    private static final Result DROPPED = new Result(Status.DROPPED, null, "the namespace has been dropped");
     private static final long UNKNOWN_NAMESPACE = -1;
 
     final Shortcuts shortcuts;
@@ -43,7 +48,12 @@ public final class Engine {
     private final Settings settings;
     private final Environment environment;
     private final Calls calls = new Calls();
-    private final RequestTracker tracker;
+    private final OpenRequests open;
+    private final Leases leases;
+    private final UnwantedItems unwanted = new UnwantedItems(calls);
+    private final @Nullable NamedClient named;
+    private final int clientNameBytes;
+    private final Handlers handlers;
     private final Receipts receipts;
     private final ConnectionKeeper home;
     private final Renewal renewal;
@@ -56,8 +66,11 @@ public final class Engine {
     private @Nullable Channel sendingOn;
     private @Nullable CompletableFuture<?> room;
     private @Nullable Result finalRefusal;
-    private int firstAttempt;
-    private int attempts;
+
+    /** False if it was refused before any caller had been left without an outcome. */
+    private boolean mayBeInDoubt = true;
+
+    private long closingSince;
     private long tickAt = NEVER;
     private @Nullable CompletableFuture<@Nullable MusterException> closed;
     private @Nullable MusterException leftOver;
@@ -70,7 +83,12 @@ public final class Engine {
     public Engine(Settings settings, Environment environment) {
         this.settings = settings;
         this.environment = environment;
-        tracker = new RequestTracker(settings, calls);
+        open = new OpenRequests(settings.deadline());
+        leases = new Leases(calls, environment);
+        String name = settings.clientName();
+        named = name == null ? null : new NamedClient(name, calls, open, environment.random());
+        clientNameBytes = name == null ? 0 : name.getBytes(UTF_8).length;
+        handlers = new Handlers(calls, open, leases, unwanted, named);
         receipts = new Receipts(calls, environment);
         Suspects suspects = environment.suspects();
         home = new ConnectionKeeper(this, settings, environment, suspects);
@@ -101,23 +119,23 @@ public final class Engine {
 
     /** Fails the request as its deadline would, unless it already has an outcome. */
     public void giveUp(Request<?> request, String why) {
-        turn(now -> tracker.fail(request, why));
+        turn(now -> open.giveUp(request, why, now));
     }
 
-    /** As {@link #giveUp}, but leaves the future to the caller. False if the request already has an outcome. */
-    boolean withdraw(Request<?> request) {
+    @Override
+    public boolean withdraw(Request<?> request) {
         boolean[] withdrawn = {false};
-        turn(now -> withdrawn[0] = tracker.withdraw(request));
+        turn(now -> withdrawn[0] = open.withdraw(request, now));
         return withdrawn[0];
     }
 
-    /** Blocks while calls are being withdrawn, and throws if something is left over. A thread that may not, logs that. */
+    /** Blocks while leases and items are being given back, and throws if an item is left over. A thread that may not, logs that. */
     public void close() {
         CompletableFuture<@Nullable MusterException> mine = new CompletableFuture<>();
         turn(now -> {
             if (finalRefusal == null && closed == null) {
                 closed = mine;
-                tracker.close(now);
+                closingSince = now;
             } else if (closed == null) {
                 mine.complete(null);
             } else {
@@ -146,21 +164,26 @@ public final class Engine {
         return spare;
     }
 
-    int clientNameBytes() {
-        return tracker.program.name().length;
+    public int clientNameBytes() {
+        return clientNameBytes;
     }
 
     public Optional<String> clientName() {
         return Optional.ofNullable(settings.clientName());
     }
 
-    /** A named client makes the loop's calls as one without a name does. */
-    public synchronized TaskLoop beginTasks() {
-        return tracker.program.beginTasks();
+    /** A named client numbers no calls until the loop has ended. */
+    public synchronized void beginTasks() {
+        if (named != null) {
+            named.beginTasks();
+        }
     }
 
-    public synchronized void endTasks(TaskLoop loop, String name, int count, boolean allDone) {
-        tracker.program.endTasks(loop, Operations.encode(TaskCalls.TYPE, name, "await", count), allDone);
+    /** The key, if any, stands for how the loop ended. */
+    public synchronized void endTasks(Supplier<OptionalLong> key) {
+        if (named != null) {
+            named.endTasks(key.get());
+        }
     }
 
     public TaskHistory taskHistory() {
@@ -175,6 +198,7 @@ public final class Engine {
         return (long) environment.nonce() << Integer.SIZE | Integer.toUnsignedLong(environment.nonce());
     }
 
+    @Override
     public void checkMayBlock() {
         if (!environment.mayBlock()) {
             throw new IllegalStateException("a blocking call on Muster's I/O thread would wait for itself: "
@@ -209,18 +233,21 @@ public final class Engine {
         synchronized (this) {
             long now = environment.nanoTime();
             action.run(now);
+            if (finalRefusal == null && closed != null) {
+                windDown(now);
+            }
             if (finalRefusal == null && home.current() != null) {
                 receipts.send(home.current().clusterTime, closed != null);
             }
-            if (finalRefusal == null && closed != null && (calls.size() == 0 || now >= tracker.closing.limit())) {
+            if (finalRefusal == null && closed != null && (calls.size() == 0 || now >= closingLimit())) {
                 finishClosing(now);
             }
             if (finalRefusal == null) {
                 advance(now);
             }
             ended = finalRefusal == null ? null : closed;
-            finished = tracker.takeFinished();
-            if (room != null && calls.bytes() <= settings.maxQueuedBytes()) {
+            finished = open.takeFinished();
+            if (room != null && queuedBytes() <= settings.maxQueuedBytes()) {
                 freed = room;
                 room = null;
             }
@@ -229,15 +256,7 @@ public final class Engine {
             freed.complete(null);
         }
         for (int i = 0; i < finished.size(); i++) {
-            Request<?> request = finished.get(i);
-            TaskLoop before = TaskLoop.enter(request.loop);
-            Thread actedFor = CallingThread.actFor(request.thread);
-            try {
-                request.deliver();
-            } finally {
-                CallingThread.actFor(actedFor);
-                TaskLoop.enter(before);
-            }
+            finished.get(i).deliver();
         }
         if (ended != null) {
             ended.complete(leftOver);
@@ -247,14 +266,14 @@ public final class Engine {
     /** The node is overloaded but getting through its calls, so only a deadline that the user chose may end this one's. */
     void heldInLine(long now) {
         if (settings.deadline() == null) {
-            calls.bePatientUntil(now + Time.nanos(RequestTracker.USUAL_DEADLINE));
+            open.bePatientUntil(now + OpenRequests.USUAL_DEADLINE);
         }
     }
 
     void partReplied(long requestId, int place, Result result, long now) {
         Call call = calls.get(requestId);
         Result deciding = call != null && call.stage == Call.Stage.SENT && call.payload instanceof Chain chain
-                ? chain.progress.onPart(place, result)
+                ? chain.onPart(place, result)
                 : null;
         if (deciding != null) {
             replied(requestId, deciding, now);
@@ -267,7 +286,6 @@ public final class Engine {
             return;
         }
         if (result.status() == Status.PARKED) { // Its answer is still to come.
-            call.rejoined = requestId > call.resumedAfterRequestId;
             return;
         }
         shortcuts.onReply(call, now);
@@ -275,82 +293,105 @@ public final class Engine {
         if (mayFitLater || result.status().outcome() == Status.Outcome.SEND_AGAIN) {
             call.retry |= result.status() != Status.NOT_SENT;
             calls.sendAgainAfter(call, Time.backoff(++call.timesTurnedBack, environment.random()), now);
-        } else if (call == namespaceLookup) {
-            foundNamespace(call, result);
-        } else if (!receipts.answered(call, result.valueBytes())) {
-            tracker.answered(call, result, now);
+        } else if (!(result.isOk() && call.payload instanceof Chain chain && chain.advance(result.value()))) {
+            receipts.answered(call, result.valueBytes());
+            calls.answer(call, result, now);
         }
     }
 
     /** Ends the client before it has sent any of its user's calls. */
     void refuseAll(Status status, String message) {
         finalRefusal = new Result(status, null, message);
-        tracker.refuseAll(status, message);
+        mayBeInDoubt = named != null && named.isInDoubt();
+        open.refuseAll(finalRefusal, environment.nanoTime());
         home.close();
         shortcuts.close(environment.nanoTime());
     }
 
     /** The client goes on, since its credentials may yet be replaced, but no call waits for that. */
     void onLockedOut(String why) {
-        tracker.failAll(why);
+        open.giveUpAll(open.all(), why, environment.nanoTime());
     }
 
     void onClusterGone(String why) {
-        tracker.failAll(why);
+        open.giveUpAll(open.all(), why, environment.nanoTime());
         refuseAll(Status.NO_NAMESPACE, why);
+    }
+
+    private long queuedBytes() {
+        return calls.bytes() + (named == null ? 0 : named.queuedBytes());
+    }
+
+    /** Leaves only what gives something back, or is about to give a caller its item. */
+    private void windDown(long now) {
+        List<Request<?>> ended = open.all();
+        ended.removeIf(request -> request.handler != null && request.handler.outlastsClose());
+        open.giveUpAll(ended, "the client was closed", now);
+        leases.releaseAll(now);
+        calls.all().stream().filter(call -> !call.outlastsClose).forEach(calls::remove);
+    }
+
+    /** An item may be lost then, so that gets as long as any call. */
+    private long closingLimit() {
+        if (closed == null) {
+            return NEVER;
+        }
+        boolean holdsItem = unwanted.isPuttingBack() || !open.isEmpty();
+        return closingSince + Math.max(TIDYING_LIMIT, holdsItem ? open.defaultDeadline : 0);
     }
 
     private void finishClosing(long now) {
         finalRefusal = CLOSED;
-        leftOver = tracker.closing.failure(home.describe());
-        tracker.failAll("the client was closed");
+        open.giveUpAll(open.all(), "the client was closed", now);
+        leftOver = unwanted.failure(home.describe());
         home.close();
         shortcuts.close(environment.nanoTime());
         environment.wakeAt(now, () -> {}); // In place of a later tick, which would keep this client in memory.
     }
 
     private void admit(Request<?> request, boolean paced, long now) {
+        request.owner = this;
         if (finalRefusal != null || closed != null) {
-            request.failure = tracker.refusalOf(request, Objects.requireNonNullElse(finalRefusal, CLOSED));
+            request.failure = refusalOf(request, Objects.requireNonNullElse(finalRefusal, CLOSED));
         }
-        if (namespace == UNKNOWN_NAMESPACE && request.failure == null && namespaceLookup == null) {
+        if (request.failure != null) {
+            open.fail(request, request.failure);
+            return;
+        }
+        if (namespace == UNKNOWN_NAMESPACE && namespaceLookup == null) {
             namespaceLookup = lookUpNamespace();
         }
-        if (request.kind == Kind.RESUME) {
-            attempts = 0; // A semaphore tells runs apart by their attempts.
-        }
-        long before = calls.bytes();
-        tracker.begin(request, now);
-        if (paced || request.call == null || calls.bytes() <= settings.maxQueuedBytes()) {
+        long before = queuedBytes();
+        handlers.begin(request, now);
+        if (paced || request.handler == null || queuedBytes() <= settings.maxQueuedBytes()) {
             return;
         }
         if (environment.mayBlock()) {
             room = room == null ? new CompletableFuture<>() : room;
             request.room = room;
         } else if (before / 2 > settings.maxQueuedBytes()) { // Threads that can wait keep the first half full.
-            tracker.fail(request, before + " bytes of calls are unanswered, and this thread cannot wait for room");
+            open.giveUp(request, before + " bytes of calls are unanswered, and this thread cannot wait for room", now);
         }
     }
 
+    /** What a request to a client that has ended is told. It may be the repeat of a call that did happen. */
+    private MusterException refusalOf(Request<?> request, Result why) {
+        return mayBeInDoubt && named != null && named.isInDoubt() && request.kind != Kind.READY
+                ? new OutcomeUnknownException(
+                        why.status(), why.message() + ", and an earlier copy of this call may have got through")
+                : new DidNotHappenException(why.status(), why.message());
+    }
+
     private Call lookUpNamespace() {
-        Request<Object> find = new Request<>(
-                this,
-                CallOptions.DEFAULTS,
-                Kind.UNRECORDED,
-                found -> found,
-                false,
-                "$namespaces",
-                "all",
-                "resolve",
-                settings.namespaceName());
-        Call call = new Call(Call.Identity.NONE, find);
+        Call call = Call.unrecorded(
+                SingleOperation.of("$namespaces", "all", "resolve", settings.namespaceName()),
+                (result, now) -> foundNamespace(result));
         call.goesFirst = true;
         calls.add(call);
         return call;
     }
 
-    private void foundNamespace(Call lookup, Result result) {
-        calls.remove(lookup);
+    private void foundNamespace(Result result) {
         if (result.value() instanceof Long generation) {
             namespace = generation;
         } else if (result.status() == Status.OK) {
@@ -367,11 +408,11 @@ public final class Engine {
         home.tick(now - tickAt > LATE, now);
         shortcuts.tick(now);
         tickAt = NEVER;
-        if (now >= calls.due()) {
-            for (Request<?> overdue : calls.review(now)) {
-                tracker.expire(overdue, "the deadline passed (" + home.describe() + ")");
-            }
+        if (now >= open.due()) {
+            open.expire("the deadline passed (" + home.describe() + ")", now);
         }
+        calls.tick(now);
+        leases.tick(now);
     }
 
     private void advance(long now) {
@@ -390,8 +431,8 @@ public final class Engine {
                 channel.askForRoom(bulk.mostFrameBytes());
             }
         }
-        due = Math.min(Math.min(due, tracker.closing.limit()), Math.min(home.silenceDue(), calls.due()));
-        due = Math.min(due, shortcuts.due());
+        due = Math.min(Math.min(due, closingLimit()), Math.min(home.silenceDue(), calls.due()));
+        due = Math.min(Math.min(due, shortcuts.due()), Math.min(open.due(), leases.due()));
         if (due < tickAt) {
             tickAt = due;
             environment.wakeAt(due, () -> turn(this::tick));
@@ -403,20 +444,17 @@ public final class Engine {
             if (namespace == UNKNOWN_NAMESPACE && call != namespaceLookup) {
                 return;
             }
-            Request<?> request = call.request;
-            if (call.kind == Kind.READY) {
-                tracker.answered(call, new Result(Status.OK, null, ""), now);
-            } else if (request != null && request.clusterId != null && !request.clusterId.equals(home.clusterId())) {
-                String message = "the namespace is in cluster " + request.clusterId + ", not " + home.clusterId();
-                tracker.answered(call, new Result(Status.NO_NAMESPACE, null, message), now);
-            } else if (!call.system && home.proof.isAwaited()) {
+            if (call.sendsNothing()) {
+                calls.answer(call, new Result(Status.OK, null, ""), now);
+            } else if (call.clusterId != null && !call.clusterId.equals(home.clusterId())) {
+                String message = "the namespace is in cluster " + call.clusterId + ", not " + home.clusterId();
+                calls.answer(call, new Result(Status.NO_NAMESPACE, null, message), now);
+            } else if (!call.isOutsideNamespace() && home.proof.isAwaited()) {
                 return;
-            } else if (!call.system && home.proof.refusal() != null) {
-                tracker.answered(call, home.proof.refusal(), now);
-            } else if (tracker.isDropped && call.identity == Call.Identity.PROGRAM_ORDER) {
-                tracker.answered(call, DROPPED, now);
+            } else if (!call.isOutsideNamespace() && home.proof.refusal() != null) {
+                calls.answer(call, home.proof.refusal(), now);
             } else if (call.payload.isSpoiled()) {
-                tracker.answered(call, SPOILED, now);
+                calls.answer(call, SPOILED, now);
             } else if (call.needsStamp() && channel.clusterTimeAge(now) > STAMP_LIFE) {
                 // Sent into a connection that died meanwhile, a stale stamp could never be replaced.
                 home.ping(channel, now);
@@ -437,17 +475,12 @@ public final class Engine {
         if (call == calls.nextBulk()) {
             channel.giveUpRoom();
         }
-        if (call.needsAttempt()) {
-            firstAttempt = attempts == 0 ? environment.nonce() : firstAttempt;
-            call.earlierAttempts = attempts & Integer.MAX_VALUE;
-            call.beginAttempt(firstAttempt + attempts++);
-        }
         Channel way = shortcuts.choose(call, channel, now);
         calls.sent(call);
         try {
-            way.send(call.frame(namespace, tracker.program, now), calls.size() == 1);
+            way.send(call.frame(namespace, now), calls.size() == 1);
         } catch (LentArrayChangedException e) {
-            tracker.answered(call, SPOILED, now);
+            calls.answer(call, SPOILED, now);
         }
     }
 }

@@ -13,11 +13,7 @@ final class IdleTimer {
     static final int LENIENCE = 4;
 
     private static final long PING_AFTER = 200 * MILLIS;
-    /** A node renews a waiting client's leases only while it has heard from it within 3 s. */
     private static final long LONGEST_REST = 1500 * MILLIS;
-
-    /** So a client that gets answers all the time, and has no silence to ask about, must still be heard this often. */
-    private static final long HEARD_EVERY = 1000 * MILLIS;
 
     private static final long PATIENCE = 450 * MILLIS;
     /** For a node that has answered every ping promptly of late. By then its own groups have elected other primaries. */
@@ -34,8 +30,6 @@ final class IdleTimer {
     private long since = NEVER;
 
     private long lastCallAt;
-    private long lastPingAt;
-    private boolean hasHeard;
     private long alarmAt = NEVER;
     private boolean pinged;
     private boolean alarmed;
@@ -54,16 +48,6 @@ final class IdleTimer {
             lastAlarmAt = now;
         }
         reset();
-        hasHeard = true;
-    }
-
-    /** At the end of each turn. Such a ping raises no alarm, since the node has just been heard. */
-    void keepInTouch(Channel channel, boolean busy, long now) {
-        if (hasHeard && busy && now - Math.max(lastCallAt, lastPingAt) >= HEARD_EVERY) {
-            channel.ping();
-            lastPingAt = now;
-        }
-        hasHeard = false;
     }
 
     void onCallSent(long now) {
@@ -101,7 +85,6 @@ final class IdleTimer {
                 punctualFrom = now + LATENESS_REMEMBERED; // The ping waits behind an upload.
             }
             pinged = true;
-            lastPingAt = now;
             since = Math.min(since, now);
             alarmAt = Math.max(now, since + PING_AFTER) + patience(now) - PING_AFTER;
         }

@@ -1,74 +1,95 @@
 package io.muster.client.engine;
 
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What a method does, as far as numbering and resuming its calls depend on that. */
+/** What a method does, as far as the client's handling of its calls depends on that. */
 enum MethodEffect {
     /** Also any method that the client knows nothing about. */
     CHANGE,
     READ,
     /** Waits, and changes nothing. */
     WATCH,
-    ARRIVAL,
-    /** Counts once however often it is made, and is never withdrawn. */
+    ANONYMOUS_WAIT,
+    /** Counts at a barrier as that does, but does not wait. */
+    ANONYMOUS_ARRIVAL,
+    /** Waits, counts once however often it is made, and is never withdrawn. */
     NAMED_ARRIVAL,
+    /** A worker's call on a set of tasks, which its home answers. */
+    WORK,
     TAKE,
     POLL,
+    RECEIVE,
     ACQUIRE,
+    CONFIRM,
     RENEW,
     RELEASE,
-    DELETE;
+    DELETE_BARRIER;
 
-    private static final Map<String, Map<String, MethodEffect>> BY_TYPE_AND_METHOD = Map.of(
-            "counter", Map.of("get", READ),
-            "map", Map.of("get", READ, "size", READ, "all", READ, "page", READ, "keys", READ),
-            "latch", Map.of("count", READ, "await", WATCH),
-            "barrier", Map.of("status", READ, "await-round", WATCH, "await", ARRIVAL),
-            "allreduce",
-                    Map.of(
-                            "status",
-                            READ,
-                            "total",
-                            WATCH,
-                            "reduce",
-                            NAMED_ARRIVAL,
-                            "allgather",
-                            NAMED_ARRIVAL,
-                            "broadcast",
-                            NAMED_ARRIVAL),
-            "tasks",
-                    Map.of(
-                            "status",
-                            READ,
-                            "await",
-                            WATCH,
-                            "claim",
-                            WATCH,
-                            "stage",
-                            NAMED_ARRIVAL,
-                            "finish",
-                            NAMED_ARRIVAL),
-            "value", Map.of("get", READ, "await", WATCH),
-            "queue", Map.of("size", READ, "peek", READ, "take", TAKE, "poll", POLL),
-            "semaphore", Map.of("available", READ, "acquire", ACQUIRE, "renew", RENEW, "release", RELEASE),
-            "checkpoint", Map.of("get", READ));
+    private static final Map<String, Map<String, MethodEffect>> BY_TYPE_AND_METHOD = new HashMap<>();
+
+    static {
+        READ.isOf("counter", "get");
+        READ.isOf("map", "get", "size", "all", "page", "keys");
+        READ.isOf("latch", "count");
+        READ.isOf("barrier", "status");
+        READ.isOf("allreduce", "status");
+        READ.isOf("tasks", "status");
+        READ.isOf("value", "get");
+        READ.isOf("queue", "size", "peek");
+        READ.isOf("semaphore", "available");
+        WATCH.isOf("latch", "await");
+        WATCH.isOf("barrier", "await-round");
+        WATCH.isOf("allreduce", "total");
+        WATCH.isOf("tasks", "await");
+        WATCH.isOf("value", "await");
+        ANONYMOUS_WAIT.isOf("barrier", "await");
+        ANONYMOUS_ARRIVAL.isOf("barrier", "arrive");
+        NAMED_ARRIVAL.isOf("allreduce", "reduce", "allgather", "broadcast");
+        WORK.isOf("tasks", "claim", "stage", "finish");
+        TAKE.isOf("queue", "take");
+        POLL.isOf("queue", "poll");
+        RECEIVE.isOf("queue", "receive");
+        CONFIRM.isOf("queue", "confirm");
+        RENEW.isOf("queue", "renew");
+        RELEASE.isOf("queue", "release");
+        ACQUIRE.isOf("semaphore", "acquire");
+        RENEW.isOf("semaphore", "renew");
+        RELEASE.isOf("semaphore", "release");
+        DELETE_BARRIER.isOf("barrier", "delete");
+    }
+
+    private void isOf(String type, String... methods) {
+        for (String method : methods) {
+            BY_TYPE_AND_METHOD.computeIfAbsent(type, key -> new HashMap<>()).put(method, this);
+        }
+    }
 
     static MethodEffect of(String type, String method, @Nullable Object[] arguments) {
-        if (method.equals("delete")) {
-            return DELETE;
-        }
         MethodEffect effect = BY_TYPE_AND_METHOD.getOrDefault(type, Map.of()).getOrDefault(method, CHANGE);
-        return effect == ARRIVAL && arguments.length > 1 && arguments[1] != null ? NAMED_ARRIVAL : effect;
+        boolean namesParty = arguments.length > 1 && arguments[1] != null;
+        return switch (effect) {
+            case ANONYMOUS_WAIT -> namesParty ? NAMED_ARRIVAL : effect;
+            case ANONYMOUS_ARRIVAL -> namesParty ? CHANGE : effect;
+            default -> effect;
+        };
     }
 
-    /** Whether it acts on a lease, which must be possible wherever the client stands in its program. */
+    boolean arrives() {
+        return this == ANONYMOUS_WAIT || this == ANONYMOUS_ARRIVAL || this == NAMED_ARRIVAL;
+    }
+
+    boolean beginsLease() {
+        return this == TAKE || this == POLL || this == RECEIVE || this == ACQUIRE;
+    }
+
     boolean actsOnLease() {
-        return this == RENEW || this == RELEASE;
+        return this == CONFIRM || this == RENEW || this == RELEASE;
     }
 
-    /** Whether making it twice is the same as making it once. */
-    boolean isRepeatable() {
-        return this == WATCH || this == NAMED_ARRIVAL;
+    /** Whether all who waited together share one copy of its result. */
+    boolean sharesResult() {
+        return this == WATCH || this == NAMED_ARRIVAL || this == WORK;
     }
 }

@@ -2,11 +2,11 @@ package io.muster.client.engine;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
  * Tells groups that an unnamed client has its results. A group frees a result when a later call brings it a higher floor,
- * and a worker may never make one. A receipt is such a call, withdrawn from the start so that it does nothing else.
+ * and a worker may never make one. A receipt is such a call, which does nothing else.
  */
 final class Receipts {
     /** A smaller result takes little more than the floor that must stay. */
@@ -23,77 +23,48 @@ final class Receipts {
     /** Oldest first. */
     private final List<Receipt> owed = new ArrayList<>(0);
 
-    private static final class Receipt {
-        final EncodedOperation operation;
-        final GeneratedId id;
-        final long sequence;
-        boolean urgent;
-
-        @Nullable
-        Call call;
-
-        Receipt(EncodedOperation operation, GeneratedId id, long sequence) {
-            this.operation = operation;
-            this.id = id;
-            this.sequence = sequence;
-        }
-    }
+    private record Receipt(String type, String object, GeneratedId id, long sequence, boolean isUrgent) {}
 
     Receipts(Calls calls, Environment environment) {
         this.calls = calls;
         this.environment = environment;
     }
 
-    /** Takes note of a call's result. Returns whether the call was a receipt, and so has been dealt with. */
-    boolean answered(Call call, int resultBytes) {
-        if (call.withdrawing && call.request == null && owed.removeIf(receipt -> receipt.call == call)) {
-            calls.remove(call);
-            return true;
+    /** One receipt serves for an object's earlier results too. */
+    void answered(Call call, int resultBytes) {
+        if (resultBytes < LEAST_BYTES
+                || call.isOutsideNamespace()
+                || !(call.identity instanceof Identity.Generated own)) {
+            return;
         }
-        if (resultBytes >= LEAST_BYTES && call.id != null && !call.system) {
-            Receipt receipt = new Receipt(operationFor(call.payload.current()), call.id, call.sequence);
-            // All who waited share one copy of these, which is not worth a call from each in every round.
-            MethodEffect effect = call.effect();
-            receipt.urgent =
-                    resultBytes >= URGENT_BYTES && effect != MethodEffect.WATCH && effect != MethodEffect.NAMED_ARRIVAL;
-            add(receipt);
+        EncodedOperation operation = call.payload.current();
+        GeneratedId id = Objects.requireNonNull(own.id);
+        // A shared result is not worth a call from each worker in every round.
+        boolean isUrgent = resultBytes >= URGENT_BYTES && !operation.effect.sharesResult();
+        for (int i = owed.size() - 1; i >= 0; i--) {
+            Receipt older = owed.get(i);
+            if (older.id == id && older.sequence < own.sequence && older.object.equals(operation.object)) {
+                isUrgent |= owed.remove(i).isUrgent;
+            }
         }
-        return false;
+        owed.add(new Receipt(operation.type, operation.object, id, own.sequence, isUrgent));
+        if (owed.size() > MOST_KEPT) {
+            owed.remove(0);
+        }
     }
 
     /** Sends those that are due, once the floor has passed their results. */
     void send(long clusterTime, boolean closing) {
-        for (int i = 0; i < owed.size(); i++) {
+        for (int i = owed.size() - 1; i >= 0; i--) {
             Receipt receipt = owed.get(i);
-            boolean underWay = receipt.call != null && receipt.call.stage != Call.Stage.OVER;
-            if ((receipt.urgent || closing) && !underWay && receipt.id.floor() > receipt.sequence) {
-                Call call = Call.ofClient(Call.Identity.GENERATED, Request.Kind.CHANGE, receipt.operation);
+            if ((receipt.isUrgent || closing) && receipt.id.floor() > receipt.sequence) {
+                owed.remove(i);
+                Call call = Call.generated(
+                        SingleOperation.of(receipt.type, receipt.object, "$receipt"), Call.Listener.NOBODY);
                 call.stamp(receipt.id, clusterTime, environment);
-                call.retry = call.withdrawing = true;
-                receipt.call = call;
+                call.outlastsClose = true;
                 calls.add(call);
             }
         }
-    }
-
-    /** One receipt serves for an object's earlier results too. */
-    private void add(Receipt added) {
-        for (int i = owed.size() - 1; i >= 0; i--) {
-            Receipt older = owed.get(i);
-            if (older.call == null
-                    && older.id == added.id
-                    && older.sequence < added.sequence
-                    && older.operation.equals(added.operation)) {
-                added.urgent |= owed.remove(i).urgent;
-            }
-        }
-        owed.add(added);
-        if (owed.size() > MOST_KEPT) {
-            owed.stream().filter(receipt -> receipt.call == null).findFirst().ifPresent(owed::remove);
-        }
-    }
-
-    private static EncodedOperation operationFor(EncodedOperation operation) {
-        return Operations.of(operation.type, operation.object, "receipt");
     }
 }

@@ -4,14 +4,12 @@ import io.muster.client.DidNotHappenException;
 import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,34 +18,42 @@ import org.jspecify.annotations.Nullable;
  * What a caller asked for, and its future. Ending it from outside, as {@link #cancel}, {@link #orTimeout} and
  * {@link #completeOnTimeout} do, has the effect of a missed deadline.
  */
-public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest {
-    /** How a request is recorded, timed and resumed. */
+public class Request<T> extends CompletableFuture<T> {
+    /** The client that makes it. */
+    public interface Owner {
+        /** Gives the request up, but leaves its future to the caller. False if it already has an outcome. */
+        boolean withdraw(Request<?> request);
+
+        /** Throws on a thread that cannot wait for a reply. */
+        void checkMayBlock();
+    }
+
+    /** How a request is recorded and timed. */
     public enum Kind {
         CHANGE,
         /** Recorded only for a named client. */
         READ,
         UNRECORDED,
-        /** Has no deadline by default, and is resumed by an equal request after its caller gave up. */
+        /** Has no deadline by default. */
         WAIT,
         /** A wait that keeps the default deadline. */
         BOUNDED_WAIT,
+        /** A generic call of a deployed method, which may be of any kind. */
+        DEPLOYED,
         CHECKPOINT,
         RESUME,
         /** Sends nothing, and succeeds when it could have been sent. */
         READY;
 
-        /** The kind of a generic call. For a deployed type it is a guess. */
+        /** The kind of a generic call. */
         public static Kind of(String type, String method) {
             if (type.equals(Operation.NODE_TYPE)) {
                 return UNRECORDED;
             }
-            if (!BuiltInMethods.isDeployed(type)) {
-                return BuiltInMethods.isWait(type, method) ? BOUNDED_WAIT : CHANGE;
+            if (BuiltInMethods.isDeployed(type)) {
+                return method.equals("delete") ? CHANGE : DEPLOYED;
             }
-            return switch (method) {
-                case "await", "take", "acquire" -> BOUNDED_WAIT;
-                default -> CHANGE;
-            };
+            return BuiltInMethods.isWait(type, method) ? BOUNDED_WAIT : CHANGE;
         }
 
         boolean waits() {
@@ -55,37 +61,26 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
         }
 
         boolean canBeChained() {
-            return this == CHANGE || this == READ || waits();
+            return this == CHANGE || this == READ || this == DEPLOYED || waits();
         }
     }
 
     final CallOptions options;
-    final @Nullable TaskLoop loop = TaskLoop.current();
-    final Thread thread = CallingThread.current();
-
-    /** As {@link CallingThread#caller}. Only a named client tells them apart. */
-    final Object caller;
-
-    private final Engine engine;
     private final Function<Object, T> convert;
     private @Nullable Supplier<T> atWaitLimit;
 
-    Kind kind;
+    final Kind kind;
 
-    /** Whether {@link DeployedKinds} may know better. */
-    boolean kindIsGuessed;
-
-    long askedKindAt;
+    /** Changed if it is made on a spare connection. */
+    Owner owner;
 
     Payload payload = SingleOperation.NONE;
 
     /** A checkpoint's. Its payload depends on the number that it gets. */
     byte @Nullable [] state;
 
-    boolean system;
-
-    /** Set if it does not follow from the client and the options. */
-    Call.@Nullable Identity identity;
+    /** Whether it goes under a generated id even from a named client. */
+    boolean isAnonymous;
 
     /** Whether it is in a chain that has yet to be sent. */
     boolean collected;
@@ -94,8 +89,15 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     String clusterId;
 
     // Guarded by the engine.
+    /** Set while it has no outcome, as are its neighbors among the open requests. */
     @Nullable
-    Call call;
+    Handler handler;
+
+    @Nullable
+    Request<?> older;
+
+    @Nullable
+    Request<?> newer;
 
     @Nullable
     CompletableFuture<?> room;
@@ -109,16 +111,15 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     @Nullable
     RuntimeException failure;
 
-    Request(Engine engine, CallOptions options, Kind kind, Function<Object, T> convert) {
-        this.engine = engine;
+    Request(Owner owner, CallOptions options, Kind kind, Function<Object, T> convert) {
+        this.owner = owner;
         this.options = options;
         this.kind = kind;
         this.convert = convert;
-        caller = engine.clientNameBytes() > 0 ? CallingThread.caller() : CallingThread.SHARED;
     }
 
     public Request(
-            Engine engine,
+            Owner owner,
             CallOptions options,
             Kind kind,
             Function<Object, T> convert,
@@ -127,49 +128,32 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
             String name,
             String method,
             @Nullable Object... arguments) {
-        this(engine, options, kind, convert);
+        this(owner, options, kind, convert);
         try {
             payload = new SingleOperation(Operations.of(borrows, type, name, method, arguments));
-            system = type.charAt(0) == Operation.SYSTEM_PREFIX;
         } catch (DidNotHappenException e) {
             failure = e;
         }
     }
 
-    public static <T> Request<T> ready(Engine engine, CallOptions options, Function<Object, T> convert) {
-        return new Request<>(engine, options, Kind.READY, convert);
+    public static <T> Request<T> ready(Owner owner, CallOptions options, Function<Object, T> convert) {
+        return new Request<>(owner, options, Kind.READY, convert);
     }
 
     public static <T> Request<T> checkpoint(
-            Engine engine, CallOptions options, byte[] state, Function<Object, T> convert) {
-        Request<T> request = new Request<>(engine, options, Kind.CHECKPOINT, convert);
+            Owner owner, CallOptions options, byte[] state, Function<Object, T> convert) {
+        Request<T> request = new Request<>(owner, options, Kind.CHECKPOINT, convert);
         request.state = state.clone();
         return request;
     }
 
-    public static Request<Optional<byte[]>> resume(Engine engine, CallOptions options) {
-        return new Request<>(
-                engine,
-                options,
-                Kind.RESUME,
-                saved -> Optional.ofNullable((List<?>) saved).map(pair -> CarriedChains.stateIn(pair.get(1))));
-    }
-
-    /** For one whose kind came from {@link Kind#of}. */
-    public Request<T> generic() {
-        EncodedOperation operation = payload.current();
-        kindIsGuessed = operation.effect != MethodEffect.DELETE && BuiltInMethods.isDeployed(operation.type);
-        return this;
-    }
-
-    /** Whether its wait limit can matter. A named client never asks which deployed methods wait. */
-    boolean mayWait() {
-        return kind.waits() || kindIsGuessed;
+    public static Request<Optional<byte[]>> resume(Owner owner, CallOptions options) {
+        return new Request<>(owner, options, Kind.RESUME, saved -> Optional.ofNullable((byte[]) saved));
     }
 
     /** Goes under a generated id even from a named client, whose rerun must not be told the same. */
-    public Request<T> outsideProgramOrder() {
-        identity = Call.Identity.GENERATED;
+    public Request<T> anonymous() {
+        isAnonymous = true;
         return this;
     }
 
@@ -202,7 +186,7 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
             throw new IllegalStateException("a chain's calls have no results until the whole chain has been sent");
         }
         if (!isDone()) {
-            engine.checkMayBlock();
+            owner.checkMayBlock();
         }
     }
 
@@ -214,12 +198,12 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     /** Too late once the engine has an outcome: that outcome may have used up a number, so it must be delivered. */
     @Override
     public boolean completeExceptionally(Throwable cause) {
-        return engine.withdraw(this) && failWithdrawn(cause);
+        return owner.withdraw(this) && failWithdrawn(cause);
     }
 
     @Override
     public boolean complete(T result) {
-        return engine.withdraw(this) && completeWithdrawn(result);
+        return owner.withdraw(this) && completeWithdrawn(result);
     }
 
     @Override
@@ -244,22 +228,13 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     }
 
     boolean completeWithdrawn(T result) {
-        return actingForCaller(() -> super.complete(result));
+        return super.complete(result);
     }
 
     /** Fails a request that the engine does not hold. */
     boolean failWithdrawn(Throwable cause) {
         collected = false;
-        return actingForCaller(() -> super.completeExceptionally(cause));
-    }
-
-    private boolean actingForCaller(BooleanSupplier completion) {
-        Thread before = CallingThread.actFor(thread);
-        try {
-            return completion.getAsBoolean();
-        } finally {
-            CallingThread.actFor(before);
-        }
+        return super.completeExceptionally(cause);
     }
 
     /** Until it is submitted: why it cannot be encoded, or null if it can. */
@@ -267,19 +242,13 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
         return failure;
     }
 
-    /** Whether, under a generated id, it takes over an equal one that was given up. */
-    boolean isResumable() {
-        return kind.waits() || (kind == Kind.CHANGE && payload.current().effect == MethodEffect.POLL);
-    }
-
-    /** The requests whose operations it sends. */
-    List<Request<?>> parts() {
-        return List.of(this);
-    }
-
-    void detachFrom(Call ended) {
-        call = null;
-        ended.request = null;
+    String describe() {
+        return switch (kind) {
+            case READY -> "connecting";
+            case CHECKPOINT -> "a checkpoint";
+            case RESUME -> "a resume";
+            default -> payload.describe();
+        };
     }
 
     /** Runs the caller's callbacks, so the engine's lock must not be held. */

@@ -76,7 +76,7 @@ final class Shortcut implements Channel.Keeper {
         if (channel == null) {
             return;
         }
-        calls.sendAgainFrom(channel);
+        calls.sendAgainFrom(channel.address);
         setbacks = usedAt - channel.openedAt >= PROVEN_AFTER ? 0 : Math.min(setbacks + 1, MOST_DOUBLINGS);
         long pause = FIRST_PAUSE << setbacks;
         closedUntil = now + random.nextLong(pause / 2, pause);
@@ -89,7 +89,7 @@ final class Shortcut implements Channel.Keeper {
     @Override
     public boolean awaits(Channel from, long requestId) {
         Call call = calls.get(requestId);
-        return call != null && call.shortcut == from;
+        return call != null && from == channel && from.address.equals(call.shortcut);
     }
 
     @Override

@@ -4,7 +4,6 @@ import static io.muster.client.engine.Time.MILLIS;
 import static io.muster.client.engine.Time.NEVER;
 import static io.muster.client.engine.Time.SECONDS;
 
-import io.muster.client.engine.Request.Kind;
 import io.muster.protocol.Frames;
 import io.muster.protocol.NameHash;
 import io.muster.protocol.TaskCalls;
@@ -75,7 +74,7 @@ final class Shortcuts {
         }
         boolean small = isSmall(call);
         call.timedFrom = small ? now : NEVER;
-        count(small ? 1 : call.kind.waits() ? -CALLS_PER_WAIT : 0, now);
+        count(small ? 1 : call.waits ? -CALLS_PER_WAIT : 0, now);
         if (!small || !busy || calls.size() > MOST_UNDER_WAY || calls.mightOvertake(call)) {
             return home;
         }
@@ -87,7 +86,7 @@ final class Shortcuts {
         if (direct == null) {
             return home;
         }
-        call.shortcut = direct;
+        call.shortcut = direct.address;
         answerDue = Math.min(answerDue, now + PATIENCE);
         return direct;
     }
@@ -121,7 +120,7 @@ final class Shortcuts {
         }
         for (Call call : calls.all()) {
             if (call.shortcut != null && now >= call.timedFrom + PATIENCE) {
-                to(call.shortcut.address).close(now);
+                to(call.shortcut).close(now);
             } else if (call.shortcut != null) {
                 answerDue = Math.min(answerDue, call.timedFrom + PATIENCE);
             }
@@ -134,10 +133,9 @@ final class Shortcuts {
 
     /** A named client's calls keep to one connection, as do a task's, which its home gathers. */
     private static boolean isSmall(Call call) {
-        return (call.kind == Kind.CHANGE || call.kind == Kind.READ)
+        return !call.waits
                 && !call.isNamed()
-                && !call.system
-                && !call.withdrawing
+                && !call.payload.current().isSystem
                 && call.payload.bytes() <= MOST_CALL_BYTES
                 && !call.payload.current().type.equals(TaskCalls.TYPE);
     }

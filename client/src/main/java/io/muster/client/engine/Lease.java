@@ -1,0 +1,35 @@
+package io.muster.client.engine;
+
+import java.util.function.LongConsumer;
+
+/** A lease that this client has asked for. It covers the wait as well as the grant. */
+final class Lease {
+    final String type;
+    final String object;
+
+    /** Names it from the request on, when it has no number yet. */
+    final byte[] key;
+
+    /** The group's term began no earlier than this. */
+    Moment sure;
+
+    /** 0 until it is granted. */
+    long number;
+
+    long renewAt;
+
+    /** Runs with each automatic renewal. */
+    LongConsumer atRenewal = now -> {};
+
+    Lease(String type, String object, byte[] key, Moment sure) {
+        this.type = type;
+        this.object = object;
+        this.key = key;
+        this.sure = sure;
+    }
+
+    /** A renewal that began then has succeeded. */
+    void renewedAt(Moment began) {
+        sure = began.nanos() >= sure.nanos() ? began : sure;
+    }
+}

@@ -1,0 +1,132 @@
+package io.muster.client.engine;
+
+import static io.muster.client.engine.Time.MILLIS;
+import static io.muster.client.engine.Time.NEVER;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.LeaseCalls;
+import io.muster.protocol.Status;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The leases that a client keeps alive. One that it stops renewing expires, so nothing depends on its releases. */
+final class Leases {
+    static final long TERM = LeaseCalls.TERM_MILLIS * MILLIS;
+    private static final long RENEW_EVERY = LeaseCalls.RENEW_EVERY_MILLIS * MILLIS;
+
+    private final Calls calls;
+    private final Environment environment;
+
+    /** In the order of their next renewals. */
+    private final Set<Lease> renewed = new LinkedHashSet<>(0);
+
+    private final Map<Grant, Lease> granted = new HashMap<>(0);
+
+    private record Grant(String type, String object, long number) {}
+
+    Leases(Calls calls, Environment environment) {
+        this.calls = calls;
+        this.environment = environment;
+    }
+
+    Moment momentOf(long now) {
+        return new Moment(now, environment.wallClockMillis());
+    }
+
+    /** For a request that is about to be sent. */
+    Lease begin(String type, String object, long now) {
+        ByteWriter key = new ByteWriter(LeaseCalls.KEY_BYTES);
+        while (key.size() < LeaseCalls.KEY_BYTES) {
+            key.i32(environment.nonce());
+        }
+        Lease lease = new Lease(type, object, key.toArray(), momentOf(now));
+        renewLater(lease, now);
+        return lease;
+    }
+
+    void granted(Lease lease, long number) {
+        lease.number = number;
+        granted.put(new Grant(lease.type, lease.object, number), lease);
+    }
+
+    void stopRenewing(Lease lease) {
+        renewed.remove(lease);
+        granted.remove(new Grant(lease.type, lease.object, lease.number));
+    }
+
+    /** Does nothing if this client is not renewing it. */
+    void stopRenewing(String type, String object, long number) {
+        Lease lease = granted.get(new Grant(type, object, number));
+        if (lease != null) {
+            stopRenewing(lease);
+        }
+    }
+
+    void release(Lease lease, long now) {
+        release(lease, Call.Listener.NOBODY, now);
+    }
+
+    void release(Lease lease, Call.Listener listener, long now) {
+        stopRenewing(lease);
+        release(lease.type, lease.object, lease.key, listener, now);
+    }
+
+    void release(String type, String object, Object keyOrNumber, Call.Listener listener, long now) {
+        Call release = Call.generated(SingleOperation.of(type, object, "release", keyOrNumber), listener);
+        release.outlastsClose = true;
+        calls.add(release);
+        calls.expireAt(release, now + TERM);
+    }
+
+    void releaseAll(long now) {
+        List.copyOf(renewed).forEach(lease -> release(lease, now));
+    }
+
+    /** Calls the lease's object. */
+    Call call(Lease lease, Call.Listener listener, String method, @Nullable Object... arguments) {
+        Call call = Call.generated(SingleOperation.of(lease.type, lease.object, method, arguments), listener);
+        calls.add(call);
+        return call;
+    }
+
+    long due() {
+        return renewed.isEmpty() ? NEVER : renewed.iterator().next().renewAt;
+    }
+
+    void tick(long now) {
+        while (now >= due()) {
+            Lease lease = renewed.iterator().next();
+            renewed.remove(lease);
+            renewLater(lease, now);
+            renew(lease, now);
+            lease.atRenewal.accept(now);
+        }
+    }
+
+    private void renewLater(Lease lease, long now) {
+        lease.renewAt = now + RENEW_EVERY;
+        renewed.add(lease);
+    }
+
+    /** A renewal that begins before the grant may overtake the request, so its failure shows nothing. */
+    private void renew(Lease lease, long now) {
+        Moment began = momentOf(now);
+        boolean wasGranted = lease.number != 0;
+        Call.Listener listener = (result, then) -> {
+            if (result.isOk()) {
+                lease.renewedAt(began);
+            } else if (wasGranted && showsEnd(result)) {
+                stopRenewing(lease);
+            }
+        };
+        calls.expireAt(call(lease, listener, "renew", lease.key), now + TERM);
+    }
+
+    private static boolean showsEnd(Result result) {
+        return result.status() == Status.LEASE_LOST || result.status() == Status.WRONG_TYPE || result.isNamespaceGone();
+    }
+}

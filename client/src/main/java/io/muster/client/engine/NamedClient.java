@@ -1,0 +1,98 @@
+package io.muster.client.engine;
+
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+
+/** Gives a named client's requests their places, and knows when it numbers none. */
+final class NamedClient {
+    private final Calls calls;
+    private final Series series;
+    private final Line line;
+    private final Steps steps;
+    private final Checkpoints checkpoints;
+
+    // Each run gets other tasks and items, so the calls that it makes for them have no place in its series.
+    private int taskLoops;
+    private int heldItems;
+
+    NamedClient(String name, Calls calls, OpenRequests open, RandomGenerator random) {
+        this.calls = calls;
+        series = new Series(name, random);
+        line = new Line(open);
+        steps = new Steps(series.nameBytes, line, calls);
+        checkpoints = new Checkpoints(series, line, steps, calls, open);
+    }
+
+    long queuedBytes() {
+        return line.queuedBytes();
+    }
+
+    /** Whether a caller has been left without the outcome of a call that it may repeat to find out. */
+    boolean isInDoubt() {
+        return series.isInDoubt() || steps.isAnyGivenUp();
+    }
+
+    boolean numbersCalls() {
+        return taskLoops == 0 && heldItems == 0;
+    }
+
+    void beginTasks() {
+        taskLoops++;
+    }
+
+    /** The key, if any, stands for how the loop ended. An item's confirm must have the keys that its receive had. */
+    void endTasks(OptionalLong key) {
+        taskLoops--;
+        if (heldItems == 0) {
+            key.ifPresent(line.latestKeys()::add);
+        }
+    }
+
+    void beginItem() {
+        heldItems++;
+    }
+
+    void endItem() {
+        heldItems--;
+    }
+
+    /** A later request that asks for the same resumes this one, if it is left in doubt. */
+    Place placeOf(Request<?> request, Payload asked) {
+        if (!request.options.isExplicit() && !numbersCalls()) {
+            throw new IllegalStateException(refusalOfChange(request));
+        }
+        return placeOf(request, asked, request.options);
+    }
+
+    /** For a request that takes its identity from other options than its own, whatever loop it is in. */
+    Place placeOf(Request<?> request, Payload asked, CallOptions options) {
+        if (options.isExplicit()) {
+            return steps.placeOf(request, options, numbersCalls());
+        }
+        steps.requireNoneGivenUp(request);
+        return new NumberedPlace(request, asked, series, line, calls);
+    }
+
+    Handler checkpoint(Request<?> request) {
+        return checkpoints.store(request);
+    }
+
+    Handler resume(Request<?> request) {
+        if (!numbersCalls()) {
+            throw new IllegalStateException("resume must wait until "
+                    + (taskLoops > 0 ? "the loop over tasks has ended" : "the item has been confirmed or released"));
+        }
+        return checkpoints.load(request);
+    }
+
+    private String refusalOfChange(Request<?> request) {
+        if (taskLoops == 0) {
+            return request.describe() + " is a change between a receive and its confirm, where a named client numbers "
+                    + "no calls: give the call a step key, or use take";
+        }
+        return request.payload instanceof Chain
+                ? "a task cannot make a chain: write through the task"
+                : request.describe() + " is a change during a loop over tasks, where a named client numbers no calls: "
+                        + "write through the task, or give the call a step key";
+    }
+}

@@ -1,0 +1,177 @@
+package io.muster.client.engine;
+
+import io.muster.client.MusterException;
+import io.muster.protocol.Status;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A named client's {@code take}, {@code poll} or {@code receive}. Only the confirm is recorded, with the item, so a rerun
+ * asks for that record before it receives anything. A receive leaves the confirm to its caller.
+ */
+final class NamedTake implements Handler, LeaseRequest.Listener {
+    /** No lease has it, so a confirm of it can only find a record. */
+    private static final long NO_LEASE = 0;
+
+    private final Request<?> request;
+    private final LeaseTerms terms;
+    private final Place place;
+    private final Leases leases;
+    private final OpenRequests open;
+    private final ReceivedItems received;
+    private final LeaseRequest asking;
+    private boolean isLookingForRecord;
+
+    /** Whether the queue has answered: with {@link #grant}, or else with no item. */
+    private boolean isAnswered;
+
+    private @Nullable Lease grant;
+    private @Nullable Object numberAndItem;
+
+    NamedTake(
+            Request<?> request,
+            LeaseTerms terms,
+            Place place,
+            Leases leases,
+            Calls calls,
+            OpenRequests open,
+            ReceivedItems received) {
+        this.request = request;
+        this.terms = terms;
+        this.place = place;
+        this.leases = leases;
+        this.open = open;
+        this.received = received;
+        asking = new LeaseRequest(terms, request.waitLimitAt, leases, calls, this);
+    }
+
+    @Override
+    public void begin(long now) {
+        place.enter(this::start, now);
+    }
+
+    private void start(long now) {
+        if (place.mayHaveRecord()) {
+            lookForRecord(asking::begin, now);
+        } else {
+            asking.begin(now);
+        }
+    }
+
+    /** A twin may have taken an item for this place meanwhile, and no other may ever come. */
+    @Override
+    public void stillWaiting(long now) {
+        if (!isLookingForRecord) {
+            lookForRecord(this::confirmIfAnswered, now);
+        }
+    }
+
+    private void lookForRecord(LongConsumer ifNone, long now) {
+        isLookingForRecord = true;
+        Call.Listener listener = (result, then) -> {
+            isLookingForRecord = false;
+            if (result.status() == Status.LEASE_LOST) {
+                ifNone.accept(then);
+            } else {
+                end(result, then);
+            }
+        };
+        place.send(terms.namedConfirm(NO_LEASE), listener, now);
+    }
+
+    @Override
+    public void granted(Lease lease, Object result, long now) {
+        grant = lease;
+        numberAndItem = result;
+        isAnswered = true;
+        confirmIfAnswered(now);
+    }
+
+    @Override
+    public void notGranted(Result result, long now) {
+        // The confirm meets a wrong type too, and records that.
+        if (result.isOk() || result.status() == Status.WAIT_LIMIT || result.status() == Status.WRONG_TYPE) {
+            isAnswered = true;
+            confirmIfAnswered(now);
+        } else {
+            open.end(
+                    request,
+                    result.status() == Status.FULL ? new Result(Status.NO_ROOM, null, result.message()) : result);
+            place.leave(Place.Use.IN_DOUBT, now);
+        }
+    }
+
+    private void confirmIfAnswered(long now) {
+        if (!isAnswered || isLookingForRecord) {
+            return;
+        }
+        if (grant == null) {
+            place.send(terms.namedConfirm(), this::end, now);
+        } else if (!terms.isForCaller()) {
+            place.send(terms.namedConfirm(grant.number), this::confirmed, now);
+        } else if (terms.isFresh(grant, leases.momentOf(now))) {
+            handOver(grant.number, false, numberAndItem, now);
+        } else { // The search for a record took too long.
+            leases.release(grant, now);
+            receiveAgain(now);
+        }
+    }
+
+    private void confirmed(Result result, long now) {
+        if (result.status() == Status.LEASE_LOST) {
+            receiveAgain(now);
+        } else {
+            end(result, now);
+        }
+    }
+
+    private void receiveAgain(long now) {
+        leases.stopRenewing(Objects.requireNonNull(grant));
+        grant = null;
+        isAnswered = false;
+        asking.begin(now);
+    }
+
+    /** Takes the place's answer, which may be another run's. */
+    private void end(Result result, long now) {
+        List<?> recorded = (List<?>) result.value();
+        long number = recorded == null ? NO_LEASE : (Long) recorded.get(0);
+        giveBackAllBut(number, now);
+        if (recorded != null && terms.isForCaller()) {
+            handOver(number, true, recorded, now);
+            return;
+        }
+        if (recorded != null) {
+            open.succeed(request, recorded.get(1));
+        } else if (result.isOk() && terms.effect() != MethodEffect.POLL) {
+            open.end(request, new Result(Status.WAIT_LIMIT, null, "no item came within the wait limit"));
+        } else {
+            open.end(request, result);
+        }
+        place.leaveAfter(result, now);
+    }
+
+    private void handOver(long number, boolean isReplayed, @Nullable Object result, long now) {
+        received.add(terms, number, isReplayed, request.options);
+        open.succeed(request, result);
+        place.leave(Place.Use.UNUSED, now);
+    }
+
+    private void giveBackAllBut(long confirmedNumber, long now) {
+        asking.giveUp(now);
+        if (grant != null && grant.number == confirmedNumber) {
+            leases.stopRenewing(grant);
+        } else if (grant != null) {
+            leases.release(grant, now);
+        }
+    }
+
+    @Override
+    public MusterException giveUp(String why, long now) {
+        giveBackAllBut(NO_LEASE, now);
+        place.leave(Place.Use.IN_DOUBT, now);
+        return Result.unanswered(request.describe(), true, why);
+    }
+}

@@ -1,0 +1,31 @@
+package io.muster.client.engine;
+
+import java.util.function.LongConsumer;
+
+/** The number or step key under which one request of a named client is recorded. */
+interface Place {
+    enum Use {
+        /** The request's outcome is recorded here. */
+        SETTLED,
+        /** It may be, now or later. */
+        IN_DOUBT,
+        UNUSED
+    }
+
+    /** Runs {@code start} once the request may send. Throws if the request is refused. */
+    void enter(LongConsumer start, long now);
+
+    /** False only if no earlier request or run is known to have got here. */
+    boolean mayHaveRecord();
+
+    /** One at a time. */
+    void send(Payload payload, Call.Listener listener, long now);
+
+    /** Forgets any call that is under way. */
+    void leave(Use use, long now);
+
+    /** For a request whose outcome is the answer to its last call here. */
+    default void leaveAfter(Result answer, long now) {
+        leave(answer.isInDoubt() ? Use.IN_DOUBT : answer.status().isRecorded() ? Use.SETTLED : Use.UNUSED, now);
+    }
+}

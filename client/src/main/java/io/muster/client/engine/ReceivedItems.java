@@ -1,0 +1,127 @@
+package io.muster.client.engine;
+
+import io.muster.client.DidNotHappenException;
+import io.muster.client.MusterException;
+import io.muster.protocol.LeaseCalls;
+import io.muster.protocol.Status;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The items that a named client's callers have received, and have yet to confirm under the identities of those requests. */
+final class ReceivedItems {
+    private final NamedClient client;
+    private final Leases leases;
+    private final OpenRequests open;
+    private final Map<Key, Item> items = new HashMap<>(0);
+
+    private record Key(String queue, long number) {}
+
+    private static final class Item {
+        final LeaseTerms terms;
+        final CallOptions identity;
+
+        /** Whether it is from an earlier run's record, and so has no lease. */
+        final boolean isReplayed;
+
+        /** False once its confirm has begun. It is still known after that, until the confirm has an outcome. */
+        boolean isHeld = true;
+
+        Item(LeaseTerms terms, CallOptions identity, boolean isReplayed) {
+            this.terms = terms;
+            this.identity = identity;
+            this.isReplayed = isReplayed;
+        }
+    }
+
+    ReceivedItems(NamedClient client, Leases leases, OpenRequests open) {
+        this.client = client;
+        this.leases = leases;
+        this.open = open;
+    }
+
+    void add(LeaseTerms terms, long number, boolean isReplayed, CallOptions identity) {
+        // A receive at the place of a confirm that had no outcome takes that one's part.
+        items.values().removeIf(item -> !item.isHeld && item.identity.hasIdentityOf(identity));
+        Item same = items.put(new Key(terms.object(), number), new Item(terms, identity, isReplayed));
+        if (same == null || !same.isHeld) {
+            client.beginItem();
+        }
+    }
+
+    /** Says whether the queue must be told. */
+    boolean release(String queue, long number) {
+        Item item = items.remove(new Key(queue, number));
+        if (item != null) {
+            letGo(item);
+        }
+        return item == null || !item.isReplayed;
+    }
+
+    Handler confirm(Request<?> request, String queue, long number) {
+        Key key = new Key(queue, number);
+        Item item = items.get(key);
+        if (item == null) {
+            throw new DidNotHappenException(
+                    Status.LEASE_LOST,
+                    "a named client confirms only what it has received itself, and it holds no item " + number
+                            + " of queue '" + queue + "'");
+        }
+        return new Confirm(request, key, item, client.placeOf(request, item.terms.namedConfirm(), item.identity));
+    }
+
+    private void letGo(Item item) {
+        if (item.isHeld) {
+            item.isHeld = false;
+            client.endItem();
+        }
+    }
+
+    private final class Confirm implements Handler, Call.Listener {
+        private final Request<?> request;
+        private final Key key;
+        private final Item item;
+        private final Place place;
+
+        Confirm(Request<?> request, Key key, Item item, Place place) {
+            this.request = request;
+            this.key = key;
+            this.item = item;
+            this.place = place;
+        }
+
+        @Override
+        public void begin(long now) {
+            place.enter(then -> place.send(item.terms.namedConfirm(key.number), this, then), now);
+            leases.stopRenewing(LeaseCalls.QUEUE, key.queue, key.number);
+            letGo(item);
+        }
+
+        @Override
+        public void answered(Result result, long now) {
+            if (!result.isInDoubt()) {
+                items.remove(key, item);
+            }
+            if (!result.isOk()) {
+                open.end(request, result);
+                place.leaveAfter(result, now);
+            } else if (result.value() instanceof List<?> recorded
+                    && recorded.get(0).equals(key.number)) {
+                open.succeed(request, true);
+                place.leaveAfter(result, now);
+            } else {
+                leases.release(LeaseCalls.QUEUE, key.queue, key.number, NOBODY, now);
+                String message =
+                        "another run of this client has received something else here, so the item goes back to its queue: receive again";
+                open.end(request, new Result(Status.LEASE_LOST, null, message));
+                place.leave(Place.Use.IN_DOUBT, now);
+            }
+        }
+
+        @Override
+        public MusterException giveUp(String why, long now) {
+            place.leave(Place.Use.IN_DOUBT, now);
+            return Result.unanswered(request.describe(), true, why);
+        }
+    }
+}

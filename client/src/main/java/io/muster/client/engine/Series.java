@@ -1,0 +1,139 @@
+package io.muster.client.engine;
+
+import static io.muster.client.engine.Time.MILLIS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one run of a named client stands in the series of its numbered calls, and whether it may make new ones. Records lie
+ * in their objects' groups, where a call that differs from an earlier run's might just find none and run. So a run uses its
+ * turn only once it has been given every record that the groups counted when it took over.
+ */
+final class Series {
+    /** Until the run has asked whether it is its name's first. */
+    private static final long NO_TURN = -1;
+
+    private static final long FIRST_PAUSE = 20 * MILLIS;
+    private static final int MOST_DOUBLINGS = 6;
+
+    final String name;
+    final byte[] nameBytes;
+    private final RandomGenerator random;
+    private long next = 1;
+    private long floor = 1;
+
+    /** How many checkpoints have been sent since {@link #next} last moved. */
+    private long serial;
+
+    private long turn = NO_TURN;
+
+    /** How many records there were from {@link #next} on, as of the takeover. */
+    private long unseen;
+
+    private int losses;
+
+    /** The last request, if it may have a record although it was not settled. */
+    private @Nullable Doubt doubt;
+
+    private record Doubt(Payload payload, long context) {}
+
+    Series(String name, RandomGenerator random) {
+        this.name = name;
+        this.random = random;
+        nameBytes = name.getBytes(UTF_8);
+    }
+
+    long next() {
+        return next;
+    }
+
+    boolean hasBegun() {
+        return turn != NO_TURN;
+    }
+
+    boolean hasTurn() {
+        return turn > 0;
+    }
+
+    boolean isInDoubt() {
+        return doubt != null;
+    }
+
+    /** Whether there are records beyond those that the request under way has been given. */
+    boolean hasUnseenRecords(Payload underWay) {
+        return unseen > 0 && unseen > underWay.recordedCount();
+    }
+
+    void begun(long givenTurn) {
+        turn = givenTurn;
+    }
+
+    /** Says whether the request resumes the one in doubt. Any other must take over, which stops that one's late copies. */
+    boolean start(Payload payload, long context) {
+        if (doubt == null) {
+            return false;
+        }
+        if (doubt.context == context && doubt.payload.equals(payload)) {
+            return true;
+        }
+        doubt = null;
+        dropTurn();
+        return false;
+    }
+
+    Identity.Numbered identityOf(Payload payload, long context) {
+        return new Identity.Numbered(nameBytes, next, floor, hasUnseenRecords(payload) ? 0 : turn, context);
+    }
+
+    /** The records are counted from {@link #next} on. */
+    void tookOver(long newTurn, long records) {
+        turn = newTurn;
+        unseen = records;
+    }
+
+    /** A twin has taken over. Returns how long to leave it alone, or the two would take turns at every call. */
+    long loseTurn() {
+        dropTurn();
+        long pause = random.nextLong(FIRST_PAUSE << losses);
+        losses = Math.min(losses + 1, MOST_DOUBLINGS);
+        return pause;
+    }
+
+    void dropTurn() {
+        turn = Math.min(turn, 0);
+        unseen = 0;
+    }
+
+    void settle(int numbersUsed) {
+        next += numbersUsed;
+        unseen = Math.max(0, unseen - numbersUsed);
+        serial = 0;
+        doubt = null;
+    }
+
+    void leaveInDoubt(Payload payload, long context) {
+        if (hasUnseenRecords(payload)) {
+            dropTurn();
+        }
+        unseen = 0;
+        payload.giveBack();
+        doubt = new Doubt(payload, context);
+    }
+
+    long nextSerial() {
+        return ++serial;
+    }
+
+    void checkpointStored() {
+        floor = next;
+    }
+
+    void resumeAt(long number, long savedSerial) {
+        next = floor = number;
+        serial = savedSerial;
+        doubt = null;
+        dropTurn();
+    }
+}

@@ -1,0 +1,55 @@
+package io.muster.client.engine;
+
+import io.muster.client.MusterException;
+
+/** A request that is one call, under a generated id or unrecorded. */
+final class UnnamedCall implements Handler, Call.Listener {
+    private final Request<?> request;
+    private final Calls calls;
+    private final OpenRequests open;
+    private final GivenUpArrivals arrivals;
+    private final Call call;
+
+    UnnamedCall(Request<?> request, boolean isRecorded, Calls calls, OpenRequests open, GivenUpArrivals arrivals) {
+        this.request = request;
+        this.calls = calls;
+        this.open = open;
+        this.arrivals = arrivals;
+        call = isRecorded ? Call.generated(request.payload, this) : Call.unrecorded(request.payload, this);
+    }
+
+    @Override
+    public void begin(long now) {
+        arrivals.check(request.payload.current());
+        call.waits = request.kind.waits();
+        call.waitLimitAt = request.waitLimitAt;
+        call.clusterId = request.clusterId;
+        calls.add(call);
+    }
+
+    @Override
+    public void answered(Result result, long now) {
+        if (result.isInDoubt()) {
+            arrivals.add(call);
+        }
+        open.end(request, result);
+    }
+
+    @Override
+    public MusterException giveUp(String why, long now) {
+        boolean mayHaveHappened = call.mayHaveHappened();
+        MethodEffect effect = call.payload.current().effect;
+        call.payload.giveBack();
+        call.listener = NOBODY;
+        if (!mayHaveHappened || !call.waits || effect == MethodEffect.WORK) {
+            calls.remove(call);
+        } else if (!effect.arrives()) {
+            calls.endWait(call, now);
+            calls.expireAt(call, now + OpenRequests.USUAL_DEADLINE);
+        }
+        if (mayHaveHappened) {
+            arrivals.add(call);
+        }
+        return Result.unanswered(request.describe(), mayHaveHappened, why);
+    }
+}

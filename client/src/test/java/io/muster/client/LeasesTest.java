@@ -1,0 +1,191 @@
+package io.muster.client;
+
+import static io.muster.client.ScriptedCluster.assertDidNotHappen;
+import static io.muster.client.ScriptedCluster.failureOf;
+import static io.muster.client.ScriptedCluster.threeNodes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.client.ScriptedCluster.Received;
+import io.muster.protocol.Status;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the published traces leave out: held leases, clocks, deadlines and closing. */
+class LeasesTest {
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final Muster muster = threeNodes().build(cluster);
+    private final SharedQueue jobs = muster.queue("jobs");
+    private final SharedSemaphore gpus = muster.semaphore("gpus");
+
+    private Received next(String method) {
+        Received call = cluster.next();
+        assertThat(call.call().view().method()).hasToString(method);
+        return call;
+    }
+
+    private void holdLease(long number) {
+        var lease = gpus.acquireAsync(1);
+        next("acquire").answer(number);
+        assertThat(lease).isCompletedWithValue(number);
+    }
+
+    private void assertRenewalsHaveStopped() {
+        cluster.run(10_000);
+        cluster.assertNothingSent();
+    }
+
+    @Test
+    void aHeldLeaseIsRenewedUntilItIsReleased() {
+        holdLease(7);
+        for (int i = 0; i < 5; i++) {
+            cluster.run(3000);
+            next("renew").answer(true);
+        }
+        gpus.releaseAsync(7);
+        next("release").answer(true);
+        assertRenewalsHaveStopped();
+    }
+
+    @Test
+    void aLostLeaseIsRenewedNoMore() {
+        holdLease(7);
+        cluster.run(3000);
+        next("renew").refuse(Status.LEASE_LOST);
+        assertRenewalsHaveStopped();
+    }
+
+    @Test
+    void aTimeToLiveReplacesTheRenewalsUnlessItIsWrong() {
+        holdLease(7);
+        gpus.renewAsync(7, Duration.ZERO);
+        next("renew").refuse(Status.BAD_ARGUMENT);
+        cluster.run(3000);
+        next("renew").answer(true);
+
+        gpus.renewAsync(7, Duration.ofMinutes(1));
+        next("renew").answer(true);
+        assertRenewalsHaveStopped();
+    }
+
+    @Test
+    void wrongArgumentsAreRefusedBeforeALeaseBegins() {
+        assertDidNotHappen(gpus.acquireAsync(1, Duration.ZERO), Status.BAD_ARGUMENT);
+        assertDidNotHappen(muster.callAsync("semaphore", "gpus", "acquire"), Status.BAD_ARGUMENT);
+        assertDidNotHappen(muster.callAsync("queue", "jobs", "take", 1), Status.BAD_ARGUMENT);
+        assertRenewalsHaveStopped();
+    }
+
+    @Test
+    void aGrantThatOnlyTheWallClockShowsToBeOldIsRenewedFirst() {
+        var lease = gpus.acquireAsync(1);
+        Received acquire = next("acquire");
+        cluster.wallClockOffsetMillis = 60_000;
+        acquire.answer(7);
+        assertThat(lease).isNotDone();
+        next("renew").answer(true);
+        assertThat(lease).isCompletedWithValue(7L);
+    }
+
+    @Test
+    void aTimeToLiveThatIsShorterThanACallFailsInTheEnd() {
+        var lease = gpus.acquireAsync(1, Duration.ofMillis(1));
+        for (int number = 1; number <= 3; number++) {
+            next("acquire").answer(number);
+            cluster.run(2);
+            next("renew").answer(true);
+            next("release");
+        }
+        assertDidNotHappen(lease, Status.LEASE_LOST);
+    }
+
+    @Test
+    void aReleaseThatOvertookItsRequestEndsThatToo() {
+        var take = jobs.takeAsync();
+        next("receive");
+        take.complete("none");
+        next("release").refuse(Status.LEASE_LOST);
+        Received copy = next("receive");
+        assertThat(copy.call().view().waitLimitMillis()).isZero();
+        copy.answer(List.of(7, "job"));
+        next("release").answer(true);
+        assertRenewalsHaveStopped();
+    }
+
+    @Test
+    void aTakeThatMissesItsDeadlineWhileConfirmingShowsItsItemAndPutsItBack() {
+        var take = muster.withDeadline(Duration.ofSeconds(1)).queue("jobs").takeAsync();
+        next("receive").answer(List.of(7, "job"));
+        Received confirm = next("confirm");
+        cluster.run(1000);
+        assertThat(((OutcomeUnknownException) failureOf(take)).items()).containsExactly("job");
+        confirm.answer(true);
+        assertThat(next("put").call().arguments()).containsExactly("job");
+    }
+
+    @Test
+    void closingReleasesHeldLeasesButDoesNotWaitLongForThat() {
+        holdLease(7);
+        muster.close();
+        next("release");
+        cluster.run(1000);
+        assertThat(cluster.connections).allMatch(connection -> connection.closed);
+        assertThat(cluster.reported).isEmpty();
+    }
+
+    @Test
+    void aTakeThatIsConfirmingAsItsClientClosesGetsItsItemEvenThroughAnotherNode() {
+        var take = jobs.takeAsync();
+        next("receive").answer(List.of(7, "job"));
+        Received confirm = next("confirm");
+        muster.close();
+        cluster.run(5000);
+        confirm.connection().breakOff();
+        next("confirm").answer(true);
+        assertThat(take).isCompletedWithValue("job");
+        assertThat(cluster.connections).allMatch(connection -> connection.closed);
+    }
+
+    @Test
+    void aTakeWhoseLeaseIsLostAsItsClientClosesDoesNotReceiveAgain() {
+        var take = jobs.takeAsync();
+        next("receive").answer(List.of(7, "job"));
+        muster.close();
+        next("confirm").refuse(Status.LEASE_LOST);
+        assertDidNotHappen(take, Status.NOT_SENT);
+        cluster.assertNothingSent();
+    }
+
+    @Test
+    void closingHandsOverAnItemWhoseConfirmNobodyAnswers() {
+        var take = jobs.takeAsync();
+        next("receive").answer(List.of(7, "job"));
+        take.cancel(false);
+        muster.close();
+        cluster.run(29_000);
+        assertThat(cluster.reported).isEmpty();
+        cluster.run(1000);
+        assertThat(((OutcomeUnknownException) cluster.reported.get(0)).items()).containsExactly("job");
+    }
+
+    @Test
+    void aNamedReceiveWhoseTwinConfirmedFirstGetsTheTwinsItemNext() {
+        SharedQueue named = threeNodes().clientName("ada").build(cluster).queue("jobs");
+        var own = named.receiveAsync();
+        next("confirm-take").refuse(Status.LEASE_LOST);
+        next("receive").answer(List.of(8, "second"));
+        var confirm = named.confirmAsync(own.join().lease());
+        next("confirm-take").answer(List.of(7, "first"));
+        assertDidNotHappen(confirm, Status.LEASE_LOST);
+        assertThat(next("release").call().arguments()).containsExactly(8L);
+
+        var replayed = named.receiveAsync();
+        Received question = next("confirm-take");
+        assertThat(question.call().identity()).isEqualTo("ada#1");
+        question.answer(List.of(7, "first"));
+        assertThat(replayed).isCompletedWithValue(new SharedQueue.Item("first", 7));
+        assertThat(named.releaseAsync(7)).isCompleted();
+        assertDidNotHappen(named.confirmAsync(7), Status.LEASE_LOST);
+        cluster.assertNothingSent();
+    }
+}
