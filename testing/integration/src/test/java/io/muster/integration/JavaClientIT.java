@@ -104,7 +104,7 @@ class JavaClientIT {
                 import java.util.concurrent.*;
                 class Examples { public static void main(String... args) { String addresses = args[0]; %s } }
                 """.formatted(examples));
-        assertThat(runOnTheClientsJar(source).lines()).containsExactly("[4, 6]", "[4, 5]", "[4, 5]");
+        assertThat(runOnTheClientsJar(source).lines()).containsExactly("[4, 6]", "tree-7", "[4, 5]", "[4, 5]");
     }
 
     @Test
@@ -208,12 +208,23 @@ class JavaClientIT {
         assertThat(queue.put("job")).isEqualTo(queue.size()).isEqualTo(1);
         assertThat(queue.peek()).isEqualTo(queue.take()).isEqualTo("job");
         assertThat(queue.poll()).isNull();
+        queue.put("next");
+        SharedQueue.Item first = queue.receive();
+        assertThat(queue.receive(BRIEFLY)).isNull();
+        queue.release(first.lease());
+        SharedQueue.Item again = queue.receive();
+        assertThat(again.value()).isEqualTo("next");
+        assertRefused(() -> queue.confirm(first.lease()), Status.LEASE_LOST);
+        queue.renew(again.lease(), LONG);
+        queue.confirm(again.lease());
+        assertThat(queue.size()).isZero();
 
         SharedSemaphore semaphore = muster.semaphore("semaphore");
         assertThat(semaphore.init(2)).isTrue();
         long lease = semaphore.acquire(2, LONG);
         assertThat(semaphore.tryAcquire(1, BRIEFLY)).isEmpty();
         assertThat(semaphore.renew(lease, LONG) && semaphore.release(lease)).isTrue();
+        assertRefused(() -> semaphore.release(lease), Status.LEASE_LOST);
         assertThat(semaphore.tryAcquire(1, LONG, LONG)).isPresent();
         assertThat(semaphore.availablePermits()).isEqualTo(1);
     }
@@ -257,7 +268,7 @@ class JavaClientIT {
             try (Muster bob = cluster.client().clientName("bob").connect()) {
                 assertThatThrownBy(() -> bob.withWaitLimit(BRIEFLY).chain(next -> {
                             next.counter("links").incrementAndGetAsync();
-                            next.queue("late").takeAsync();
+                            next.latch("late").awaitAsync();
                             return next.counter("links").addAndGetAsync(100);
                         }))
                         .isInstanceOfSatisfying(
@@ -265,7 +276,7 @@ class JavaClientIT {
                                 broken -> assertThat(broken)
                                         .returns(1, ChainBrokenException::callsDone)
                                         .returns(Status.WAIT_LIMIT, ChainBrokenException::status));
-                assertThat(bob.queue("late").put("job")).isEqualTo(1);
+                assertThat(bob.latch("late").init(0)).isTrue();
                 assertThat(bob.counter("links").incrementAndGet()).isEqualTo(2);
             }
         }

@@ -15,24 +15,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the calls through the public client's asynchronous methods.
  *
- * @param ownNumbers set in the view for a named client's calls that are outside its program
+ * @param stepKeys set in the view for a named client's calls that are outside its program
  */
-record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong ownNumbers) implements StoreCaller {
-    /** Far above any number that the program reaches. */
-    private static final long FIRST_OWN_NUMBER = 1L << 40;
-
+record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong stepKeys) implements StoreCaller {
     ClusterCaller(Muster muster, boolean named) {
         this(muster, named, null);
     }
 
     @Override
     public StoreCaller aside() {
-        return named ? new ClusterCaller(muster, true, new AtomicLong(FIRST_OWN_NUMBER)) : this;
+        return named ? new ClusterCaller(muster, true, new AtomicLong()) : this;
     }
 
     @Override
     public CompletableFuture<Long> increment(String counter) {
-        Muster view = ownNumbers == null ? muster : muster.withSequence(ownNumbers.getAndIncrement());
+        Muster view = stepKeys == null ? muster : muster.step(Long.toString(stepKeys.getAndIncrement()));
         return view.counter(counter).incrementAndGetAsync();
     }
 
@@ -43,7 +40,7 @@ record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong ownNumbe
 
     @Override
     public CompletableFuture<Long> get(String counter) {
-        return ownNumbers == null
+        return stepKeys == null
                 ? muster.counter(counter).getAsync()
                 : muster.readAsync("counter", counter, "get").thenApply(Long.class::cast);
     }
