@@ -48,6 +48,26 @@ class LeasesTest {
     }
 
     @Test
+    void aRenewalThatIsHeldUpIsFollowedByOneOnAnotherConnection() {
+        holdLease(7);
+        cluster.run(3000);
+        Received first = next("renew");
+        cluster.run(3000);
+        assertThat(cluster.takeAll())
+                .filteredOn(each -> each.connection() != first.connection())
+                .singleElement()
+                .extracting(each -> each.call().arguments().get(0))
+                .isEqualTo(first.call().arguments().get(0));
+    }
+
+    @Test
+    void aReleaseIsStillSentIfItsClientClosesAtOnce() {
+        gpus.releaseAsync(7);
+        muster.close();
+        assertThat(next("release").call().arguments()).containsExactly(7L);
+    }
+
+    @Test
     void aLostLeaseIsRenewedNoMore() {
         holdLease(7);
         cluster.run(3000);

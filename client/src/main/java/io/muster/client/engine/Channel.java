@@ -11,9 +11,10 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Versions;
 import io.muster.protocol.eras.EraQuestion;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One connection to a node: cuts its bytes into frames, and takes each of its events into a turn of the engine. */
+/** One connection to a node: cuts its bytes into frames, and handles each of its events under the client's lock. */
 final class Channel implements Link.Listener {
     private static final int MAX_FIRST_FRAME_BYTES = 1 << 20;
 
@@ -52,7 +53,7 @@ final class Channel implements Link.Listener {
     final String address;
     final Reputation reputation;
     final long openedAt;
-    private final Engine engine;
+    private final ChannelOwner owner;
     private final Keeper keeper;
     private final Environment environment;
     private final Link link;
@@ -83,14 +84,20 @@ final class Channel implements Link.Listener {
     private long clusterTimeAt;
     private long clusterTimeAtByWallClock;
 
-    Channel(String address, Reputation reputation, Engine engine, Keeper keeper, Environment environment, long now) {
+    Channel(
+            String address,
+            Reputation reputation,
+            ChannelOwner owner,
+            Keeper keeper,
+            Environment environment,
+            long now) {
         this.address = address;
         this.reputation = reputation;
-        this.engine = engine;
+        this.owner = owner;
         this.keeper = keeper;
         this.environment = environment;
         openedAt = now;
-        eras = new EraWatch(engine.seenEras, this::ask);
+        eras = new EraWatch(owner.seenEras(), this::ask);
         link = environment.open(address, this);
     }
 
@@ -143,7 +150,7 @@ final class Channel implements Link.Listener {
     private void ask(EraQuestion question) {
         ByteWriter out = new ByteWriter();
         int begun = Frames.begin(out, Frames.ERA_QUESTION);
-        question.write(out.varint(engine.knownNamespace())).endSection(begun);
+        question.write(out.varint(owner.knownNamespace())).endSection(begun);
         send(out.toArray(), true);
     }
 
@@ -185,7 +192,7 @@ final class Channel implements Link.Listener {
 
     @Override
     public boolean accepts(String clusterId) {
-        return engine.clusterId().map(clusterId::equals).orElse(true);
+        return owner.clusterId().map(clusterId::equals).orElse(true);
     }
 
     @Override
@@ -213,10 +220,10 @@ final class Channel implements Link.Listener {
         whileOpen(now -> keeper.refused(this, Status.DENIED, reason, now));
     }
 
-    private void whileOpen(Engine.Action action) {
-        engine.turn(now -> {
+    private void whileOpen(LongConsumer action) {
+        owner.handle(now -> {
             if (open) {
-                action.run(now);
+                action.accept(now);
             }
         });
     }
@@ -304,7 +311,7 @@ final class Channel implements Link.Listener {
             case Frames.WELCOME -> welcomed(Welcome.read(frame), now);
             case Frames.ERA -> eras.onEra(frame);
             case Frames.REACHED -> eras.onReached(frame);
-            case Frames.ERA_END -> eras.onEnd(frame).forEach(delivery -> delivery.run(now));
+            case Frames.ERA_END -> eras.onEnd(frame).forEach(delivery -> delivery.accept(now));
             case Frames.ADDRESSES -> keeper.toldOfStrangers(Welcome.readNodes(frame));
             case Frames.REPLY -> {
                 long requestId = frame.varint();
@@ -315,11 +322,11 @@ final class Channel implements Link.Listener {
             case Frames.PONG -> {
                 setClusterTime(frame.varint(), now);
                 if (frame.bool()) {
-                    engine.heldInLine(now);
+                    owner.heldInLine(now);
                 }
             }
             case Frames.ROOM -> roomGranted = true;
-            case Frames.ROUTES -> engine.shortcuts.use(Routes.read(frame));
+            case Frames.ROUTES -> owner.routesReceived(Routes.read(frame));
             case Frames.OFFER -> keeper.offered(frame);
             case Frames.MOVE_ON -> {
                 if (frame.hasMore()) {
@@ -351,15 +358,15 @@ final class Channel implements Link.Listener {
 
     private void deliver(long requestId, Result result, long now) {
         if (keeper.awaits(this, requestId)) {
-            engine.replied(requestId, result, now);
+            owner.replied(requestId, result, now);
         }
     }
 
     private void partReplied(long requestId, int place, Result result, long now) {
         if (eras.mustHold(requestId)) {
-            eras.hold(requestId, later -> engine.partReplied(requestId, place, result, later));
+            eras.hold(requestId, later -> owner.partReplied(requestId, place, result, later));
         } else {
-            engine.partReplied(requestId, place, result, now);
+            owner.partReplied(requestId, place, result, now);
         }
     }
 

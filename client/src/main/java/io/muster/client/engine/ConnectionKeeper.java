@@ -35,7 +35,8 @@ final class ConnectionKeeper implements Channel.Keeper {
     private static final int IDLE_TRIES = 3;
 
     final AddressProof proof;
-    private final Engine engine;
+    private final ChannelOwner owner;
+    private final ClientEvents client;
     private final Environment environment;
     private final Supplier<String> authToken;
     private final Suspects suspects;
@@ -47,7 +48,7 @@ final class ConnectionKeeper implements Channel.Keeper {
     private final List<Channel> attempts = new ArrayList<>(1);
 
     private @Nullable Channel current;
-    private @Nullable String clusterId;
+    private volatile @Nullable String clusterId;
     private String foreignWelcome = "";
 
     /** The first node to refuse the client's credentials since it was last welcomed. */
@@ -56,14 +57,16 @@ final class ConnectionKeeper implements Channel.Keeper {
     private long deniedAt;
     private boolean everWelcomed;
     private boolean toldToMove;
-    private long turnAt;
+    private long maintainedAt;
     private int setbacks;
     private int quickHedgesLeft;
     private long nextAttemptAt = Long.MIN_VALUE;
     private String lastProblem = "no node has answered yet";
 
-    ConnectionKeeper(Engine engine, Settings settings, Environment environment, Suspects suspects) {
-        this.engine = engine;
+    ConnectionKeeper(
+            ChannelOwner owner, ClientEvents client, Settings settings, Environment environment, Suspects suspects) {
+        this.owner = owner;
+        this.client = client;
         this.environment = environment;
         authToken = settings.authToken();
         this.suspects = suspects;
@@ -90,9 +93,9 @@ final class ConnectionKeeper implements Channel.Keeper {
                 : (silence.isAlarmed() ? "silence from " : "connected to ") + current.address;
     }
 
-    /** Runs at the end of every turn, and returns when it next needs one. */
+    /** Runs after every event, and returns when it next needs a tick. */
     long maintain(boolean busy, long now) {
-        turnAt = now;
+        maintainedAt = now;
         long due = attempts.isEmpty() ? NEVER : reviewAttempts(busy, now);
         if (busy ? needsNode() : toldToMove && setbacks <= IDLE_TRIES) {
             if (now >= nextAttemptAt) {
@@ -110,10 +113,10 @@ final class ConnectionKeeper implements Channel.Keeper {
         return due;
     }
 
-    /** Calls are sent after {@link #maintain}, in the same turn. */
+    /** Calls are sent after {@link #maintain}, for the same event. */
     @Override
     public void onCallSent() {
-        silence.onCallSent(turnAt);
+        silence.onCallSent(maintainedAt);
     }
 
     long silenceDue() {
@@ -207,16 +210,16 @@ final class ConnectionKeeper implements Channel.Keeper {
     public void refused(Channel channel, Status status, String message, long now) {
         failed(channel, message, now);
         if (!everWelcomed && status.outcome() == Status.Outcome.DID_NOT_HAPPEN && status != Status.FULL) {
-            engine.refuseAll(status, lastProblem);
+            client.refuseAll(status, lastProblem);
         } else if (status == Status.CONFLICT) {
-            engine.onClusterGone(lastProblem);
+            onClusterGone(lastProblem);
         } else if (status == Status.DENIED && current == null) {
             if (deniedBy == null) {
                 deniedBy = channel.address;
                 deniedAt = now;
             } else if (now >= deniedAt + LOCKED_OUT_AFTER
                     && !(deniedBy.equals(channel.address) && addresses.hasChoice())) {
-                engine.onLockedOut("the nodes no longer let this client in (" + lastProblem + ")");
+                client.failAll("the nodes no longer let this client in (" + lastProblem + ")");
             }
         }
     }
@@ -234,7 +237,7 @@ final class ConnectionKeeper implements Channel.Keeper {
         if (everWelcomed && current == null && addresses.isClusterReplaced()) {
             String why = "the client's cluster is gone, and the one in its place needs a new client (" + foreignWelcome
                     + ")";
-            engine.onClusterGone(why);
+            onClusterGone(why);
         }
     }
 
@@ -244,6 +247,11 @@ final class ConnectionKeeper implements Channel.Keeper {
             current.close();
             current = null;
         }
+    }
+
+    private void onClusterGone(String why) {
+        client.failAll(why);
+        client.refuseAll(Status.NO_NAMESPACE, why);
     }
 
     private static String nameIn(String clusterId) {
@@ -351,7 +359,7 @@ final class ConnectionKeeper implements Channel.Keeper {
             hedge = QUICK_HEDGE_AFTER;
         }
         nextAttemptAt = now + hedge + environment.random().nextLong(hedge / 4);
-        Channel channel = new Channel(address, suspects.of(address), engine, this, environment, now);
+        Channel channel = new Channel(address, suspects.of(address), owner, this, environment, now);
         attempts.add(channel);
         channel.hello(authToken.get());
     }

@@ -7,43 +7,33 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.client.DidNotHappenException;
 import io.muster.client.MusterException;
-import io.muster.client.Namespace;
 import io.muster.client.OutcomeUnknownException;
 import io.muster.client.engine.Request.Kind;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
-import io.muster.protocol.eras.SeenEras;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client. Every request, tick and event of a link is a turn under this object's lock, which ends by sending what
+ * One client. Every request, tick and event of a link is handled under this object's lock, and ends by sending what
  * can be sent. Futures are completed after the lock has been released. Only closing blocks.
  */
-public final class Engine implements Request.Owner {
-    /** Cluster time that is older than this is refreshed before it stamps a call. */
-    private static final long STAMP_LIFE = 5 * SECONDS;
+public final class Engine implements Request.Owner, SpareConnection.Carrier {
 
     /** A tick that is later than this means that the process was paused. */
     private static final long LATE = 50 * MILLIS;
-
-    /** How often a result is fetched that the heap cannot hold, in case that is only for a moment. */
-    private static final int FETCHES = 3;
 
     /** How long a client that closes waits for its releases and receipts, whose loss only costs time and memory. */
     private static final long TIDYING_LIMIT = 1 * SECONDS;
 
     private static final Result CLOSED = new Result(Status.NOT_SENT, null, "the client is closed");
-    private static final Result SPOILED = new Result(Status.NO_ANSWER, null, LentArrayChangedException.MESSAGE);
-    private static final long UNKNOWN_NAMESPACE = -1;
-
-    final Shortcuts shortcuts;
-    final SeenEras seenEras = new SeenEras();
 
     private final Settings settings;
     private final Environment environment;
@@ -54,16 +44,11 @@ public final class Engine implements Request.Owner {
     private final @Nullable NamedClient named;
     private final int clientNameBytes;
     private final Handlers handlers;
-    private final Receipts receipts;
-    private final ConnectionKeeper home;
-    private final Renewal renewal;
+    private final Transport transport;
     private final Heartbeats heartbeats;
     private final SpareConnection spare;
     private final TaskHistory taskHistory = new TaskHistory();
 
-    private long namespace;
-    private @Nullable Call namespaceLookup;
-    private @Nullable Channel sendingOn;
     private @Nullable CompletableFuture<?> room;
     private @Nullable Result finalRefusal;
 
@@ -75,64 +60,49 @@ public final class Engine implements Request.Owner {
     private @Nullable CompletableFuture<@Nullable MusterException> closed;
     private @Nullable MusterException leftOver;
 
-    /** One turn's input. */
-    interface Action {
-        void run(long now);
-    }
-
     public Engine(Settings settings, Environment environment) {
         this.settings = settings;
         this.environment = environment;
         open = new OpenRequests(settings.deadline());
-        leases = new Leases(calls, environment);
+        leases = new Leases(calls, environment, this::sendApart);
         String name = settings.clientName();
         named = name == null ? null : new NamedClient(name, calls, open, environment.random());
         clientNameBytes = name == null ? 0 : name.getBytes(UTF_8).length;
         handlers = new Handlers(calls, open, leases, unwanted, named);
-        receipts = new Receipts(calls, environment);
-        Suspects suspects = environment.suspects();
-        home = new ConnectionKeeper(this, settings, environment, suspects);
-        shortcuts = new Shortcuts(this, settings, environment, calls, suspects);
-        renewal = new Renewal(environment.random());
+        transport = new Transport(settings, environment, calls, new Events());
         heartbeats = new Heartbeats(environment);
-        spare = new SpareConnection(settings, environment);
-        Namespace given = settings.namespace();
-        if (given != null) {
-            namespace = given.generation();
-        } else if (settings.namespaceName() != null) {
-            namespace = UNKNOWN_NAMESPACE;
-        } else {
-            namespace = CallHeader.DEFAULT_NAMESPACE;
-        }
+        spare = new SpareConnection(() -> new Engine(settings, environment.another()));
     }
 
     /** Starts a request. If the queue is over its bound, returns something for the caller's thread to wait for. */
     public @Nullable CompletableFuture<?> submit(Request<?> request) {
-        turn(now -> admit(request, false, now));
+        handle(now -> admit(request, false, now));
         return request.room == null ? null : CompletableFuture.anyOf(request.room, request);
     }
 
     /** For a caller that has only a few calls under way, and holds their bytes anyway, so the queue has no bound for it. */
+    @Override
     public void submitPaced(Request<?> request) {
-        turn(now -> admit(request, true, now));
+        handle(now -> admit(request, true, now));
     }
 
     /** Fails the request as its deadline would, unless it already has an outcome. */
     public void giveUp(Request<?> request, String why) {
-        turn(now -> open.giveUp(request, why, now));
+        handle(now -> open.giveUp(request, why, now));
     }
 
     @Override
     public boolean withdraw(Request<?> request) {
         boolean[] withdrawn = {false};
-        turn(now -> withdrawn[0] = open.withdraw(request, now));
+        handle(now -> withdrawn[0] = open.withdraw(request, now));
         return withdrawn[0];
     }
 
     /** Blocks while leases and items are being given back, and throws if an item is left over. A thread that may not, logs that. */
+    @Override
     public void close() {
         CompletableFuture<@Nullable MusterException> mine = new CompletableFuture<>();
-        turn(now -> {
+        handle(now -> {
             if (finalRefusal == null && closed == null) {
                 closed = mine;
                 closingSince = now;
@@ -206,38 +176,33 @@ public final class Engine implements Request.Owner {
         }
     }
 
-    public synchronized Optional<String> clusterId() {
-        return Optional.ofNullable(home.clusterId());
+    public Optional<String> clusterId() {
+        return transport.clusterId();
     }
 
     public synchronized OptionalLong clusterTime() {
-        Channel channel = home.current();
+        Channel channel = transport.current();
         return channel == null || channel.clusterTime == CallHeader.NO_TIME
                 ? OptionalLong.empty()
                 : OptionalLong.of(channel.clusterTime);
     }
 
     public synchronized Optional<String> node() {
-        return Optional.ofNullable(home.current()).map(channel -> channel.address);
+        return Optional.ofNullable(transport.current()).map(channel -> channel.address);
     }
 
-    /** The default one, until a namespace's name has been looked up. */
-    long knownNamespace() {
-        return namespace == UNKNOWN_NAMESPACE ? CallHeader.DEFAULT_NAMESPACE : namespace;
-    }
-
-    void turn(Action action) {
+    private void handle(LongConsumer event) {
         List<Request<?>> finished;
         CompletableFuture<?> freed = null;
         CompletableFuture<@Nullable MusterException> ended;
         synchronized (this) {
             long now = environment.nanoTime();
-            action.run(now);
+            event.accept(now);
             if (finalRefusal == null && closed != null) {
                 windDown(now);
             }
-            if (finalRefusal == null && home.current() != null) {
-                receipts.send(home.current().clusterTime, closed != null);
+            if (finalRefusal == null) {
+                transport.addReceipts(closed != null);
             }
             if (finalRefusal == null && closed != null && (calls.size() == 0 || now >= closingLimit())) {
                 finishClosing(now);
@@ -261,61 +226,6 @@ public final class Engine implements Request.Owner {
         if (ended != null) {
             ended.complete(leftOver);
         }
-    }
-
-    /** The node is overloaded but getting through its calls, so only a deadline that the user chose may end this one's. */
-    void heldInLine(long now) {
-        if (settings.deadline() == null) {
-            open.bePatientUntil(now + OpenRequests.USUAL_DEADLINE);
-        }
-    }
-
-    void partReplied(long requestId, int place, Result result, long now) {
-        Call call = calls.get(requestId);
-        Result deciding = call != null && call.stage == Call.Stage.SENT && call.payload instanceof Chain chain
-                ? chain.onPart(place, result)
-                : null;
-        if (deciding != null) {
-            replied(requestId, deciding, now);
-        }
-    }
-
-    void replied(long requestId, Result result, long now) {
-        Call call = calls.get(requestId);
-        if (call == null || call.stage != Call.Stage.SENT) {
-            return;
-        }
-        if (result.status() == Status.PARKED) { // Its answer is still to come.
-            return;
-        }
-        shortcuts.onReply(call, now);
-        boolean mayFitLater = result.equals(Result.OVER_HEAP) && ++call.timesOverHeap % FETCHES != 0;
-        if (mayFitLater || result.status().outcome() == Status.Outcome.SEND_AGAIN) {
-            call.retry |= result.status() != Status.NOT_SENT;
-            calls.sendAgainAfter(call, Time.backoff(++call.timesTurnedBack, environment.random()), now);
-        } else if (!(result.isOk() && call.payload instanceof Chain chain && chain.advance(result.value()))) {
-            receipts.answered(call, result.valueBytes());
-            calls.answer(call, result, now);
-        }
-    }
-
-    /** Ends the client before it has sent any of its user's calls. */
-    void refuseAll(Status status, String message) {
-        finalRefusal = new Result(status, null, message);
-        mayBeInDoubt = named != null && named.isInDoubt();
-        open.refuseAll(finalRefusal, environment.nanoTime());
-        home.close();
-        shortcuts.close(environment.nanoTime());
-    }
-
-    /** The client goes on, since its credentials may yet be replaced, but no call waits for that. */
-    void onLockedOut(String why) {
-        open.giveUpAll(open.all(), why, environment.nanoTime());
-    }
-
-    void onClusterGone(String why) {
-        open.giveUpAll(open.all(), why, environment.nanoTime());
-        refuseAll(Status.NO_NAMESPACE, why);
     }
 
     private long queuedBytes() {
@@ -343,9 +253,8 @@ public final class Engine implements Request.Owner {
     private void finishClosing(long now) {
         finalRefusal = CLOSED;
         open.giveUpAll(open.all(), "the client was closed", now);
-        leftOver = unwanted.failure(home.describe());
-        home.close();
-        shortcuts.close(environment.nanoTime());
+        leftOver = unwanted.failure(transport.describe());
+        transport.close(now);
         environment.wakeAt(now, () -> {}); // In place of a later tick, which would keep this client in memory.
     }
 
@@ -358,9 +267,7 @@ public final class Engine implements Request.Owner {
             open.fail(request, request.failure);
             return;
         }
-        if (namespace == UNKNOWN_NAMESPACE && namespaceLookup == null) {
-            namespaceLookup = lookUpNamespace();
-        }
+        transport.findNamespace();
         long before = queuedBytes();
         handlers.begin(request, now);
         if (paced || request.handler == null || queuedBytes() <= settings.maxQueuedBytes()) {
@@ -382,105 +289,62 @@ public final class Engine implements Request.Owner {
                 : new DidNotHappenException(why.status(), why.message());
     }
 
-    private Call lookUpNamespace() {
-        Call call = Call.unrecorded(
-                SingleOperation.of("$namespaces", "all", "resolve", settings.namespaceName()),
-                (result, now) -> foundNamespace(result));
-        call.goesFirst = true;
-        calls.add(call);
-        return call;
-    }
-
-    private void foundNamespace(Result result) {
-        if (result.value() instanceof Long generation) {
-            namespace = generation;
-        } else if (result.status() == Status.OK) {
-            refuseAll(Status.NO_NAMESPACE, "there is no namespace called " + settings.namespaceName());
-        } else {
-            refuseAll(result.status(), result.message());
-        }
-    }
-
     private void tick(long now) {
         if (now < tickAt || finalRefusal != null) {
             return;
         }
-        home.tick(now - tickAt > LATE, now);
-        shortcuts.tick(now);
+        transport.tick(now - tickAt > LATE, now);
         tickAt = NEVER;
         if (now >= open.due()) {
-            open.expire("the deadline passed (" + home.describe() + ")", now);
+            open.expire("the deadline passed (" + transport.describe() + ")", now);
         }
-        calls.tick(now);
         leases.tick(now);
     }
 
     private void advance(long now) {
-        long due = home.maintain(calls.needHome(), now);
-        Channel channel = home.current();
-        if (channel != sendingOn) {
-            sendingOn = channel;
-            calls.sendAllAgain();
-        }
-        if (channel != null && channel.id != null) {
-            sendQueued(channel, channel.id, now);
-            Call bulk = calls.nextBulk();
-            if (bulk == null) {
-                channel.giveUpRoom();
-            } else {
-                channel.askForRoom(bulk.mostFrameBytes());
-            }
-        }
-        due = Math.min(Math.min(due, closingLimit()), Math.min(home.silenceDue(), calls.due()));
-        due = Math.min(Math.min(due, shortcuts.due()), Math.min(open.due(), leases.due()));
+        long due = transport.advance(now);
+        due = Math.min(Math.min(due, closingLimit()), Math.min(open.due(), leases.due()));
         if (due < tickAt) {
             tickAt = due;
-            environment.wakeAt(due, () -> turn(this::tick));
+            environment.wakeAt(due, () -> handle(this::tick));
         }
     }
 
-    private void sendQueued(Channel channel, GeneratedId id, long now) {
-        for (Call call; !channel.isCongested() && (call = calls.nextToSend(channel.hasRoomForBulk())) != null; ) {
-            if (namespace == UNKNOWN_NAMESPACE && call != namespaceLookup) {
-                return;
-            }
-            if (call.sendsNothing()) {
-                calls.answer(call, new Result(Status.OK, null, ""), now);
-            } else if (call.clusterId != null && !call.clusterId.equals(home.clusterId())) {
-                String message = "the namespace is in cluster " + call.clusterId + ", not " + home.clusterId();
-                calls.answer(call, new Result(Status.NO_NAMESPACE, null, message), now);
-            } else if (!call.isOutsideNamespace() && home.proof.isAwaited()) {
-                return;
-            } else if (!call.isOutsideNamespace() && home.proof.refusal() != null) {
-                calls.answer(call, home.proof.refusal(), now);
-            } else if (call.payload.isSpoiled()) {
-                calls.answer(call, SPOILED, now);
-            } else if (call.needsStamp() && channel.clusterTimeAge(now) > STAMP_LIFE) {
-                // Sent into a connection that died meanwhile, a stale stamp could never be replaced.
-                home.ping(channel, now);
-                return;
-            } else {
-                send(call, channel, id, now);
-            }
-        }
+    /** The spare connection has a lock of its own, so it is used once this one has been released. */
+    private void sendApart(Payload payload, Duration deadline) {
+        Request<Object> request =
+                new Request<>(this, CallOptions.DEFAULTS.withDeadline(deadline), Kind.CHANGE, result -> result);
+        request.payload = payload;
+        environment.runAfter(0, () -> {
+            var unused = spare.submit(request);
+        });
     }
 
-    private void send(Call call, Channel channel, GeneratedId id, long now) {
-        if (call.needsStamp()) {
-            call.stamp(id, channel.clusterTime, environment);
-            if (renewal.isDue(id, now)) {
-                home.renew(channel, now);
+    private final class Events implements ClientEvents {
+        @Override
+        public void handle(LongConsumer event) {
+            Engine.this.handle(event);
+        }
+
+        /** Only a deadline that the user chose may then end a request. */
+        @Override
+        public void heldInLine(long now) {
+            if (settings.deadline() == null) {
+                open.bePatientUntil(now + OpenRequests.USUAL_DEADLINE);
             }
         }
-        if (call == calls.nextBulk()) {
-            channel.giveUpRoom();
+
+        @Override
+        public void failAll(String why) {
+            open.giveUpAll(open.all(), why, environment.nanoTime());
         }
-        Channel way = shortcuts.choose(call, channel, now);
-        calls.sent(call);
-        try {
-            way.send(call.frame(namespace, now), calls.size() == 1);
-        } catch (LentArrayChangedException e) {
-            calls.answer(call, SPOILED, now);
+
+        @Override
+        public void refuseAll(Status status, String message) {
+            finalRefusal = new Result(status, null, message);
+            mayBeInDoubt = named != null && named.isInDoubt();
+            open.refuseAll(finalRefusal, environment.nanoTime());
+            transport.close(environment.nanoTime());
         }
     }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ final class EraWatch {
     private record Source(EraRange range, long index) {}
 
     /** A chain's results must stay in order, so they wait together. */
-    private record Held(List<Source> doubts, List<Engine.Action> deliveries) {}
+    private record Held(List<Source> doubts, List<LongConsumer> deliveries) {}
 
     EraWatch(SeenEras seen, Consumer<EraQuestion> ask) {
         this.seen = seen;
@@ -69,19 +70,19 @@ final class EraWatch {
         return !doubts.isEmpty() || (!heldByRequest.isEmpty() && heldByRequest.containsKey(requestId));
     }
 
-    void hold(long requestId, Engine.Action delivery) {
+    void hold(long requestId, LongConsumer delivery) {
         Held held = heldByRequest.computeIfAbsent(requestId, unused -> new Held(new ArrayList<>(), new ArrayList<>()));
         held.doubts.addAll(doubts);
         held.deliveries.add(delivery);
     }
 
     /** Takes the node's answer, and returns the deliveries that need wait no longer. */
-    List<Engine.Action> onEnd(ByteReader frame) {
+    List<LongConsumer> onEnd(ByteReader frame) {
         EraQuestion.Pair eras = EraQuestion.Pair.read(frame);
         seen.learn(eras, frame.varint());
         asked.remove(eras);
         review(doubts);
-        List<Engine.Action> freed = new ArrayList<>();
+        List<LongConsumer> freed = new ArrayList<>();
         for (Iterator<Held> all = heldByRequest.values().iterator(); all.hasNext(); ) {
             Held held = all.next();
             review(held.doubts);

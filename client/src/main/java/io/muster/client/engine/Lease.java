@@ -17,6 +17,7 @@ final class Lease {
     long number;
 
     long renewAt;
+    boolean isRenewalUnanswered;
 
     /** Runs with each automatic renewal. */
     LongConsumer atRenewal = now -> {};

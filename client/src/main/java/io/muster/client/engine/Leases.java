@@ -6,11 +6,13 @@ import static io.muster.client.engine.Time.NEVER;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The leases that a client keeps alive. One that it stops renewing expires, so nothing depends on its releases. */
@@ -20,6 +22,7 @@ final class Leases {
 
     private final Calls calls;
     private final Environment environment;
+    private final BiConsumer<Payload, Duration> spareConnection;
 
     /** In the order of their next renewals. */
     private final Set<Lease> renewed = new LinkedHashSet<>(0);
@@ -28,7 +31,8 @@ final class Leases {
 
     private record Grant(String type, String object, long number) {}
 
-    Leases(Calls calls, Environment environment) {
+    Leases(Calls calls, Environment environment, BiConsumer<Payload, Duration> spareConnection) {
+        this.spareConnection = spareConnection;
         this.calls = calls;
         this.environment = environment;
     }
@@ -116,7 +120,13 @@ final class Leases {
     private void renew(Lease lease, long now) {
         Moment began = momentOf(now);
         boolean wasGranted = lease.number != 0;
+        if (wasGranted && lease.isRenewalUnanswered) { // It may be behind large calls.
+            spareConnection.accept(
+                    SingleOperation.of(lease.type, lease.object, "renew", lease.key), Duration.ofNanos(TERM));
+        }
+        lease.isRenewalUnanswered = true;
         Call.Listener listener = (result, then) -> {
+            lease.isRenewalUnanswered &= result.status() == Status.NO_ANSWER;
             if (result.isOk()) {
                 lease.renewedAt(began);
             } else if (wasGranted && showsEnd(result)) {

@@ -43,7 +43,7 @@ final class Shortcuts {
     private static final long ROUTES_LIFE = 30 * SECONDS;
     private static final long IDLE_LIFE = 30 * SECONDS;
 
-    private final Engine engine;
+    private final ChannelOwner owner;
     private final Settings settings;
     private final Environment environment;
     private final Calls calls;
@@ -59,8 +59,8 @@ final class Shortcuts {
     private long sweepAt = NEVER;
     private long answerDue = NEVER;
 
-    Shortcuts(Engine engine, Settings settings, Environment environment, Calls calls, Suspects suspects) {
-        this.engine = engine;
+    Shortcuts(ChannelOwner owner, Settings settings, Environment environment, Calls calls, Suspects suspects) {
+        this.owner = owner;
         this.settings = settings;
         this.environment = environment;
         this.calls = calls;
@@ -161,7 +161,7 @@ final class Shortcuts {
             openAt = now + OPEN_EVERY;
             sweepAt = Math.min(sweepAt, now + IDLE_LIFE);
             shortcut.open(
-                    new Channel(address, suspects.of(address), engine, shortcut, environment, now),
+                    new Channel(address, suspects.of(address), owner, shortcut, environment, now),
                     settings.authToken().get());
         }
         return shortcut.take(slot, now);

@@ -1,24 +1,30 @@
 package io.muster.client.engine;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries requests that must not wait behind a client's other calls. It is open only while it has some. Thread-safe. */
 public final class SpareConnection {
-    private final Settings settings;
-    private final Environment environment;
-    private @Nullable Engine engine;
+    /** One more client like the first. */
+    public interface Carrier {
+        void submitPaced(Request<?> request);
+
+        void close();
+    }
+
+    private final Supplier<Carrier> opening;
+    private @Nullable Carrier carrier;
     private int requests;
 
-    SpareConnection(Settings settings, Environment environment) {
-        this.settings = settings;
-        this.environment = environment;
+    SpareConnection(Supplier<Carrier> opening) {
+        this.opening = opening;
     }
 
     /** What it returns never fails, and completes after the request. */
     public CompletableFuture<?> submit(Request<?> request) {
-        Engine used = enter();
-        used.submit(request);
+        Carrier used = enter();
+        used.submitPaced(request);
         return request.handle((result, failure) -> {
             if (leave()) {
                 used.close();
@@ -27,14 +33,14 @@ public final class SpareConnection {
         });
     }
 
-    private synchronized Engine enter() {
+    private synchronized Carrier enter() {
         requests++;
-        engine = engine == null ? new Engine(settings, environment.another()) : engine;
-        return engine;
+        carrier = carrier == null ? opening.get() : carrier;
+        return carrier;
     }
 
     private synchronized boolean leave() {
-        engine = --requests == 0 ? null : engine;
-        return engine == null;
+        carrier = --requests == 0 ? null : carrier;
+        return carrier == null;
     }
 }

@@ -41,7 +41,11 @@ final class UnnamedCall implements Handler, Call.Listener {
         MethodEffect effect = call.payload.current().effect;
         call.payload.giveBack();
         call.listener = NOBODY;
-        if (!mayHaveHappened || !call.waits || effect == MethodEffect.WORK) {
+        if (effect == MethodEffect.RELEASE) { // Its renewals have stopped, so others need not wait for it to expire.
+            mayHaveHappened = true;
+            call.outlastsClose = true;
+            calls.expireAt(call, now + Leases.TERM);
+        } else if (!mayHaveHappened || !call.waits || effect == MethodEffect.WORK) {
             calls.remove(call);
         } else if (!effect.arrives()) {
             calls.endWait(call, now);

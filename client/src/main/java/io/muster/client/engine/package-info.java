@@ -2,5 +2,10 @@
  * Internal: everything that decides a call's identity, retries and reconnects. It starts no threads and gets time,
  * randomness and connections from an {@link io.muster.client.engine.Environment}, so a simulator can run it. It may
  * change in any release.
+ *
+ * <p>{@code Engine} holds the lock. {@code Handlers} gives each {@code Request} a {@code Handler}, which makes its
+ * {@code Call}s, and {@code Transport} sends those until they are answered. A named client's handlers send through a
+ * {@code Place}, which is a step key or the next numbers of its {@code Series}. Those that need a lease get it by a
+ * {@code LeaseRequest}.
  */
 package io.muster.client.engine;
