@@ -1,6 +1,7 @@
 package io.muster.client;
 
 import io.muster.client.SharedMap.Merge;
+import io.muster.client.engine.Operations;
 import io.muster.client.engine.TaskWrite;
 import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.Operation;
@@ -80,7 +81,7 @@ public final class Task {
             throw new IllegalArgumentException(
                     "a task's writes cannot wait, as " + method + " may: call it through the client");
         }
-        State found = add(new TaskWrite(borrows, type, name, method, arguments));
+        State found = add(Operations.taskWrite(borrows, type, name, method, arguments));
         if (found != State.OPEN) {
             String problem = this + " wrote to " + name + " after its work had ended, so the write was lost";
             if (found == State.FINISHED) {

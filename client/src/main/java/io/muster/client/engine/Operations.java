@@ -29,6 +29,12 @@ public final class Operations {
         return of(type, name, method, arguments).bytes();
     }
 
+    /** As {@link #encode}. Arrays that it borrows are checked from now on. */
+    public static TaskWrite taskWrite(
+            boolean borrows, String type, String name, String method, @Nullable Object[] arguments) {
+        return new TaskWrite(of(borrows, type, name, method, arguments));
+    }
+
     static EncodedOperation of(String type, String name, String method, @Nullable Object... arguments) {
         return of(false, type, name, method, arguments);
     }

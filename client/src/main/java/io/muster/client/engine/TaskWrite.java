@@ -4,7 +4,6 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Values;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** An operation that a task holds back. It is sent as bytes inside another call, which does not copy it again. */
 public final class TaskWrite {
@@ -23,9 +22,8 @@ public final class TaskWrite {
         }
     }
 
-    /** As {@link Operations#encode}. Arrays that it borrows are checked from now on. */
-    public TaskWrite(boolean borrows, String type, String name, String method, @Nullable Object[] arguments) {
-        operation = Operations.of(borrows, type, name, method, arguments);
+    TaskWrite(EncodedOperation operation) {
+        this.operation = operation;
     }
 
     public int length() {
