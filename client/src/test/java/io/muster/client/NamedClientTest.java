@@ -151,6 +151,25 @@ class NamedClientTest {
     }
 
     @Test
+    void aCloneOfASnapshotDoesNotUseTheTurnThatItWokeWith() {
+        trees.getAsync();
+        cluster.next().answer(0);
+        cluster.wallClockOffsetMillis = 60_000;
+        trees.getAsync();
+        assertThat(cluster.next().call().view().turn()).isZero();
+    }
+
+    @Test
+    void theDefaultDeadlineDoesNotEndCallsInAQueueThatIsMoving() {
+        var adds = IntStream.range(0, 40).mapToObj(trees::addAndGetAsync).toList();
+        for (int i = 0; i < adds.size(); i++) {
+            cluster.run(1000);
+            cluster.next().answer(i);
+        }
+        assertThat(adds.get(39)).isCompletedWithValue(39L);
+    }
+
+    @Test
     void aLongQueueFailsInOrderWithTheCallAtItsFront() {
         List<Integer> failed = new ArrayList<>();
         List<Integer> all = IntStream.range(0, 20_000).boxed().toList();

@@ -66,7 +66,7 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier {
         open = new OpenRequests(settings.deadline());
         leases = new Leases(calls, environment, this::sendApart);
         String name = settings.clientName();
-        named = name == null ? null : new NamedClient(name, calls, open, environment.random());
+        named = name == null ? null : new NamedClient(name, calls, open, environment);
         clientNameBytes = name == null ? 0 : name.getBytes(UTF_8).length;
         handlers = new Handlers(calls, open, leases, unwanted, named);
         transport = new Transport(settings, environment, calls, new Events());
@@ -326,12 +326,9 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier {
             Engine.this.handle(event);
         }
 
-        /** Only a deadline that the user chose may then end a request. */
         @Override
         public void heldInLine(long now) {
-            if (settings.deadline() == null) {
-                open.bePatientUntil(now + OpenRequests.USUAL_DEADLINE);
-            }
+            open.noteProgress(now);
         }
 
         @Override

@@ -104,6 +104,15 @@ final class Line {
         startFirst(now);
     }
 
+    /** For a numbered call, which has used up the keys. */
+    void leaveSettled(Entry entry, long now) {
+        keys.clear();
+        if (inOrder > 1) {
+            open.noteProgress(now);
+        }
+        leave(entry, now);
+    }
+
     /** The program made the later requests on the assumption that this one would be settled, so they fail with it. */
     void leaveUnsettled(Entry entry, long now) {
         List<Request<?>> followers = new ArrayList<>(0);

@@ -1,7 +1,6 @@
 package io.muster.client.engine;
 
 import java.util.OptionalLong;
-import java.util.random.RandomGenerator;
 
 /** Gives a named client's requests their places, and knows when it numbers none. */
 final class NamedClient {
@@ -15,9 +14,9 @@ final class NamedClient {
     private int taskLoops;
     private int heldItems;
 
-    NamedClient(String name, Calls calls, OpenRequests open, RandomGenerator random) {
+    NamedClient(String name, Calls calls, OpenRequests open, Environment environment) {
         this.calls = calls;
-        series = new Series(name, random);
+        series = new Series(name, environment);
         line = new Line(open);
         steps = new Steps(series.nameBytes, line, calls);
         checkpoints = new Checkpoints(series, line, steps, calls, open);

@@ -39,7 +39,7 @@ final class NumberedPlace implements Place, Call.Listener {
         LongConsumer atFront = then -> {
             hasStarted = true;
             context = line.keys.sum();
-            resumes = series.start(asked, context);
+            resumes = series.start(asked, context, then);
             start.accept(then);
         };
         entry = line.join(request, atFront, now);
@@ -129,8 +129,7 @@ final class NumberedPlace implements Place, Call.Listener {
         }
         if (use == Use.SETTLED) {
             series.settle(payload.stageEnd());
-            line.keys.clear();
-            line.leave(Objects.requireNonNull(entry), now);
+            line.leaveSettled(Objects.requireNonNull(entry), now);
             return;
         }
         if (use == Use.IN_DOUBT && hasStarted) {

@@ -15,6 +15,7 @@ final class OpenRequests {
     static final long USUAL_DEADLINE = 30 * SECONDS;
 
     final long defaultDeadline;
+    private final boolean isDeadlineChosen;
 
     /** The others follow it through {@link Request#older}. */
     private @Nullable Request<?> newest;
@@ -28,6 +29,7 @@ final class OpenRequests {
     private long patientUntil = Long.MIN_VALUE;
 
     OpenRequests(@Nullable Duration deadline) {
+        isDeadlineChosen = deadline != null;
         defaultDeadline = deadline == null ? USUAL_DEADLINE : Time.nanos(deadline);
     }
 
@@ -118,8 +120,11 @@ final class OpenRequests {
         refused.forEach(request -> request.failure = new DidNotHappenException(refusal.status(), refusal.message()));
     }
 
-    void bePatientUntil(long time) {
-        patientUntil = time;
+    /** Requests are in a line that is moving, so only a deadline that the user chose may end them. */
+    void noteProgress(long now) {
+        if (!isDeadlineChosen) {
+            patientUntil = now + USUAL_DEADLINE;
+        }
     }
 
     long due() {

@@ -3,7 +3,6 @@ package io.muster.client.engine;
 import static io.muster.client.engine.Time.MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +14,13 @@ final class Series {
     /** Until the run has asked whether it is its name's first. */
     private static final long NO_TURN = -1;
 
+    private static final long CLOCK_JUMP_MILLIS = 1000;
     private static final long FIRST_PAUSE = 20 * MILLIS;
     private static final int MOST_DOUBLINGS = 6;
 
     final String name;
     final byte[] nameBytes;
-    private final RandomGenerator random;
+    private final Environment environment;
     private long next = 1;
     private long floor = 1;
 
@@ -34,14 +34,17 @@ final class Series {
 
     private int losses;
 
+    /** The wall clock less the monotonic one, at the last request. */
+    private long clockOffsetMillis;
+
     /** The last request, if it may have a record although it was not settled. */
     private @Nullable Doubt doubt;
 
     private record Doubt(Payload payload, long context) {}
 
-    Series(String name, RandomGenerator random) {
+    Series(String name, Environment environment) {
         this.name = name;
-        this.random = random;
+        this.environment = environment;
         nameBytes = name.getBytes(UTF_8);
     }
 
@@ -71,7 +74,8 @@ final class Series {
     }
 
     /** Says whether the request resumes the one in doubt. Any other must take over, which stops that one's late copies. */
-    boolean start(Payload payload, long context) {
+    boolean start(Payload payload, long context, long now) {
+        dropTurnIfCloned(now);
         if (doubt == null) {
             return false;
         }
@@ -81,6 +85,15 @@ final class Series {
         doubt = null;
         dropTurn();
         return false;
+    }
+
+    /** Clones of a snapshot would share a turn, and could then differ unseen. They wake to a wall clock that has jumped. */
+    private void dropTurnIfCloned(long now) {
+        long offset = environment.wallClockMillis() - now / MILLIS;
+        if (Math.abs(offset - clockOffsetMillis) > CLOCK_JUMP_MILLIS) {
+            dropTurn();
+        }
+        clockOffsetMillis = offset;
     }
 
     Identity.Numbered identityOf(Payload payload, long context) {
@@ -96,7 +109,7 @@ final class Series {
     /** A twin has taken over. Returns how long to leave it alone, or the two would take turns at every call. */
     long loseTurn() {
         dropTurn();
-        long pause = random.nextLong(FIRST_PAUSE << losses);
+        long pause = environment.random().nextLong(FIRST_PAUSE << losses);
         losses = Math.min(losses + 1, MOST_DOUBLINGS);
         return pause;
     }
