@@ -62,6 +62,11 @@ final class Chain implements Payload {
     }
 
     @Override
+    public boolean isInFirstStage(int index) {
+        return index <= besideNext.nextClearBit(0);
+    }
+
+    @Override
     public int doneCount() {
         return done.cardinality();
     }

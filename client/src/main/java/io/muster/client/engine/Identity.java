@@ -61,12 +61,12 @@ sealed interface Identity {
         }
     }
 
-    /** A named client's calls, numbered from {@code first} on. */
+    /** A named client's calls, numbered from {@code first} on. Each that can be the first to run has the context. */
     record Numbered(byte[] client, long first, long floor, long turn, long context) implements Identity {
         @Override
         public void write(ByteWriter out, int flags, long namespace, long limitMillis, Payload payload, int index) {
-            var number =
-                    new CallNumber(first + index, floor, turn, payload.isBesideNext(index), index == 0 ? context : 0);
+            long own = context != 0 && payload.isInFirstStage(index) ? context : 0;
+            var number = new CallNumber(first + index, floor, turn, payload.isBesideNext(index), own);
             CallHeader.numbered(out, flags, namespace, limitMillis, client, number);
         }
 

@@ -21,6 +21,10 @@ interface Payload {
         return false;
     }
 
+    default boolean isInFirstStage(int index) {
+        return true;
+    }
+
     /** How many of its operations have succeeded, if it is a chain. */
     default int doneCount() {
         return 0;

@@ -49,12 +49,15 @@ class FullHeapsIT extends LocalClusterFixture {
             muster.call("map", "counts", "merge", "loss", Double.NaN);
             muster.call("value", "{job}model", "set", "x".repeat(2 << 20));
 
-            List<Integer> refused = burst(MEBIBYTES, i -> named.callAsync("map", "model", "put-if-absent", "k" + i, 0));
-            // No checkpoint may pass a refused call that a later one has overtaken, so those are repeated with room.
-            refused.forEach(i -> muster.call("map", "model", "remove", "k" + i));
-            refused.forEach(i -> named.call("map", "model", "put-if-absent", "k" + i, 0));
+            List<CompletableFuture<Object>> queued = IntStream.range(0, MEBIBYTES)
+                    .mapToObj(i -> named.callAsync("map", "model", "put-if-absent", "k" + i, 0))
+                    .toList();
+            assertThatThrownBy(() -> queued.forEach(CompletableFuture::join))
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            MusterException.class,
+                            refusal -> assertThat(refusal.status()).isEqualTo(Status.NO_ROOM));
             named.checkpoint(new byte[1]);
-            refused.forEach(i -> muster.call("map", "model", "set", "k" + i, vector(i)));
 
             assertThatThrownBy(() -> IntStream.range(0, MEBIBYTES)
                             .forEach(i -> named.call("map", "model", "put-if-absent", "k" + i, 0)))

@@ -1,7 +1,6 @@
 package io.muster.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.muster.client.ChainBrokenException;
 import io.muster.client.Muster;
@@ -158,12 +157,17 @@ final class GeneratedWorker {
     }
 
     private static int brokenChain(Muster muster, String object) {
-        Runnable chain = () -> muster.chain(next -> {
-            var _ = next.counter(object).incrementAndGetAsync();
-            var _ = next.counter(object).addAndGetAsync(Long.MAX_VALUE);
-            return next.counter(object).incrementAndGetAsync();
-        });
-        return catchThrowableOfType(ChainBrokenException.class, chain::run).callsDone();
+        try {
+            muster.chain(next -> {
+                var _ = next.counter(object).incrementAndGetAsync();
+                var _ = next.counter(object).addAndGetAsync(Long.MAX_VALUE);
+                return next.counter(object).incrementAndGetAsync();
+            });
+            throw new AssertionError("the chain did not break");
+        } catch (ChainBrokenException broken) {
+            assertThat(broken.status()).isEqualTo(Status.OVERFLOW);
+            return broken.callsDone();
+        }
     }
 
     /** The other party comes late, so that a run is often killed, or joined by its twin, while it is parked. */
