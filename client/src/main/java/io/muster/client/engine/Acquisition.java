@@ -8,7 +8,7 @@ final class Acquisition implements Handler, LeaseRequest.Listener {
     private final OpenRequests open;
     private final LeaseRequest asking;
 
-    Acquisition(Request<?> request, LeaseTerms terms, Leases leases, Calls calls, OpenRequests open) {
+    Acquisition(Request<?> request, LeaseTerms terms, OwnLeases leases, Calls calls, OpenRequests open) {
         this.request = request;
         this.open = open;
         asking = new LeaseRequest(terms, request.waitLimitAt, leases, calls, this);
@@ -20,7 +20,7 @@ final class Acquisition implements Handler, LeaseRequest.Listener {
     }
 
     @Override
-    public void granted(Lease lease, Object result, long now) {
+    public void granted(OwnLease lease, Object result, long now) {
         open.succeed(request, result);
     }
 

@@ -39,12 +39,12 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier {
     private final Environment environment;
     private final Calls calls = new Calls();
     private final OpenRequests open;
-    private final Leases leases;
+    private final OwnLeases leases;
     private final UnwantedItems unwanted = new UnwantedItems(calls);
     private final @Nullable NamedClient named;
     private final int clientNameBytes;
     private final Handlers handlers;
-    private final Transport transport;
+    private final ClientTransport transport;
     private final Heartbeats heartbeats;
     private final SpareConnection spare;
     private final TaskHistory taskHistory = new TaskHistory();
@@ -64,12 +64,12 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier {
         this.settings = settings;
         this.environment = environment;
         open = new OpenRequests(settings.deadline());
-        leases = new Leases(calls, environment, this::sendApart);
+        leases = new OwnLeases(calls, environment, this::sendApart);
         String name = settings.clientName();
         named = name == null ? null : new NamedClient(name, calls, open, environment);
         clientNameBytes = name == null ? 0 : name.getBytes(UTF_8).length;
         handlers = new Handlers(calls, open, leases, unwanted, named);
-        transport = new Transport(settings, environment, calls, new Events());
+        transport = new ClientTransport(settings, environment, calls, new Events());
         heartbeats = new Heartbeats(environment);
         spare = new SpareConnection(() -> new Engine(settings, environment.another()));
     }

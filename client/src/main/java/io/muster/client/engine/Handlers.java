@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Handlers {
     private final Calls calls;
     private final OpenRequests open;
-    private final Leases leases;
+    private final OwnLeases leases;
     private final UnwantedItems unwanted;
     private final GivenUpArrivals arrivals;
 
@@ -19,7 +19,7 @@ final class Handlers {
     private final @Nullable NamedClient named;
     private final @Nullable ReceivedItems received;
 
-    Handlers(Calls calls, OpenRequests open, Leases leases, UnwantedItems unwanted, @Nullable NamedClient named) {
+    Handlers(Calls calls, OpenRequests open, OwnLeases leases, UnwantedItems unwanted, @Nullable NamedClient named) {
         this.calls = calls;
         this.open = open;
         this.leases = leases;

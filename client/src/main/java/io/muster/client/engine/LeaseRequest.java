@@ -11,7 +11,7 @@ final class LeaseRequest {
     /** Hears one of these for each {@link #begin}, unless the request is given up first. */
     interface Listener {
         /** The result is the object's: the lease's number, or a list of that and the item. */
-        void granted(Lease lease, Object result, long now);
+        void granted(OwnLease lease, Object result, long now);
 
         /** A success means that a poll found no item. */
         void notGranted(Result result, long now);
@@ -21,17 +21,17 @@ final class LeaseRequest {
 
     private final LeaseTerms terms;
     private final long waitLimitAt;
-    private final Leases leases;
+    private final OwnLeases leases;
     private final Calls calls;
     private final Listener listener;
 
     /** Both are set while it is under way. The call is the request, or after the grant a renewal. */
-    private @Nullable Lease lease;
+    private @Nullable OwnLease lease;
 
     private @Nullable Call call;
     private int shortTerms;
 
-    LeaseRequest(LeaseTerms terms, long waitLimitAt, Leases leases, Calls calls, Listener listener) {
+    LeaseRequest(LeaseTerms terms, long waitLimitAt, OwnLeases leases, Calls calls, Listener listener) {
         this.terms = terms;
         this.waitLimitAt = waitLimitAt;
         this.leases = leases;
@@ -40,7 +40,7 @@ final class LeaseRequest {
     }
 
     void begin(long now) {
-        Lease asked = leases.begin(terms.type(), terms.object(), now);
+        OwnLease asked = leases.begin(terms.type(), terms.object(), now);
         asked.atRenewal = listener::stillWaiting;
         Call.Listener onAnswer = (result, then) -> answered(asked, result, then);
         lease = asked;
@@ -55,7 +55,7 @@ final class LeaseRequest {
 
     /** Says whether the object may have heard of it. Does nothing if it is not under way. */
     boolean giveUp(long now) {
-        Lease unwanted = lease;
+        OwnLease unwanted = lease;
         Call last = call;
         lease = null;
         if (unwanted == null || last == null) {
@@ -75,7 +75,7 @@ final class LeaseRequest {
     }
 
     /** The release may overtake the request, which would then keep its grant from others for a whole term. */
-    private void abandon(Lease unwanted, Call request, long now) {
+    private void abandon(OwnLease unwanted, Call request, long now) {
         request.listener = (result, then) -> {
             if (result.value() != null) {
                 leases.release(unwanted, then);
@@ -83,7 +83,7 @@ final class LeaseRequest {
         };
         request.waitLimitAt = now; // For any further copy.
         request.outlastsClose = true;
-        calls.expireAt(request, now + Leases.TERM);
+        calls.expireAt(request, now + OwnLeases.TERM);
         Call.Listener onRelease = (result, then) -> {
             if (result.isOk()) {
                 calls.remove(request);
@@ -94,7 +94,7 @@ final class LeaseRequest {
         leases.release(unwanted, onRelease, now);
     }
 
-    private void answered(Lease asked, Result result, long now) {
+    private void answered(OwnLease asked, Result result, long now) {
         asked.atRenewal = then -> {};
         Object grant = result.value();
         if (grant != null) {
@@ -109,8 +109,8 @@ final class LeaseRequest {
     }
 
     /** The grant may be a recorded one from long ago. */
-    private void check(Lease granted, Object grant, long now) {
-        Moment began = leases.momentOf(now);
+    private void check(OwnLease granted, Object grant, long now) {
+        ClockReading began = leases.readClocks(now);
         if (terms.ttlMillis() > 0) {
             leases.stopRenewing(granted);
             Call.Listener onAnswer = (result, then) -> termAnswered(granted, grant, began, result, then);
@@ -123,7 +123,7 @@ final class LeaseRequest {
         }
     }
 
-    private void renewalAnswered(Lease granted, Object grant, Moment began, Result result, long now) {
+    private void renewalAnswered(OwnLease granted, Object grant, ClockReading began, Result result, long now) {
         if (result.isOk()) {
             granted.renewedAt(began);
             check(granted, grant, now);
@@ -135,9 +135,9 @@ final class LeaseRequest {
         }
     }
 
-    private void termAnswered(Lease granted, Object grant, Moment began, Result result, long now) {
+    private void termAnswered(OwnLease granted, Object grant, ClockReading began, Result result, long now) {
         granted.sure = began;
-        if (result.isOk() && terms.isFresh(granted, leases.momentOf(now))) {
+        if (result.isOk() && terms.isFresh(granted, leases.readClocks(now))) {
             handOver(granted, grant, now);
         } else if (!result.isOk() && !isLost(result)) {
             fail(granted, result, now);
@@ -151,13 +151,13 @@ final class LeaseRequest {
         }
     }
 
-    private void handOver(Lease granted, Object grant, long now) {
+    private void handOver(OwnLease granted, Object grant, long now) {
         lease = null;
         call = null;
         listener.granted(granted, grant, now);
     }
 
-    private void fail(Lease failed, Result result, long now) {
+    private void fail(OwnLease failed, Result result, long now) {
         lease = null;
         if (failed.number != 0 || result.isInDoubt()) {
             leases.release(failed, now);

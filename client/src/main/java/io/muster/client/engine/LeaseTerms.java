@@ -43,7 +43,7 @@ record LeaseTerms(String type, String object, MethodEffect effect, long permits,
     }
 
     /** Whether the lease cannot have expired. */
-    boolean isFresh(Lease lease, Moment now) {
+    boolean isFresh(OwnLease lease, ClockReading now) {
         return lease.sure.millisUntil(now) < (ttlMillis > 0 ? ttlMillis : LeaseCalls.FRESH_MILLIS);
     }
 

@@ -18,7 +18,7 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
     private final Request<?> request;
     private final LeaseTerms terms;
     private final Place place;
-    private final Leases leases;
+    private final OwnLeases leases;
     private final OpenRequests open;
     private final ReceivedItems received;
     private final LeaseRequest asking;
@@ -27,14 +27,14 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
     /** Whether the queue has answered: with {@link #grant}, or else with no item. */
     private boolean isAnswered;
 
-    private @Nullable Lease grant;
+    private @Nullable OwnLease grant;
     private @Nullable Object numberAndItem;
 
     NamedTake(
             Request<?> request,
             LeaseTerms terms,
             Place place,
-            Leases leases,
+            OwnLeases leases,
             Calls calls,
             OpenRequests open,
             ReceivedItems received) {
@@ -82,7 +82,7 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
     }
 
     @Override
-    public void granted(Lease lease, Object result, long now) {
+    public void granted(OwnLease lease, Object result, long now) {
         grant = lease;
         numberAndItem = result;
         isAnswered = true;
@@ -111,7 +111,7 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
             place.send(terms.namedConfirm(), this::end, now);
         } else if (!terms.isForCaller()) {
             place.send(terms.namedConfirm(grant.number), this::confirmed, now);
-        } else if (terms.isFresh(grant, leases.momentOf(now))) {
+        } else if (terms.isFresh(grant, leases.readClocks(now))) {
             handOver(grant.number, false, numberAndItem, now);
         } else { // The search for a record took too long.
             leases.release(grant, now);

@@ -11,7 +11,7 @@ import java.util.Map;
 /** The items that a named client's callers have received, and have yet to confirm under the identities of those requests. */
 final class ReceivedItems {
     private final NamedClient client;
-    private final Leases leases;
+    private final OwnLeases leases;
     private final OpenRequests open;
     private final Map<Key, Item> items = new HashMap<>(0);
 
@@ -34,7 +34,7 @@ final class ReceivedItems {
         }
     }
 
-    ReceivedItems(NamedClient client, Leases leases, OpenRequests open) {
+    ReceivedItems(NamedClient client, OwnLeases leases, OpenRequests open) {
         this.client = client;
         this.leases = leases;
         this.open = open;

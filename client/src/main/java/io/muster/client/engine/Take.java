@@ -9,16 +9,22 @@ import org.jspecify.annotations.Nullable;
 /** An unnamed client's {@code take} or {@code poll}: it receives an item, and confirms it before its caller gets it. */
 final class Take implements Handler, LeaseRequest.Listener {
     private final Request<?> request;
-    private final Leases leases;
+    private final OwnLeases leases;
     private final Calls calls;
     private final OpenRequests open;
     private final UnwantedItems unwanted;
     private final LeaseRequest asking;
     private @Nullable Confirming confirming;
 
-    private record Confirming(Lease lease, Object item, Call call) {}
+    private record Confirming(OwnLease lease, Object item, Call call) {}
 
-    Take(Request<?> request, LeaseTerms terms, Leases leases, Calls calls, OpenRequests open, UnwantedItems unwanted) {
+    Take(
+            Request<?> request,
+            LeaseTerms terms,
+            OwnLeases leases,
+            Calls calls,
+            OpenRequests open,
+            UnwantedItems unwanted) {
         this.request = request;
         this.leases = leases;
         this.calls = calls;
@@ -34,7 +40,7 @@ final class Take implements Handler, LeaseRequest.Listener {
     }
 
     @Override
-    public void granted(Lease lease, Object result, long now) {
+    public void granted(OwnLease lease, Object result, long now) {
         Object item = ((List<?>) result).get(1);
         Call call = leases.call(lease, (answer, then) -> confirmed(lease, item, answer, then), "confirm", lease.number);
         call.outlastsClose = true;
@@ -42,7 +48,7 @@ final class Take implements Handler, LeaseRequest.Listener {
         confirming = new Confirming(lease, item, call);
     }
 
-    private void confirmed(Lease lease, Object item, Result result, long now) {
+    private void confirmed(OwnLease lease, Object item, Result result, long now) {
         confirming = null;
         if (result.isOk()) {
             open.succeed(request, item);

@@ -44,7 +44,7 @@ final class UnnamedCall implements Handler, Call.Listener {
         if (effect == MethodEffect.RELEASE) { // Its renewals have stopped, so others need not wait for it to expire.
             mayHaveHappened = true;
             call.outlastsClose = true;
-            calls.expireAt(call, now + Leases.TERM);
+            calls.expireAt(call, now + OwnLeases.TERM);
         } else if (!mayHaveHappened || !call.waits || effect == MethodEffect.WORK) {
             calls.remove(call);
         } else if (!effect.arrives()) {

@@ -4,7 +4,7 @@
  * change in any release.
  *
  * <p>{@code Engine} holds the lock. {@code Handlers} gives each {@code Request} a {@code Handler}, which makes its
- * {@code Call}s, and {@code Transport} sends those until they are answered. A named client's handlers send through a
+ * {@code Call}s, and {@code ClientTransport} sends those until they are answered. A named client's handlers send through a
  * {@code Place}, which is a step key or the next numbers of its {@code Series}. Those that need a lease get it by a
  * {@code LeaseRequest}.
  */

@@ -16,7 +16,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The leases that a client keeps alive. One that it stops renewing expires, so nothing depends on its releases. */
-final class Leases {
+final class OwnLeases {
     static final long TERM = LeaseCalls.TERM_MILLIS * MILLIS;
     private static final long RENEW_EVERY = LeaseCalls.RENEW_EVERY_MILLIS * MILLIS;
 
@@ -25,56 +25,56 @@ final class Leases {
     private final BiConsumer<Payload, Duration> spareConnection;
 
     /** In the order of their next renewals. */
-    private final Set<Lease> renewed = new LinkedHashSet<>(0);
+    private final Set<OwnLease> renewed = new LinkedHashSet<>(0);
 
-    private final Map<Grant, Lease> granted = new HashMap<>(0);
+    private final Map<Grant, OwnLease> granted = new HashMap<>(0);
 
     private record Grant(String type, String object, long number) {}
 
-    Leases(Calls calls, Environment environment, BiConsumer<Payload, Duration> spareConnection) {
+    OwnLeases(Calls calls, Environment environment, BiConsumer<Payload, Duration> spareConnection) {
         this.spareConnection = spareConnection;
         this.calls = calls;
         this.environment = environment;
     }
 
-    Moment momentOf(long now) {
-        return new Moment(now, environment.wallClockMillis());
+    ClockReading readClocks(long now) {
+        return new ClockReading(now, environment.wallClockMillis());
     }
 
     /** For a request that is about to be sent. */
-    Lease begin(String type, String object, long now) {
+    OwnLease begin(String type, String object, long now) {
         ByteWriter key = new ByteWriter(LeaseCalls.KEY_BYTES);
         while (key.size() < LeaseCalls.KEY_BYTES) {
             key.i32(environment.nonce());
         }
-        Lease lease = new Lease(type, object, key.toArray(), momentOf(now));
+        OwnLease lease = new OwnLease(type, object, key.toArray(), readClocks(now));
         renewLater(lease, now);
         return lease;
     }
 
-    void granted(Lease lease, long number) {
+    void granted(OwnLease lease, long number) {
         lease.number = number;
         granted.put(new Grant(lease.type, lease.object, number), lease);
     }
 
-    void stopRenewing(Lease lease) {
+    void stopRenewing(OwnLease lease) {
         renewed.remove(lease);
         granted.remove(new Grant(lease.type, lease.object, lease.number));
     }
 
     /** Does nothing if this client is not renewing it. */
     void stopRenewing(String type, String object, long number) {
-        Lease lease = granted.get(new Grant(type, object, number));
+        OwnLease lease = granted.get(new Grant(type, object, number));
         if (lease != null) {
             stopRenewing(lease);
         }
     }
 
-    void release(Lease lease, long now) {
+    void release(OwnLease lease, long now) {
         release(lease, Call.Listener.NOBODY, now);
     }
 
-    void release(Lease lease, Call.Listener listener, long now) {
+    void release(OwnLease lease, Call.Listener listener, long now) {
         stopRenewing(lease);
         release(lease.type, lease.object, lease.key, listener, now);
     }
@@ -91,7 +91,7 @@ final class Leases {
     }
 
     /** Calls the lease's object. */
-    Call call(Lease lease, Call.Listener listener, String method, @Nullable Object... arguments) {
+    Call call(OwnLease lease, Call.Listener listener, String method, @Nullable Object... arguments) {
         Call call = Call.generated(SingleOperation.of(lease.type, lease.object, method, arguments), listener);
         calls.add(call);
         return call;
@@ -103,7 +103,7 @@ final class Leases {
 
     void tick(long now) {
         while (now >= due()) {
-            Lease lease = renewed.iterator().next();
+            OwnLease lease = renewed.iterator().next();
             renewed.remove(lease);
             renewLater(lease, now);
             renew(lease, now);
@@ -111,14 +111,14 @@ final class Leases {
         }
     }
 
-    private void renewLater(Lease lease, long now) {
+    private void renewLater(OwnLease lease, long now) {
         lease.renewAt = now + RENEW_EVERY;
         renewed.add(lease);
     }
 
     /** A renewal that begins before the grant may overtake the request, so its failure shows nothing. */
-    private void renew(Lease lease, long now) {
-        Moment began = momentOf(now);
+    private void renew(OwnLease lease, long now) {
+        ClockReading began = readClocks(now);
         boolean wasGranted = lease.number != 0;
         if (wasGranted && lease.isRenewalUnanswered) { // It may be behind large calls.
             spareConnection.accept(

@@ -3,8 +3,8 @@ package io.muster.client.engine;
 import static io.muster.client.engine.Time.MILLIS;
 
 /** A time by both clocks, since only the wall clock may show that the process was frozen or restored from a snapshot. */
-record Moment(long nanos, long wallClockMillis) {
-    long millisUntil(Moment later) {
+record ClockReading(long nanos, long wallClockMillis) {
+    long millisUntil(ClockReading later) {
         return Math.max((later.nanos - nanos) / MILLIS, later.wallClockMillis - wallClockMillis);
     }
 }

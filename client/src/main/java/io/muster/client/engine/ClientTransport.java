@@ -11,7 +11,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a client's calls, again and again, until each has an answer. It knows nothing of the requests that they serve. */
-final class Transport implements ChannelOwner {
+final class ClientTransport implements ChannelOwner {
     /** Cluster time that is older than this is refreshed before it stamps a call. */
     private static final long STAMP_LIFE = 5 * SECONDS;
 
@@ -36,7 +36,7 @@ final class Transport implements ChannelOwner {
     private @Nullable Call namespaceLookup;
     private @Nullable Channel sendingOn;
 
-    Transport(Settings settings, Environment environment, Calls calls, ClientEvents client) {
+    ClientTransport(Settings settings, Environment environment, Calls calls, ClientEvents client) {
         this.settings = settings;
         this.environment = environment;
         this.calls = calls;

@@ -3,7 +3,7 @@ package io.muster.client.engine;
 import java.util.function.LongConsumer;
 
 /** A lease that this client has asked for. It covers the wait as well as the grant. */
-final class Lease {
+final class OwnLease {
     final String type;
     final String object;
 
@@ -11,7 +11,7 @@ final class Lease {
     final byte[] key;
 
     /** The group's term began no earlier than this. */
-    Moment sure;
+    ClockReading sure;
 
     /** 0 until it is granted. */
     long number;
@@ -22,7 +22,7 @@ final class Lease {
     /** Runs with each automatic renewal. */
     LongConsumer atRenewal = now -> {};
 
-    Lease(String type, String object, byte[] key, Moment sure) {
+    OwnLease(String type, String object, byte[] key, ClockReading sure) {
         this.type = type;
         this.object = object;
         this.key = key;
@@ -30,7 +30,7 @@ final class Lease {
     }
 
     /** A renewal that began then has succeeded. */
-    void renewedAt(Moment began) {
+    void renewedAt(ClockReading began) {
         sure = began.nanos() >= sure.nanos() ? began : sure;
     }
 }
