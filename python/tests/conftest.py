@@ -53,7 +53,9 @@ def fails_with(kind, status):
 
 def free_ports(count):
     """The first of `count` in a row, below those that the system gives to outgoing connections."""
-    for first in random.sample(range(13300, 13400 - count, count), 20):
+    # Each process of a parallel run has its own, since a port is free while its node is down.
+    lowest = 13000 + 100 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw3").removeprefix("gw"))
+    for first in random.sample(range(lowest, lowest + 100 - count, count), 20):
         with contextlib.ExitStack() as held, contextlib.suppress(OSError):
             for port in range(first, first + count):
                 held.enter_context(socket.socket()).bind(("127.0.0.1", port))
