@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import atexit
 import math
 import struct
 import threading
@@ -21,6 +22,8 @@ __all__ = ["DivergedError", "train"]
 
 #: A checksum of a rank's rows, and its number of threads.
 _FIRST_RUN = struct.Struct("<II")
+
+_UNWINDING_SECONDS = 10
 
 
 def train(
@@ -123,8 +126,13 @@ def _train_on_own_thread(
         except BaseException as error:
             fail(error)
 
-    threading.Thread(target=run, name="muster-lightgbm", daemon=True).start()
+    thread = threading.Thread(target=run, name="muster-lightgbm", daemon=True)
+    thread.start()
     try:
         return outcome.result()
+    except BaseException:
+        # A thread that Python ends while it is inside C++ aborts the process.
+        atexit.register(thread.join, _UNWINDING_SECONDS)
+        raise
     finally:
         network.failed = True
