@@ -21,9 +21,10 @@ import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
 import io.muster.simulation.workload.AbandonedBackups;
 import io.muster.simulation.workload.Crowds;
-import io.muster.simulation.workload.PermitContests;
+import io.muster.simulation.workload.LeaseContests;
 import io.muster.simulation.workload.Probes;
 import io.muster.simulation.workload.RandomCalls;
+import io.muster.simulation.workload.Reruns;
 import io.muster.simulation.workload.Restoration;
 import io.muster.simulation.workload.ShortNamespace;
 import io.muster.simulation.workload.SimulatedBackup;
@@ -50,13 +51,13 @@ public final class SeededRun {
     /** Several times the most that a sound run has been seen to take. A run that does not end would fill the heap. */
     private static final long MOST_EVENTS = 20_000_000;
 
-    /** The semaphores have dice of their own, so that a seed can be run both with them and without. */
-    private static final long PERMITS_SALT = 712L << 32;
+    /** The contests for leases have dice of their own, so that a seed can be run both with them and without. */
+    private static final long LEASES_SALT = 712L << 32;
 
     private final World world;
     private final Dice dice;
-    private final Dice permitsDice;
-    private final boolean hasSemaphores;
+    private final Dice leasesDice;
+    private final boolean hasLeases;
     private final boolean endsWithRestore;
 
     /** If there is one, restoring it is all the work. */
@@ -81,8 +82,8 @@ public final class SeededRun {
         this.world = world;
         this.backup = backup;
         this.dice = world.newDice();
-        permitsDice = new Dice(seed + PERMITS_SALT);
-        hasSemaphores = permitsDice.chance(0.25) != otherWay;
+        leasesDice = new Dice(seed + LEASES_SALT);
+        hasLeases = leasesDice.chance(0.25) != otherWay;
         setup = Setup.draw(dice);
         Dice memoryDice = new Dice(~seed);
         shortOfMemory = memoryDice.chance(0.15) && backup == null;
@@ -114,7 +115,7 @@ public final class SeededRun {
         return run(seed, favoured, false, trace);
     }
 
-    /** With semaphores if the seed draws none, and without if it does. */
+    /** With contests for leases if the seed draws none, and without if it does. */
     public static Outcome runTheOtherWay(long seed, @Nullable Consumer<String> trace) {
         return run(seed, List.of(), true, trace);
     }
@@ -282,8 +283,9 @@ public final class SeededRun {
         if (dice.chance(0.3)) {
             workloads.add(new Crowds(cluster));
         }
-        if (hasSemaphores) {
-            workloads.add(new PermitContests(cluster, permitsDice));
+        workloads.add(new Reruns(cluster, leasesDice.split()));
+        if (hasLeases) {
+            workloads.add(new LeaseContests(cluster, leasesDice));
         }
     }
 

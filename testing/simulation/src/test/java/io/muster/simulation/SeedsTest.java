@@ -68,7 +68,7 @@ class SeedsTest {
                 "backup restored",
                 "disk harmed while a group may have under three voters",
                 "given more room",
-                "rerun finished with no deadline",
+                "lease's user finished with no deadline",
                 "died in the middle of a write",
                 "started on a blank disk",
                 "started on a damaged log",
@@ -106,8 +106,17 @@ class SeedsTest {
                 "crowd released",
                 "chains run again",
                 "permits counted exactly",
-                "semaphore's ACQUIRE WITHDRAWN at close",
-                "semaphore's ACQUIRE OK in a rerun",
+                "queue drained",
+                "lease's user frozen",
+                "semaphore's ASK NO_ANSWER at close",
+                "semaphore's RELEASE LEASE_LOST",
+                "queue's CONFIRM LEASE_LOST",
+                "wait refused at a barrier in doubt",
+                "program finished",
+                "program diverged",
+                "program run twice at once",
+                "program went on without an outcome",
+                "program's call ended with NO_ROOM",
                 "type deployed",
                 "backup's snapshot opened",
                 "training run completed"));
@@ -127,7 +136,7 @@ class SeedsTest {
                 68, 74, 90, 120, 132, 169, 221, 294, 1408, 14069, 22056, 23510, 35098, 35710, 38060, 39517, 51391,
                 52590, 112466, 118845, 120470, 127577, 1004793, 1067464, 2022724, 2026571, 2041932, 80020163, 80053373
             })
-    void aSeedThatOnceFailedPassesWithSemaphoresAndWithout(long seed) {
+    void aSeedThatOnceFailedPassesWithLeasesAndWithout(long seed) {
         assertThat(SeededRun.run(seed, null).violation()).isNull();
         assertThat(SeededRun.runTheOtherWay(seed, null).violation()).isNull();
     }

@@ -138,6 +138,12 @@ public final class WorkerRun implements TrainingWorker.Host {
     }
 
     @Override
+    public void look(ModelRequest read, Runnable next) {
+        insist(() -> resultOf(caller.call(read)));
+        next.run();
+    }
+
+    @Override
     public void chain(
             List<List<ModelRequest>> stages, Function<ModelRequest, String> step, Consumer<List<ModelResult>> next) {
         List<ModelRequest> requests = stages.stream().flatMap(List::stream).toList();

@@ -4,15 +4,17 @@ import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.protocol.Status;
 import io.muster.simulation.check.Exchange;
+import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A client whose calls are recorded. A failure is a result like any other, so its futures complete normally. */
@@ -21,8 +23,14 @@ public final class RecordingCaller implements AutoCloseable {
     private final String name;
     private final boolean probe;
     private final Muster muster;
+    private final Supplier<Muster> views;
 
     RecordingCaller(Recorder recorder, String name, boolean probe, Muster muster) {
+        this(recorder, name, probe, muster, () -> muster);
+    }
+
+    private RecordingCaller(Recorder recorder, String name, boolean probe, Muster muster, Supplier<Muster> views) {
+        this.views = views;
         this.recorder = recorder;
         this.name = name;
         this.probe = probe;
@@ -32,6 +40,12 @@ public final class RecordingCaller implements AutoCloseable {
     /** The client itself, for connecting and for checkpoints. */
     public Muster muster() {
         return muster;
+    }
+
+    /** The same named client, with a new step key for each call, so that any number may be under way. */
+    public RecordingCaller inSteps() {
+        AtomicLong steps = new AtomicLong();
+        return new RecordingCaller(recorder, name, probe, muster, () -> muster.step("step-" + steps.incrementAndGet()));
     }
 
     public CompletableFuture<Exchange> send(ModelRequest request) {
@@ -88,18 +102,8 @@ public final class RecordingCaller implements AutoCloseable {
     }
 
     private CompletableFuture<@Nullable Object> submit(ModelRequest request, boolean named) {
-        Object[] arguments =
-                request.arguments().stream().map(ModelResult::encodable).toArray();
         try {
-            if (request.isWait()) {
-                Muster view = request.hasWaitLimit()
-                        ? muster.withWaitLimit(Duration.ofMillis(request.waitLimitMillis()))
-                        : muster;
-                return view.awaitAsync(request.type(), request.name(), request.method(), arguments);
-            }
-            return request.isRead() && !named
-                    ? muster.readAsync(request.type(), request.name(), request.method(), arguments)
-                    : muster.callAsync(request.type(), request.name(), request.method(), arguments);
+            return SimulatedClient.submit(request, views.get(), named);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -50,6 +50,10 @@ public final class Attempts {
         if (attempts.size() == 1 && first.isConclusive()) {
             return first;
         }
+        if (first.identity() == null && first.request().isTake() && first.answered() != Exchange.NEVER) {
+            // An unnamed taker that may have removed an item must be given it with the error.
+            return first.result().item() == null ? null : first.during(first.sent(), Exchange.NEVER);
+        }
         List<Exchange> answered = finalAnswers(attempts);
         if (answered.isEmpty()) {
             return Exchange.unanswered(first.caller(), first.identity(), first.request(), first.sent());

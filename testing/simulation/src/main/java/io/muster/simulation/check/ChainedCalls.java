@@ -41,15 +41,13 @@ public final class ChainedCalls {
         if (calls.size() == chain.size()) {
             for (int i = 0; i < calls.size(); i++) {
                 assign(keyOf(calls.get(i)), chain.get(i));
-                if (calls.get(i).isChange()) {
-                    assign(keyWithoutArguments(calls.get(i)), chain.get(i));
-                }
+                assign(keyWithoutArguments(calls.get(i)), chain.get(i));
             }
         }
     }
 
     /**
-     * A broken chain gives positions back, so a later call can equal one that never began. No replica could tell them apart,
+     * A broken chain gives numbers back, so a later call can equal one that never began. No replica could tell them apart,
      * and the later one has been sent, so the key stays with that when a rerun sends the broken chain again.
      */
     private void assign(Object key, String identity) {
@@ -65,7 +63,7 @@ public final class ChainedCalls {
     private static Object keyOf(CallView call) {
         ByteBuffer operation =
                 ByteBuffer.wrap(call.bytes(), call.operationOffset(), call.end() - call.operationOffset());
-        return List.of(keyWithoutArguments(call), operation);
+        return List.of(keyWithoutArguments(call), call.isBesideNext(), operation);
     }
 
     /** A combined call's members come without theirs. */
@@ -74,7 +72,7 @@ public final class ChainedCalls {
                 call.namespace(),
                 call.client().toString(),
                 call.name().toString(),
-                call.position(),
+                call.sequence(),
                 call.method().toString());
     }
 }

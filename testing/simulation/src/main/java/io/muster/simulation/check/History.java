@@ -1,18 +1,23 @@
 package io.muster.simulation.check;
 
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
+import io.muster.simulation.kernel.Nanos;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.Model;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * effect in order.
  */
 public final class History {
-    public final GiveBacks giveBacks = new GiveBacks(this);
     public final ChainedCalls chainedCalls = new ChainedCalls();
 
     private final Map<Long, Namespace> namespaces = new TreeMap<>();
@@ -31,7 +35,13 @@ public final class History {
     /** For each attempt that is under way, all the attempts at its call. */
     private final IdentityHashMap<Exchange, List<Exchange>> unanswered = new IdentityHashMap<>();
 
-    private long clock;
+    /** The reading of {@link #millis} at each instant. Empty for a real cluster, whose instants are nanoseconds. */
+    private final List<Long> millisByInstant = new ArrayList<>();
+
+    /** When each caller last sent a confirm to each queue. */
+    private final Map<List<String>, Long> lastConfirms = new HashMap<>();
+
+    private final LongSupplier millis;
 
     private record Span(long from, long to) {}
 
@@ -44,18 +54,21 @@ public final class History {
         /** When each was first seen. */
         final Map<SeenShortage, Span> shortages = new LinkedHashMap<>();
 
-        /** By object, the resumed waits as they were if their first limits ended them. */
-        final Map<String, List<Exchange>> firstWaits = new TreeMap<>();
-
         final Chains chains = new Chains();
 
+        boolean isSeenGone;
         long dropAsked = Exchange.NEVER;
         long dropConfirmed = Exchange.NEVER;
     }
 
+    /** No group's clock may gain on the one that is given. */
+    public History(LongSupplier millis) {
+        this.millis = millis;
+    }
+
     /** The history of a record from a real cluster. At a tie a sending comes before an answer, which assumes the least. */
     public static History of(List<Exchange> record) {
-        History history = new History();
+        History history = new History(() -> 0);
         for (Exchange exchange : record) {
             history.attemptsAt(0, exchange).add(exchange.during(exchange.sent(), exchange.answered() + 1));
             ModelRequest request = exchange.request();
@@ -86,7 +99,7 @@ public final class History {
 
     /** The identity is a named client's name and number or step, or null for a call that nobody can make again. */
     public Exchange sent(String caller, long namespace, @Nullable String identity, ModelRequest request) {
-        Exchange attempt = Exchange.unanswered(caller, identity, request, ++clock);
+        Exchange attempt = Exchange.unanswered(caller, identity, request, nextInstant());
         List<Exchange> attempts = attemptsAt(namespace, attempt);
         attempts.add(attempt);
         unanswered.put(attempt, attempts);
@@ -95,26 +108,47 @@ public final class History {
 
     /** An attempt that is never answered has an unknown outcome. */
     public void answered(Exchange attempt, ModelResult result) {
-        answered(attempt, attempt.sent(), result);
-    }
-
-    /** For a wait that may have taken over an arrival which was sent at that instant. */
-    public void answered(Exchange attempt, long sent, ModelResult result) {
         List<Exchange> attempts = unanswered.remove(attempt);
         if (attempts == null) {
             throw new Violation("answered again, with " + result + ": " + attempt);
         }
-        attempts.set(
-                attempts.lastIndexOf(attempt),
-                attempt.answeredAt(++clock, result).during(sent, clock));
+        attempts.set(attempts.lastIndexOf(attempt), attempt.answeredAt(nextInstant(), result));
     }
 
-    /** The wait missed its deadline, and its limit passed before its group could hear that it had been resumed. */
-    public void resumedAfterItsLimit(long namespace, Exchange attempt) {
-        namespace(namespace)
-                .firstWaits
-                .computeIfAbsent(attempt.request().name(), _ -> new ArrayList<>())
-                .add(attempt.answeredAt(++clock, ModelResult.error(Status.WAIT_LIMIT)));
+    /** Takes each frame that a client sends. A taker that dies can have removed an item only if it sent a confirm. */
+    public void sentFrame(String caller, byte[] frame) {
+        chainedCalls.sent(caller, frame);
+        ByteReader in = new ByteReader(frame, Integer.BYTES, frame.length - Integer.BYTES);
+        if (in.u8() == Frames.CALL) {
+            in.varint(); // The request id.
+            CallView call = new CallView().wrap(frame, in.position(), in.remaining());
+            if (call.method().toString().equals("confirm")) {
+                sentConfirm(caller, call.name().toString());
+            }
+        }
+    }
+
+    void sentConfirm(String caller, String queue) {
+        lastConfirms.put(List.of(caller, queue), nextInstant());
+    }
+
+    private long nextInstant() {
+        millisByInstant.add(millis.getAsLong());
+        return millisByInstant.size();
+    }
+
+    private long millisTaken(Exchange attempt) {
+        if (millisByInstant.isEmpty()) {
+            return (attempt.answered() - attempt.sent()) / Nanos.MILLISECOND;
+        }
+        long end = attempt.answered() == Exchange.NEVER
+                ? millis.getAsLong()
+                : millisByInstant.get((int) attempt.answered() - 1);
+        return end - millisByInstant.get((int) attempt.sent() - 1);
+    }
+
+    private boolean hasSentConfirm(Exchange take) {
+        return lastConfirms.getOrDefault(List.of(take.caller(), take.request().name()), 0L) > take.sent();
     }
 
     private List<Exchange> attemptsAt(long namespace, Exchange attempt) {
@@ -131,26 +165,31 @@ public final class History {
 
     /** A replica is about to apply the call, which it or another may have done before. */
     public void began(long namespace, String identity) {
-        namespace(namespace).chains.began(identity, ++clock);
+        // Calls that a dropped namespace refuses use no numbers, so they cannot be told apart.
+        if (!namespace(namespace).isSeenGone) {
+            namespace(namespace).chains.began(identity, nextInstant());
+        }
     }
 
     /** From now on the namespace may end: somebody asked for that, or gave it a time to live. */
     public void dropAsked(long generation) {
         Namespace namespace = namespace(generation);
-        namespace.dropAsked = Math.min(namespace.dropAsked, ++clock);
+        namespace.dropAsked = Math.min(namespace.dropAsked, nextInstant());
+    }
+
+    public void seenGone(long generation) {
+        namespace(generation).isSeenGone = true;
     }
 
     public void dropConfirmed(long generation) {
         Namespace namespace = namespace(generation);
-        namespace.dropConfirmed = Math.min(namespace.dropConfirmed, ++clock);
+        namespace.dropConfirmed = Math.min(namespace.dropConfirmed, nextInstant());
     }
 
     /** Every replica reports it, and so does every replay. The cause tells the logged calls apart. */
     public void ranShort(long namespace, String allreduce, String cause, Shortage shortage) {
-        clock++;
-        namespace(namespace)
-                .shortages
-                .putIfAbsent(new SeenShortage(allreduce, cause, shortage), new Span(clock, clock));
+        long now = nextInstant();
+        namespace(namespace).shortages.putIfAbsent(new SeenShortage(allreduce, cause, shortage), new Span(now, now));
     }
 
     public List<ModelRequest> looksAtEveryObject(long namespace) {
@@ -189,54 +228,19 @@ public final class History {
                 .ifPresent(effect -> byObject.computeIfAbsent(seen.object, _ -> new ArrayList<>())
                         .add(Exchange.unanswered("a replica", null, effect, span.from)
                                 .during(span.from, span.to))));
-        byObject.forEach((name, calls) -> checkObject(calls, namespace.firstWaits.getOrDefault(name, List.of())));
+        byObject.values().forEach(calls -> checkObject(calls, namespace));
     }
 
-    /** A resumed wait is two calls. If the first one's limit has passed, the second may have begun afresh. */
-    private static void checkObject(List<Exchange> calls, List<Exchange> firstWaits) {
-        Model model = Model.of(calls.getFirst().request().type());
-        try {
-            Linearizability.check(model, calls);
-        } catch (Violation violation) {
-            if (firstWaits.stream().noneMatch(first -> isExplainedBy(first, model, calls))) {
-                throw violation;
-            }
-        }
-    }
-
-    /** The first wait must end before the second begins. One search without that order spares many that would fail. */
-    private static boolean isExplainedBy(Exchange first, Model model, List<Exchange> calls) {
-        return isLinearizable(
-                        model, Stream.concat(calls.stream(), Stream.of(first)).toList())
-                && calls.stream()
-                        .flatMapToLong(call -> LongStream.of(first.sent(), call.sent(), call.answered()))
-                        .filter(instant -> first.sent() <= instant && instant < first.answered())
-                        .distinct()
-                        .sorted()
-                        .anyMatch(instant -> isLinearizable(model, withdrawnJustAfter(instant, first, calls)));
-    }
-
-    /** Times are doubled, so that there is an instant between any two. */
-    private static List<Exchange> withdrawnJustAfter(long instant, Exchange first, List<Exchange> calls) {
-        long between = 2 * instant + 1;
-        return Stream.concat(
-                        Stream.of(first.during(2 * first.sent(), between)),
-                        calls.stream()
-                                .map(call -> call.during(
-                                        call.sent() == first.sent() && call.answered() > instant
-                                                ? between
-                                                : 2 * call.sent(),
-                                        call.answered() == Exchange.NEVER ? Exchange.NEVER : 2 * call.answered())))
-                .toList();
-    }
-
-    private static boolean isLinearizable(Model model, List<Exchange> calls) {
-        try {
-            Linearizability.check(model, calls);
-            return true;
-        } catch (Violation _) {
-            return false;
-        }
+    private void checkObject(List<Exchange> calls, Namespace namespace) {
+        ModelRequest first = calls.getFirst().request();
+        Stream<List<Exchange>> takes = namespace.calls.values().stream()
+                .filter(attempts -> attempts.getFirst().request().isTake()
+                        && attempts.getFirst().request().name().equals(first.name()));
+        Linearizability.check(
+                Model.of(first.type()),
+                first.type().equals("queue")
+                        ? new Takes(calls, this::millisTaken, this::hasSentConfirm).inSteps(takes)
+                        : calls);
     }
 
     /** A refusal counts only if that party was told so, or does not know what became of its contribution. */

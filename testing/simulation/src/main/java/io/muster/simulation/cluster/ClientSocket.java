@@ -24,16 +24,15 @@ public final class ClientSocket implements Link {
     private final SimulatedProcess client;
     private final Machine machine;
     private final Listener listener;
-    private final LateResumptions resumptions;
+    private final Runnable afterSending;
     private final Stream toNode = new Stream();
     private final Stream toClient = new Stream();
     private @Nullable NodeEnd nodeEnd;
     private boolean closedAtClient;
     private long nanosPerCallByte;
 
-    ClientSocket(
-            Cluster cluster, SimulatedProcess client, Machine machine, Listener listener, LateResumptions resumptions) {
-        this.resumptions = resumptions;
+    ClientSocket(Cluster cluster, SimulatedProcess client, Machine machine, Listener listener, Runnable afterSending) {
+        this.afterSending = afterSending;
         this.cluster = cluster;
         this.world = cluster.world();
         this.client = client;
@@ -77,9 +76,7 @@ public final class ClientSocket implements Link {
     public boolean send(byte[] frame, boolean alone) {
         if (!closedAtClient) {
             world.witness(frame);
-            resumptions.sent(frame);
-            cluster.history().giveBacks.sent(client.toString(), frame);
-            cluster.history().chainedCalls.sent(client.toString(), frame);
+            cluster.history().sentFrame(client.toString(), frame);
             for (int sent = PACKET_BYTES; nanosPerCallByte > 0 && sent < frame.length; sent += PACKET_BYTES) {
                 toNode.send(this::receivePacket);
             }
@@ -89,6 +86,7 @@ public final class ClientSocket implements Link {
                     nodeEnd.receive(frame);
                 }
             });
+            afterSending.run();
         }
         return true;
     }
@@ -177,7 +175,6 @@ public final class ClientSocket implements Link {
             if (nodeEnd != null) {
                 byte[] bytes = Arrays.copyOf(frames, length);
                 world.witness(bytes);
-                resumptions.answered(bytes);
                 int cut = cluster.dice().nextInt(4 * length + 1);
                 tellClient(() -> listener.received(bytes, 0, Math.min(cut + 1, length)));
                 if (cut + 1 < length) {

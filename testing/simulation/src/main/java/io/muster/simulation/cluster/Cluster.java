@@ -11,6 +11,7 @@ import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.Nanos;
 import io.muster.simulation.kernel.World;
 import io.muster.state.api.GroupState;
 import java.util.ArrayList;
@@ -28,12 +29,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Machines that run real nodes, the network between them, and the history of the clients that use them. */
 public final class Cluster {
+    /** A node takes the rest of a step for a pause of its own, and does not count it. */
+    private static final long MILLIS_PER_CLOCK_STEP = 110;
+
     private final World world;
     private final Setup setup;
     private final Dice dice;
     private final SimulatedNetwork network;
     private final ReplicaAudit audit;
-    private final History history = new History();
+    private final History history = new History(this::fastestClockMillis);
     private final Operator operator = new Operator(this);
     private final JoinOptions joinOptions = new JoinOptions(this);
     private final List<Machine> machines = new ArrayList<>();
@@ -46,6 +50,7 @@ public final class Cluster {
     private final Set<String> earlierClusterIds = new HashSet<>();
     private final ClusterMap foundingMap;
     private ClusterMap newestMap;
+    private int clockSteps;
     private BiConsumer<Machine, Moment> watcher = (_, _) -> {};
 
     /** The founders start as soon as the world runs. */
@@ -72,6 +77,15 @@ public final class Cluster {
 
     public History history() {
         return history;
+    }
+
+    /** No group's clock gains on this one, which has all the drift and the steps of any node's. */
+    public long fastestClockMillis() {
+        return (long) (world.now() * (1 + setup.clockDrift)) / Nanos.MILLISECOND + clockSteps * MILLIS_PER_CLOCK_STEP;
+    }
+
+    void clockStepped() {
+        clockSteps++;
     }
 
     public Operator operator() {

@@ -179,6 +179,7 @@ public final class Machine {
 
     /** In either direction, and for good. */
     public void stepWallClock(long by) {
+        cluster.clockStepped();
         wallClockError += by;
     }
 

@@ -20,12 +20,9 @@ import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
@@ -45,11 +42,10 @@ public final class SimulatedClient {
     private final long namespace;
     private final List<ClientSocket> sockets = new ArrayList<>(1);
     private @Nullable ClientSocket socket;
-    private final Set<ModelRequest> resumed = Collections.newSetFromMap(new IdentityHashMap<>());
-    private final Set<ModelRequest> resumedLate = Collections.newSetFromMap(new IdentityHashMap<>());
     private int unanswered;
-    private final Map<String, SharedBarrier> barriers = new HashMap<>();
-    private boolean warnedByClose;
+    private final Map<String, BarrierDoubts> barriers = new HashMap<>();
+    private final List<MusterException> reported = new ArrayList<>();
+    private Runnable afterSending = () -> {};
 
     SimulatedClient(Cluster cluster, String label, Muster.Builder builder, @Nullable Namespace namespace) {
         this.cluster = cluster;
@@ -82,8 +78,13 @@ public final class SimulatedClient {
     }
 
     /** A simulated {@code close} cannot block, so it reports what it would have thrown. */
-    public boolean wasWarnedByClose() {
-        return warnedByClose;
+    public List<MusterException> thrownByClose() {
+        return List.copyOf(reported);
+    }
+
+    /** The watcher is called from inside the library after each frame, so it may only schedule what it wants to do. */
+    public void afterSending(Runnable watcher) {
+        afterSending = watcher;
     }
 
     /** Dies as a process does: its connection closes after what it had written. */
@@ -98,7 +99,7 @@ public final class SimulatedClient {
     }
 
     /**
-     * Calls through a view of this client. Under a generated id, an arrival, take or poll that misses its deadline is resumed.
+     * Calls through a view of this client.
      *
      * @param identity for a named client, what all its runs call this step of their program
      */
@@ -106,25 +107,16 @@ public final class SimulatedClient {
         world.note(process, request);
         Exchange attempt = cluster.history().sent(process.toString(), namespace, identity, request);
         Answer answer = new Answer(attempt);
-        long sentAt = world.now();
         CompletableFuture<?> call = identity == null && request.type().equals("barrier")
                 ? barriers.computeIfAbsent(
                                 request.name(),
-                                _ -> new SharedBarrier(
-                                        () -> world.count(process, "arrival of an unknown party refused")))
-                        .follow(attempt, () -> submit(request, view, false))
+                                _ -> new BarrierDoubts(
+                                        () -> world.count(process, "wait refused at a barrier in doubt")))
+                        .follow(request, () -> submit(request, view, false))
                 : submit(request, view, identity != null);
         follow(call, request.isNamedArrival()).then(result -> {
             world.note(process, world.isTracing() ? request + " -> " + result : "");
-            resumed.remove(request);
-            // A node's word that the limit has passed is not enough, though its clock may run fast.
-            if (resumedLate.remove(request)
-                    && (world.now() - sentAt) * 5 / 4 / Nanos.MILLISECOND >= request.waitLimitMillis()) {
-                world.count(process, "wait resumed after its limit");
-                cluster.history().resumedAfterItsLimit(namespace, attempt);
-            }
-            SharedBarrier barrier = barriers.get(request.name());
-            cluster.history().answered(attempt, barrier == null ? attempt.sent() : barrier.firstSent(attempt), result);
+            cluster.history().answered(attempt, result);
             answer.give(result);
         });
         return answer;
@@ -218,38 +210,16 @@ public final class SimulatedClient {
         return wait.hasWaitLimit() ? view.withWaitLimit(Duration.ofMillis(wait.waitLimitMillis())) : view;
     }
 
-    private CompletableFuture<@Nullable Object> submit(ModelRequest request, Muster view, boolean named) {
+    /** Makes a call that is no part of the history. */
+    public static CompletableFuture<@Nullable Object> submit(ModelRequest request, Muster view, boolean named) {
         Object[] arguments =
                 request.arguments().stream().map(ModelResult::encodable).toArray();
-        if (!request.isWait() && !request.method().equals("poll")) {
-            return request.isRead() && !named
-                    ? view.readAsync(request.type(), request.name(), request.method(), arguments)
-                    : view.callAsync(request.type(), request.name(), request.method(), arguments);
+        if (request.isWait()) {
+            return limit(view, request).awaitAsync(request.type(), request.name(), request.method(), arguments);
         }
-        long begunAt = process.nanoTime();
-        return (request.isWait()
-                        ? limit(view, request).awaitAsync(request.type(), request.name(), request.method(), arguments)
-                        : view.callAsync(request.type(), request.name(), request.method(), arguments))
-                .exceptionallyCompose(failure -> {
-                    if (named || request.isRepeatableWait() || !missedDeadline(failure)) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    world.count(process, "wait resumed after a deadline");
-                    if (request.hasWaitLimit()) {
-                        boolean isLate =
-                                (process.nanoTime() - begunAt) / Nanos.MILLISECOND >= request.waitLimitMillis();
-                        (isLate ? resumedLate : resumed).add(request);
-                    }
-                    return submit(request, muster, false);
-                });
-    }
-
-    private void onLateResumption(String object) {
-        resumed.stream().filter(wait -> wait.name().equals(object)).forEach(resumedLate::add);
-    }
-
-    private static boolean missedDeadline(Throwable failure) {
-        return failure instanceof OutcomeUnknownException unknown && unknown.status() == Status.NO_ANSWER;
+        return request.isRead() && !named
+                ? view.readAsync(request.type(), request.name(), request.method(), arguments)
+                : view.callAsync(request.type(), request.name(), request.method(), arguments);
     }
 
     /** Follows a call that is no part of the history. */
@@ -276,6 +246,9 @@ public final class SimulatedClient {
         world.note(process, error);
         boolean unknown = error instanceof OutcomeUnknownException;
         world.tally().count("answer " + error.status() + (unknown ? " (unknown)" : ""));
+        if (error.status() == Status.NO_NAMESPACE) {
+            cluster.history().seenGone(namespace);
+        }
         return ModelResult.of(error, namedArrival);
     }
 
@@ -308,12 +281,7 @@ public final class SimulatedClient {
         @Override
         public Link open(String address, Link.Listener listener) {
             world.note(process, "connects to " + address);
-            socket = new ClientSocket(
-                    cluster,
-                    process,
-                    cluster.machineAt(address),
-                    listener,
-                    new LateResumptions(SimulatedClient.this::onLateResumption));
+            socket = new ClientSocket(cluster, process, cluster.machineAt(address), listener, () -> afterSending.run());
             sockets.removeIf(ClientSocket::isClosed);
             sockets.add(socket);
             return socket;
@@ -322,7 +290,7 @@ public final class SimulatedClient {
         @Override
         public void report(MusterException failure) {
             world.note(process, failure);
-            warnedByClose = true;
+            reported.add(failure);
         }
 
         @Override

@@ -147,7 +147,7 @@ final class WatchedStates implements GroupState.Factory {
     private void reportBeginning(Envelope envelope) {
         machine.allreduces().takeShortages(); // Left by states that only read folders.
         CallView call = envelope.call();
-        String identity = call.kind() == CallHeader.POSITIONAL ? history.chainedCalls.identityOf(call) : null;
+        String identity = call.kind() == CallHeader.NUMBERED ? history.chainedCalls.identityOf(call) : null;
         if (identity != null) {
             history.began(call.namespace(), identity);
         }

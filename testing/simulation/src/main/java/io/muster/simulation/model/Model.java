@@ -3,6 +3,7 @@ package io.muster.simulation.model;
 import io.muster.protocol.Status;
 import java.util.Collection;
 import java.util.List;
+import java.util.TreeSet;
 
 /**
  * An object as one lock would guard it, written from docs/objects.md and sharing no code with the real one. A model is
@@ -18,7 +19,7 @@ public interface Model {
             case "allreduce" -> AllreduceModel.UNUSED;
             case "value" -> ValueModel.UNSET;
             case "queue" -> QueueModel.EMPTY;
-            case "turn" -> new TurnModel(0, List.of());
+            case "turn" -> new TurnModel(0, List.of(), new TreeSet<>());
             default -> throw new IllegalArgumentException("no model of " + type);
         };
     }

@@ -13,7 +13,7 @@ public record ModelRequest(
         String type, String name, String method, List<@Nullable Object> arguments, long waitLimitMillis) {
     private static final Set<String> READS = Set.of("get", "size", "all", "count", "status", "peek", "find");
 
-    private static final Set<String> WAITS = Set.of("take", "reduce", "allgather", "total");
+    private static final Set<String> WAITS = Set.of("take", "watch", "reduce", "allgather", "total");
 
     public static ModelRequest of(String type, String name, String method, @Nullable Object... arguments) {
         return new ModelRequest(
@@ -50,12 +50,17 @@ public record ModelRequest(
         return method.startsWith("await") || WAITS.contains(method);
     }
 
+    public boolean isTake() {
+        return type.equals("queue") && (method.equals("take") || method.equals("poll"));
+    }
+
     /** Whether a caller that gives it up simply makes it again, and must then be answered from the present state. */
     public boolean isRepeatableWait() {
         return isWait()
                 && (isNamedArrival()
                         || method.equals("await-round")
                         || method.equals("total")
+                        || method.equals("watch")
                         || type.equals("latch")
                         || type.equals("value"));
     }

@@ -42,10 +42,12 @@ public record ModelResult(Status status, @Nullable Object value) {
         if (status == Status.WAIT_LIMIT && namedArrival) {
             return error(failure instanceof DidNotHappenException ? Status.NOT_SENT : status);
         }
-        if (!(failure instanceof OutcomeUnknownException)) {
+        if (!(failure instanceof OutcomeUnknownException unknown)) {
             return error(statusSaysUnknown ? Status.NOT_SENT : status);
         }
-        return status == Status.NO_NAMESPACE ? error(Status.DROPPED) : statusSaysUnknown ? error(status) : NO_ANSWER;
+        return new ModelResult(
+                status == Status.NO_NAMESPACE ? Status.DROPPED : statusSaysUnknown ? status : Status.NO_ANSWER,
+                unknown.items().isEmpty() ? null : comparable(unknown.items().getFirst()));
     }
 
     public static ModelResult decode(byte[] bytes) {
@@ -60,6 +62,11 @@ public record ModelResult(Status status, @Nullable Object value) {
 
     public boolean saysNamespaceIsGone() {
         return status == Status.NO_NAMESPACE || status == Status.DROPPED;
+    }
+
+    /** What a take returned, or what its error carried. */
+    public @Nullable Object item() {
+        return value instanceof Status ? null : value;
     }
 
     public long number() {

@@ -1,46 +1,131 @@
 package io.muster.simulation.model;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Items and waiters both leave in the order they came. */
-record QueueModel(List<Object> items, @Override List<Integer> waiters) implements Model {
-    static final QueueModel EMPTY = new QueueModel(List.of(), List.of());
+/**
+ * An item keeps its place, and counts, until it is confirmed. A taker gets the oldest that is free. The history gives the
+ * model each take in its steps, with the item that it got.
+ *
+ * @param strays the requests whose grants nobody saw. Each explains why one item is passed over.
+ * @param inHand the items that were confirmed for callers who had given up
+ */
+record QueueModel(
+        List<Item> items,
+        long strays,
+        List<Item> inHand,
+        @Override List<Integer> waiters) implements Model {
+    static final QueueModel EMPTY = new QueueModel(List.of(), 0, List.of(), List.of());
+
+    private static final long FREE = -1;
+    private static final long HELD_BY_A_STRAY = -2;
+
+    record Item(Object value, long holder) {
+        boolean mayBeFree() {
+            return holder < 0;
+        }
+    }
+
+    /** A stray request, or an item that is put back, may arrive after a delete. */
+    @Override
+    public Model apply(int call, ModelRequest request, Answers answers) {
+        if ((strays == 0 && inHand.isEmpty()) || !request.method().equals("delete")) {
+            return Model.super.apply(call, request, answers);
+        }
+        new QueueModel(items, 0, List.of(), waiters).apply(call, request, answers);
+        return new QueueModel(List.of(), strays, inHand, List.of());
+    }
 
     @Override
     public Model run(int call, ModelRequest request, Answers answers) {
-        switch (request.method()) {
-            case "size" -> answers.ok(call, items.size());
-            case "peek" -> answers.ok(call, items.isEmpty() ? null : items.getFirst());
-            case "put" -> {
-                return put(call, request.argument(0), answers);
-            }
-            case "take", "poll" -> {
-                if (!items.isEmpty()) {
-                    answers.ok(call, items.getFirst());
-                    return new QueueModel(Copies.without(items, items.getFirst()), waiters);
-                }
-                if (request.method().equals("take")) {
-                    return new QueueModel(items, Copies.with(waiters, call));
-                }
-                answers.ok(call, null);
-            }
-            default -> throw Model.notModelled(request);
+        if (request.method().equals("size")) {
+            answers.ok(call, items.size());
+            return this;
         }
-        return this;
-    }
-
-    private Model put(int call, Object item, Answers answers) {
-        if (waiters.isEmpty()) {
+        if (request.method().equals("put")) {
             answers.ok(call, items.size() + 1);
-            return new QueueModel(Copies.with(items, item), waiters);
+            return new QueueModel(Copies.with(items, new Item(request.argument(0), FREE)), strays, inHand, waiters);
         }
-        answers.ok(call, 0);
-        answers.ok(waiters.getFirst(), item);
-        return withdraw(waiters.getFirst());
+        QueueModel next = step(request);
+        if (next != null && request.method().equals("park")) {
+            return new QueueModel(next.items, next.strays, inHand, Copies.with(waiters, call));
+        }
+        answers.expect(call, _ -> next != null);
+        return next == null ? this : next;
     }
 
-    @Override
-    public Model withdraw(int waiter) {
-        return new QueueModel(items, Copies.without(waiters, waiter));
+    /** Null if the step cannot come now. */
+    private @Nullable QueueModel step(ModelRequest request) {
+        return switch (request.method()) {
+            case "stray" -> new QueueModel(items, strays + request.number(0), inHand, waiters);
+            case "find-none", "park" -> passOver(items.size());
+            case "see" -> {
+                int place = firstFree(request.argument(0)::equals);
+                yield place < 0 ? null : passOver(place);
+            }
+            case "receive" -> receive(request.number(0), request.argument(1)::equals);
+            case "confirm" -> confirm(request.number(0));
+            case "take-unseen" -> {
+                List<?> takenByOthers = (List<?>) request.argument(1);
+                QueueModel holding = receive(request.number(0), value -> !takenByOthers.contains(value));
+                yield holding == null ? null : holding.confirm(request.number(0));
+            }
+            case "take-in-hand" -> takeInHand(new Item(request.argument(1), request.number(0)));
+            case "put-back" -> putBack(new Item(request.argument(1), request.number(0)));
+            default -> throw Model.notModelled(request);
+        };
+    }
+
+    private @Nullable QueueModel receive(long taker, Predicate<Object> wanted) {
+        int place = firstFree(wanted);
+        QueueModel reached = place < 0 ? null : passOver(place);
+        if (reached == null) {
+            return null;
+        }
+        List<Item> next = new ArrayList<>(reached.items);
+        next.set(place, new Item(items.get(place).value, taker));
+        return new QueueModel(next, reached.strays, inHand, waiters);
+    }
+
+    private @Nullable QueueModel confirm(long taker) {
+        List<Item> rest = items.stream().filter(item -> item.holder != taker).toList();
+        return rest.size() == items.size() ? null : new QueueModel(rest, strays, inHand, waiters);
+    }
+
+    private @Nullable QueueModel takeInHand(Item item) {
+        QueueModel holding = receive(item.holder, item.value::equals);
+        return holding == null
+                ? null
+                : new QueueModel(
+                        Copies.without(holding.items, item), holding.strays, Copies.with(inHand, item), waiters);
+    }
+
+    private @Nullable QueueModel putBack(Item item) {
+        return inHand.contains(item)
+                ? new QueueModel(
+                        Copies.with(items, new Item(item.value, FREE)), strays, Copies.without(inHand, item), waiters)
+                : null;
+    }
+
+    private @Nullable QueueModel passOver(int count) {
+        List<Item> next = new ArrayList<>(items);
+        long straysLeft = strays;
+        for (int place = 0; place < count; place++) {
+            if (items.get(place).holder == FREE) {
+                next.set(place, new Item(items.get(place).value, HELD_BY_A_STRAY));
+                straysLeft--;
+            }
+        }
+        return straysLeft < 0 ? null : new QueueModel(next, straysLeft, inHand, waiters);
+    }
+
+    private int firstFree(Predicate<Object> wanted) {
+        return IntStream.range(0, items.size())
+                .filter(place -> items.get(place).mayBeFree() && wanted.test(items.get(place).value))
+                .findFirst()
+                .orElse(-1);
     }
 }

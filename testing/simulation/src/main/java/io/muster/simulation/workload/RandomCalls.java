@@ -5,6 +5,7 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
+import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
@@ -84,7 +85,7 @@ public final class RandomCalls implements Workload {
         Muster view =
                 impatient ? caller.muster().withDeadline(Duration.ofMillis(dice.spread(2, 2000))) : caller.muster();
         caller.call(request, view, null).then(result -> {
-            if (result.equals(ModelResult.NO_ANSWER) && !request.isRead()) {
+            if (result.status() == Status.NO_ANSWER && !request.isRead()) {
                 mayAbandon--;
             }
             if (result.equals(ModelResult.NO_ANSWER) && request.isRepeatableWait()) {
@@ -102,7 +103,6 @@ public final class RandomCalls implements Workload {
                     caller.kill();
                 } else { // What it is told of the calls under way, and of those that it goes on making, must be true.
                     cluster.world().count(caller, "caller closed");
-                    cluster.history().giveBacks.closing(caller.toString());
                     caller.muster().close();
                     caller.process().after(2 * SECOND, caller::kill);
                 }
@@ -118,12 +118,20 @@ public final class RandomCalls implements Workload {
         sweep(cluster.connect("sweeper", namespace), 0);
     }
 
-    /** Reads each object, to find what was lost, then deletes it, which must wake whoever still waits on it. */
+    /** Reads each object, to find what was lost, and drains a queue. Then it deletes it, which must wake its waiters. */
     private void sweep(SimulatedClient sweeper, int next) {
         if (next < requests.targets().size()) {
             RandomRequests.Target target = requests.targets().get(next);
-            sweeper.call(target.look())
-                    .then(_ -> sweeper.call(target.call("delete")).then(_ -> sweep(sweeper, next + 1)));
+            Runnable delete = () -> sweeper.call(target.call("delete")).then(_ -> sweep(sweeper, next + 1));
+            sweeper.call(target.look()).then(seen -> {
+                if (target.type().equals("queue") && seen.isOk() && seen.number() > 0) {
+                    sweeper.call(target.call("poll"))
+                            .then(polled -> sweeper.process()
+                                    .after(polled.item() == null ? SECOND : 0, () -> sweep(sweeper, next)));
+                } else {
+                    delete.run();
+                }
+            });
         } else if (callers.stream().anyMatch(SimulatedClient::awaitsAnswers)
                 || !chainers.stream().allMatch(RandomChains::isFinished)) {
             sweeper.process().after(SECOND, () -> sweep(sweeper, 0));

@@ -6,6 +6,7 @@ import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
@@ -67,7 +68,11 @@ final class RandomChains implements Workload {
         Muster view = !finishing && dice.chance(impatience)
                 ? run.muster().withDeadline(Duration.ofMillis(dice.spread(2, 500)))
                 : run.muster();
-        run.chain(chain.stages, view, chain.identities).then(result -> {
+        ModelRequest first = chain.stages.getFirst().getFirst();
+        Answer answer = first.isTake()
+                ? run.call(first, view, chain.identities.getFirst())
+                : run.chain(chain.stages, view, chain.identities);
+        answer.then(result -> {
             int next = result.status().outcome() == Status.Outcome.UNKNOWN && !result.saysNamespaceIsGone()
                     ? place
                     : place + 1;
@@ -89,11 +94,17 @@ final class RandomChains implements Workload {
         }
     }
 
+    /** No chain can hold a take, so that is made alone. */
     private Chain draw() {
+        ModelRequest lone = requests.next();
+        if (lone.isTake()) {
+            ModelRequest take = lone.isWait() ? lone.withWaitLimit(dice.spread(1, 500) - 1) : lone;
+            return new Chain(List.of(List.of(take)), List.of(name + "#" + nextNumber++));
+        }
         long limit = dice.chance(0.02) ? CallHeader.NO_WAIT_LIMIT : dice.spread(1, 500) - 1;
         boolean lengthy = dice.chance(0.1); // Its node sends the first replies before it has ended.
         List<ModelRequest> calls = Stream.generate(requests::next)
-                .filter(request -> !lengthy || !request.isWait())
+                .filter(request -> !request.isTake() && !(lengthy && request.isWait()))
                 .limit(lengthy ? 30 : dice.between(1, 5))
                 .map(request -> request.isWait() ? request.withWaitLimit(limit) : request)
                 .toList();

@@ -80,6 +80,11 @@ final class SimulatedWorker implements TrainingWorker.Host {
     }
 
     @Override
+    public void look(ModelRequest read, Runnable next) {
+        insist(() -> client.call(read, muster.unrecorded(), null), _ -> next.run());
+    }
+
+    @Override
     public void chain(
             List<List<ModelRequest>> stages, Function<ModelRequest, String> step, Consumer<List<ModelResult>> next) {
         List<String> identities = stages.stream()

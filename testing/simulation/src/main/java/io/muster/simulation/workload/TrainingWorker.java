@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * One run of one named worker's program, from its last checkpoint: rounds of claim, merge, barrier and read. Every total
- * must be what one process would have computed. Runs differ in the reads that they make, and in what they chain. The
+ * must be what one process would have computed. Runs differ in the unrecorded reads that they make, and in what they chain. The
  * simulator and the fault suite both run this, each as a {@link Host}.
  */
 public final class TrainingWorker {
@@ -30,6 +30,9 @@ public final class TrainingWorker {
 
         /** The step is what every run calls this place in the program. */
         void call(ModelRequest request, String step, Consumer<ModelResult> next);
+
+        /** Makes a read that is not recorded. */
+        void look(ModelRequest read, Runnable next);
 
         /** The calls of each stage run side by side, and only the first stage may have several. */
         void chain(
@@ -59,11 +62,11 @@ public final class TrainingWorker {
         });
     }
 
-    /** A run in a warm container has done all this before. Runs that save checkpoints must make the same changes. */
+    /** A run in a warm container has read its settings before. */
     private void warmUp() {
         perhaps(ModelRequest.of("value", plan.prefix() + "settings", "get"), () -> {
             if (plan.checkpointEvery() == 0) {
-                perhaps(ModelRequest.of("value", plan.prefix() + "seen-" + number, "set", 1), this::beginRound);
+                call(ModelRequest.of("value", plan.prefix() + "seen-" + number, "set", 1), _ -> beginRound());
             } else {
                 beginRound();
             }
@@ -119,7 +122,7 @@ public final class TrainingWorker {
     private void perhaps(ModelRequest request, Runnable next) {
         if (dice.chance(plan.optionalShare())) {
             host.count("optional call made");
-            host.call(request, round + "/optional/" + request.name(), _ -> next.run());
+            host.look(request, next);
         } else {
             next.run();
         }

@@ -3,6 +3,7 @@ package io.muster.simulation.workload;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 
+import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
@@ -15,13 +16,14 @@ import java.util.TreeMap;
 /** Calls to a deployed type, some of which block, while a second version of it is deployed. */
 public final class UserTypeCalls implements Workload {
     private static final String TYPE = "turn";
-    private static final List<String> METHODS = List.of("add", "add", "get", "take");
+    private static final List<String> METHODS = List.of("add", "add", "get", "take", "watch");
 
     private final Cluster cluster;
     private final Dice dice;
     private final List<String> objects;
     private final List<SimulatedClient> callers = new ArrayList<>();
     private int versionsDeployed;
+    private int takes;
     private boolean finishing;
 
     public UserTypeCalls(Cluster cluster) {
@@ -30,15 +32,17 @@ public final class UserTypeCalls implements Workload {
         objects = dice.ints(2, 0, 1000).mapToObj(number -> "turn-" + number).toList();
         deploy(() -> {
             for (int i = dice.between(2, 4); i > 0; i--) {
-                callers.add(cluster.connect("own caller", null));
-                keepCalling(callers.getLast());
+                SimulatedClient caller = cluster.connect("own caller", null);
+                SimulatedClient taker = cluster.connectAs("own-taker-" + i, null);
+                callers.addAll(List.of(caller, taker));
+                keepCalling(caller, taker);
             }
             cluster.world().after(dice.nextLong(5 * SECOND), () -> deploy(() -> {}));
         });
     }
 
     private void deploy(Runnable then) {
-        var kinds = new TreeMap<>(Map.of("add", "changes", "get", "reads", "take", "waits"));
+        var kinds = new TreeMap<>(Map.of("add", "changes", "get", "reads", "take", "waits", "watch", "watches"));
         int version = versionsDeployed + 1;
         cluster.operator()
                 .changeEveryGroup("deploy", List.of(version, new byte[] {(byte) version}, Map.of(TYPE, kinds)), () -> {
@@ -48,12 +52,16 @@ public final class UserTypeCalls implements Workload {
                 });
     }
 
-    private void keepCalling(SimulatedClient caller) {
+    /** Only a named client may make a wait that changes its object. */
+    private void keepCalling(SimulatedClient caller, SimulatedClient taker) {
         caller.process().after(dice.chance(0.4) ? 0 : dice.nextLong(200 * MILLISECOND), () -> {
             if (!finishing) {
                 ModelRequest request = ModelRequest.of(TYPE, dice.pick(objects), dice.pick(METHODS));
-                caller.call(request.isWait() ? request.withWaitLimit(dice.spread(1, 1000) - 1) : request)
-                        .then(_ -> keepCalling(caller));
+                ModelRequest limited = request.isWait() ? request.withWaitLimit(dice.spread(1, 1000) - 1) : request;
+                Answer answer = request.method().equals("take")
+                        ? taker.call(limited, taker.muster().step("take-" + ++takes), "take-" + takes)
+                        : caller.call(limited);
+                answer.then(_ -> keepCalling(caller, taker));
             }
         });
     }

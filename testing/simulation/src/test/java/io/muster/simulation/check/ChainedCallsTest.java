@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallNumber;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Operation;
-import io.muster.protocol.Position;
 import io.muster.protocol.Values;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,7 +17,7 @@ class ChainedCallsTest {
     private final ChainedCalls chained = new ChainedCalls();
 
     @Test
-    void aBrokenChainsCallIsNotTakenForTheLaterOneThatGotItsPosition() {
+    void aBrokenChainsCallIsNotTakenForTheLaterOneThatGotItsNumber() {
         CallView neverBegun = send("ada#1", 5);
         CallView later = send("ada#2", 7);
 
@@ -26,7 +26,7 @@ class ChainedCallsTest {
     }
 
     @Test
-    void aRerunOfABrokenChainDoesNotTakeThePositionBackFromAnEqualCall() {
+    void aRerunOfABrokenChainDoesNotTakeTheNumberBackFromAnEqualCall() {
         send("ada#1", 5);
         CallView later = send("ada#2", 5);
         send("ada#1", 5);
@@ -36,13 +36,13 @@ class ChainedCallsTest {
 
     private CallView send(String identity, long amount) {
         ByteWriter call = new ByteWriter();
-        CallHeader.positional(
+        CallHeader.numbered(
                 call,
-                CallHeader.LOGGED,
+                0,
                 CallHeader.DEFAULT_NAMESPACE,
                 CallHeader.NO_WAIT_LIMIT,
                 "ada".getBytes(UTF_8),
-                new Position(1, 1, 1, 0, 0));
+                new CallNumber(1, 1, 1, false, 0));
         Operation.begin(call, "counter", "trees", "add");
         Values.write(call, amount);
         chained.made("ada", List.of(identity));

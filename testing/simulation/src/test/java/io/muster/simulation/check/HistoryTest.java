@@ -21,8 +21,12 @@ class HistoryTest {
     private static final ModelRequest ADD = ModelRequest.of("counter", "trees", "add", 1);
     private static final ModelRequest GET = ModelRequest.of("counter", "trees", "get");
     private static final ModelRequest AWAIT = ModelRequest.of("barrier", "step", "await", 2);
+    private static final ModelRequest TAKE = ModelRequest.of("queue", "jobs", "take");
+    private static final ModelRequest POLL = ModelRequest.of("queue", "jobs", "poll");
+    private static final ModelRequest SIZE = ModelRequest.of("queue", "jobs", "size");
 
-    private final History history = new History();
+    private long millis;
+    private final History history = new History(() -> millis);
 
     @Test
     void overlappingCallsTakeEitherOrderButNeverTheSameValue() {
@@ -42,26 +46,25 @@ class HistoryTest {
         isBrokenBy(() -> call(GET, 0), "not linearizable");
     }
 
-    /** This one is bad until the wait is known to have been two calls. */
     @Test
-    void aResumedArrivalMayBeWithdrawnAtItsFirstLimitButCountsOnlyOnce() {
+    void anArrivalDoesNotLeaveAndComeBack() {
         Exchange wait = send(AWAIT.withWaitLimit(100));
         ModelRequest alone = ModelRequest.of("barrier", "step", "await", 1);
         fail(send(alone), Status.FAILED);
         call(alone, 0);
-        call(AWAIT, 1);
-        answer(wait, 1);
-        assertThatThrownBy(history::check).hasMessageContaining("not linearizable");
-        history.resumedAfterItsLimit(RUN, wait);
-        isBrokenBy(() -> call(AWAIT, 2), "not linearizable");
+        isBrokenBy(
+                () -> {
+                    call(AWAIT, 1);
+                    answer(wait, 1);
+                },
+                "not linearizable");
     }
 
     @Test
-    void aResumedArrivalIsNotWithdrawnAfterItsRelease() {
+    void anArrivalIsNotWithdrawnAfterItsRelease() {
         Exchange wait = send(AWAIT.withWaitLimit(100));
         call(AWAIT, 0);
         fail(send(ModelRequest.of("barrier", "step", "await", 1)), Status.FAILED);
-        history.resumedAfterItsLimit(RUN, wait);
         answer(wait, 0);
         assertThatThrownBy(history::check).hasMessageContaining("not linearizable");
     }
@@ -123,13 +126,94 @@ class HistoryTest {
 
     @Test
     void manyUnknownTakesDoNotHideAnOrder() {
-        ModelRequest take = ModelRequest.of("queue", "jobs", "take");
-        IntStream.range(0, 30).forEach(limit -> send(take.withWaitLimit(limit)));
-        Exchange early = send(ModelRequest.of("queue", "jobs", "put", 1));
-        answer(send(ModelRequest.of("queue", "jobs", "put", 2)), 1);
+        IntStream.range(0, 30).forEach(limit -> send(TAKE.withWaitLimit(limit)));
+        history.sentConfirm("someone", "jobs");
+        Exchange early = send(put(1));
+        call(put(2), 1);
         answer(early, 1);
-        call(take, 1);
+        call(TAKE, 1);
         assertThatCode(history::check).doesNotThrowAnyException();
+    }
+
+    @Test
+    void anItemCountsButIsNotFreeUntilItsTakeReturns() {
+        call(put(1), 1);
+        Exchange take = send(TAKE);
+        call(POLL, null);
+        call(SIZE, 1);
+        answer(take, 1);
+        isBrokenBy(() -> call(SIZE, 1), "not linearizable");
+    }
+
+    @Test
+    void aFreeItemIsNotPassedOver() {
+        call(put(1), 1);
+        call(put(2), 2);
+        isBrokenBy(() -> call(POLL, 2), "not linearizable");
+    }
+
+    @Test
+    void aTakeThatWasGivenUpHidesOneItemAtMost() {
+        fail(send(TAKE), Status.NO_ANSWER);
+        call(put(1), 1);
+        call(POLL, null);
+        call(POLL, 1);
+        call(put(2), 1);
+        isBrokenBy(() -> fail(send(TAKE.withWaitLimit(5)), Status.WAIT_LIMIT), "not linearizable");
+    }
+
+    @Test
+    void onlyATakeThatLastsAWholeTermMayHoldTwoItemsInTurn() {
+        holdOneAndTakeAnother(1, LeaseLedger.TERM_MILLIS);
+        isBrokenBy(() -> holdOneAndTakeAnother(3, LeaseLedger.TERM_MILLIS - 1), "not linearizable");
+    }
+
+    private void holdOneAndTakeAnother(int first, long millisTaken) {
+        Exchange slow = send(TAKE);
+        call(put(first), 1);
+        call(POLL, null);
+        millis += millisTaken;
+        call(POLL, first);
+        call(put(first + 1), 1);
+        answer(slow, first + 1);
+    }
+
+    @Test
+    void aDeadTakerRemovesAnItemOnlyIfItSentAConfirm() {
+        send(TAKE);
+        call(put(1), 1);
+        history.sentConfirm("someone", "jobs");
+        call(SIZE, 0);
+        send(TAKE);
+        call(put(2), 1);
+        isBrokenBy(() -> call(SIZE, 0), "not linearizable");
+    }
+
+    @Test
+    void aTakeOfUnknownOutcomeRemovesOnlyTheItemInItsError() {
+        call(put(1), 1);
+        call(put(2), 2);
+        history.answered(send(TAKE), new ModelResult(Status.NO_ANSWER, 1L));
+        Exchange emptyHanded = send(TAKE);
+        history.sentConfirm("someone", "jobs");
+        fail(emptyHanded, Status.NO_ANSWER);
+        call(SIZE, 1);
+        isBrokenBy(() -> call(SIZE, 0), "not linearizable");
+    }
+
+    @Test
+    void anItemThatATakeHadNoTimeToReturnIsPutBackOnce() {
+        call(put(1), 1);
+        call(put(2), 2);
+        history.answered(send(TAKE), new ModelResult(Status.NO_ANSWER, 1L));
+        call(SIZE, 1);
+        call(POLL, 2);
+        call(POLL, 1);
+        isBrokenBy(() -> call(POLL, 1), "not linearizable");
+    }
+
+    private static ModelRequest put(int item) {
+        return ModelRequest.of("queue", "jobs", "put", item);
     }
 
     @Test

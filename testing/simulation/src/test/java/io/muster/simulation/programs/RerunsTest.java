@@ -1,220 +1,138 @@
 package io.muster.simulation.programs;
 
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.muster.client.Muster;
-import io.muster.objects.compat.LogRules;
-import io.muster.protocol.CallHeader;
-import io.muster.protocol.CallView;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import io.muster.simulation.cluster.Cluster;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.Tally;
+import io.muster.simulation.kernel.World;
+import io.muster.simulation.programs.ProgramRun.Ending;
+import io.muster.simulation.programs.ProgramRun.Temper;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Generated programs of chains, steps, limits, leases and refusals are killed at every call, and run again with each
- * difference that the manual allows. Every change must happen once, and no run may contradict an earlier one.
+ * Generated programs meet a mishap after each frame that they send, and are run again, while the nodes are sometimes full.
+ * A faithful rerun must get the original results and finish. Any other gets them or a refusal, which changes nothing.
  */
 class RerunsTest {
-    private static final int PROGRAMS = Integer.getInteger("programs", 40);
-    private static final int MOST_RUNS = 20;
+    private static final int PROGRAMS = Integer.getInteger("programs", 20);
+    private static final int LENGTH = 10;
 
-    private int checkpointsAfterNoRoom;
-    private int checkpointsRefused;
-    private int fencesLifted;
+    private final Tally tally = new Tally();
 
-    @Test
-    void aProgramThatIsKilledAtAnyCallMakesEveryChangeOnce() {
-        for (int seed = 0; seed < PROGRAMS; seed++) {
-            boolean wasKilled = true;
-            for (int calls = 1; wasKilled; calls++) {
-                Trial trial = new Trial(seed, calls);
-                wasKilled = !trial.finishes(trial.start(calls));
-                trial.finishAndCheck();
-            }
+    enum Mishap {
+        KILLED,
+        /** Its last frame arrives at some time during the next run. */
+        KILLED_WITH_A_LATE_CALL,
+        RUN_TWICE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFaithfulRerunFinishes(Mishap mishap) {
+        playAll(mishap, false);
+        assertThat(tally.of("program diverged")).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRerunThatDiffersGetsTheOriginalResultsOrIsRefused(Mishap mishap) {
+        playAll(mishap, true);
+        assertTaken("program diverged", "program went on without an outcome");
+    }
+
+    private void playAll(Mishap mishap, boolean runsDiffer) {
+        for (int program = 0; program < PROGRAMS; program++) {
+            long seed = 10L * program + 2L * List.of(Mishap.values()).indexOf(mishap) + (runsDiffer ? 1 : 0);
+            Trial trial = new Trial(seed, mishap, runsDiffer);
+            assertThatCode(trial::strikeAtEveryFrame).as("seed %d", seed).doesNotThrowAnyException();
+            tally.addAll(trial.world.tally());
         }
-        assertThat(checkpointsAfterNoRoom).isGreaterThan(PROGRAMS);
-        assertThat(checkpointsRefused).isGreaterThan(PROGRAMS);
-        assertThat(fencesLifted).isGreaterThan(PROGRAMS);
+        assertTaken("program finished", "program's call ended with NO_ROOM", "program's call ended with NO_ANSWER");
     }
 
-    @Test
-    void twoRunsAtOnceMakeEveryChangeOnce() {
-        for (int seed = 0; seed < PROGRAMS; seed++) {
-            for (int lead = 0; lead < 20; lead++) {
-                Trial trial = new Trial(seed, lead);
-                WorkerRun first = trial.start(0);
-                trial.cluster.runFor(3L * lead);
-                WorkerRun second = trial.start(0);
-                trial.finishes(first);
-                trial.finishes(second);
-                trial.finishAndCheck();
-            }
-        }
-        assertThat(checkpointsAfterNoRoom).isGreaterThan(PROGRAMS);
+    private void assertTaken(String... paths) {
+        assertThat(paths).allMatch(path -> tally.of(path) > PROGRAMS);
     }
 
-    @Test
-    void aReadThatFollowedABrokenChainSurvivesAnUpgrade() {
-        DirectCluster cluster = new DirectCluster(1, 1);
-        Duration limit = Duration.ofMillis(50);
-        cluster.applyUnder(LogRules.VERSION_3);
-        // These reach the groups as that release's chain did: the second call has a position, but never arrives.
-        DirectCluster.ClientProcess old = cluster.start("ada");
-        cluster.runUntil(old.muster.withWaitLimit(limit).value("go").awaitAsync()::isCompletedExceptionally);
-        old.isDelayed = CallView::isChange;
-        var _ = old.muster.counter("on-time").incrementAndGetAsync();
-        long first = cluster.resultOf(old.muster.counter("shard").getAsync());
-        old.kill();
-
-        cluster.applyUnder(LogRules.CURRENT);
-        cluster.resultOf(cluster.start(null).muster.counter("shard").incrementAndGetAsync());
-        Muster rerun = cluster.start("ada").muster;
-        CompletableFuture<Long> chain = rerun.withWaitLimit(limit).chainAsync(next -> {
-            var _ = next.value("go").awaitAsync();
-            return next.counter("on-time").incrementAndGetAsync();
-        });
-        cluster.runUntil(chain::isCompletedExceptionally);
-
-        assertThat(cluster.resultOf(rerun.counter("shard").getAsync())).isEqualTo(first);
-    }
-
-    @Test
-    void aRunThatJoinsAnOldChainsWaitSharesItsReadsWithLaterRuns() {
-        DirectCluster cluster = new DirectCluster(1, 1);
-        cluster.applyUnder(LogRules.VERSION_3);
-        DirectCluster.ClientProcess old = cluster.start("ada");
-        CompletableFuture<Long> waiting = gatedAdd(old.muster);
-        cluster.runFor(20);
-        assertThat(waiting).isNotDone();
-        old.kill();
-
-        cluster.applyUnder(LogRules.CURRENT);
-        for (int run = 0; run < 2; run++) {
-            Muster rerun = cluster.start("ada").muster;
-            cluster.runUntil(gatedAdd(rerun)::isCompletedExceptionally);
-            assertThat(cluster.resultOf(rerun.counter("on-time").getAsync())).isZero();
-            assertThat(cluster.resultOf(rerun.counter("on-time").incrementAndGetAsync()))
-                    .isOne();
-            assertThat(cluster.resultOf(rerun.counter("on-time").getAsync())).isOne();
-        }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "release 0.3.0 counted a change that never began, so its run seems to have gone further",
-            withExceptions = AssertionError.class)
-    void aWorkerWhoseChainBrokeBeforeAnUpgradeGoesOnPastItsNextCheckpoint() {
-        DirectCluster cluster = new DirectCluster(1, 1);
-        cluster.applyUnder(LogRules.VERSION_3);
-        DirectCluster.ClientProcess old = cluster.start("ada");
-        cluster.runUntil(gatedAdd(old.muster)::isCompletedExceptionally);
-        old.isDelayed = call -> call.name().toString().equals("on-time");
-        var _ = old.muster.counter("on-time").incrementAndGetAsync();
-        cluster.resultOf(old.muster.counter("work").incrementAndGetAsync());
-        old.kill();
-
-        cluster.applyUnder(LogRules.CURRENT);
-        Muster rerun = cluster.start("ada").muster;
-        cluster.runUntil(gatedAdd(rerun)::isCompletedExceptionally);
-        cluster.resultOf(rerun.counter("work").incrementAndGetAsync());
-        cluster.resultOf(rerun.checkpointAsync(new byte[0]));
-        CompletableFuture<Long> next = rerun.counter("work").incrementAndGetAsync();
-        cluster.runUntil(next::isDone);
-
-        assertThat(next).isCompletedWithValue(2L);
-    }
-
-    private static CompletableFuture<Long> gatedAdd(Muster worker) {
-        return worker.withWaitLimit(Duration.ofMillis(50)).chainAsync(next -> {
-            var _ = next.value("go").awaitAsync();
-            return next.counter("on-time").incrementAndGetAsync();
-        });
-    }
-
-    private final class Trial {
-        final DirectCluster cluster;
-        private final String name;
-        private final RandomGenerator random;
+    static final class Trial {
+        private final World world;
+        private final Dice dice;
+        private final Cluster cluster;
         private final Program program;
-        private final Muster driver;
-        private final Map<Integer, Object> told = new HashMap<>();
-        private final boolean storesReads;
-        private final boolean isShortOfRoom;
+        private final Mishap mishap;
+        private final boolean runsDiffer;
+        private long fullUntil;
 
-        Trial(int seed, int variant) {
-            name = "program " + seed + ", variant " + variant;
-            storesReads = seed % 2 == 0;
-            isShortOfRoom = seed % 4 < 3;
-            program = Program.generate(new SplittableRandom(seed), storesReads);
-            random = new SplittableRandom(1000L * seed + variant);
-            cluster = new DirectCluster(random.nextLong(), 2);
-            driver = cluster.start(null).muster;
-            cluster.resultOf(driver.semaphore("lock").initAsync(1));
-            cluster.resultOf(driver.value("settings").setAsync(1));
+        Trial(long seed, Mishap mishap, boolean runsDiffer) {
+            this.mishap = mishap;
+            this.runsDiffer = runsDiffer;
+            world = new World(seed, System.getProperty("trace") == null ? null : System.out::println);
+            dice = world.newDice();
+            program = Program.draw(dice, LENGTH);
+            cluster = new Cluster(
+                    world,
+                    new Setup(3).groups(4, 3).stateLimit(() -> world.now() < fullUntil ? 1 : Setup.USUAL_STATE_BYTES));
+            world.pollUntil(() -> cluster.health().isHealthy(), 50 * MILLISECOND, MINUTE);
         }
 
-        /** The run is killed when so many of its calls have arrived, unless that is 0. */
-        WorkerRun start(int callsToLive) {
-            if (random.nextInt(3) == 0) {
-                holdLockForAWhile();
+        void strikeAtEveryFrame() {
+            int frames = 2; // The first only greets the node.
+            while (strikeAfter(frames)) {
+                frames++;
             }
-            WorkerRun run = new WorkerRun(cluster, driver, program, told, random, storesReads || random.nextBoolean());
-            int[] calls = {0};
-            run.process.onCall = () -> {
-                if (++calls[0] == callsToLive) {
-                    run.process.kill();
-                } else if (random.nextInt(30) == 0) {
-                    run.process.breakConnection();
-                }
-            };
-            run.process.findsNoRoom = call -> isShortOfRoom
-                    && call.kind() == CallHeader.POSITIONAL
-                    && !call.type().toString().equals("checkpoint")
-                    && random.nextInt(12) == 0;
+        }
+
+        /** Returns false if the first run ended sooner. */
+        private boolean strikeAfter(int frames) {
+            Worker worker = new Worker(cluster, "worker-" + frames, dice.split());
+            ProgramRun first = worker.start(program, Temper.PATIENT);
+            List<ProgramRun> reruns = new ArrayList<>();
+            first.afterFrames(frames, () -> {
+                strike(first.client());
+                reruns.add(rerun(worker));
+            });
+            await(worker::isAtRest, worker);
+            reruns.add(rerun(worker));
+            await(worker::isAtRest, worker);
+            assertThat(reruns).allMatch(run -> runsDiffer || run.ending() == Ending.FINISHED);
+            boolean[] inspected = {false};
+            worker.inspect(() -> inspected[0] = true);
+            await(() -> inspected[0], worker);
+            return reruns.size() > 1;
+        }
+
+        private void strike(SimulatedClient run) {
+            if (mishap == Mishap.KILLED_WITH_A_LATE_CALL) {
+                run.socket().stallCalls(dice.spread(MILLISECOND, 300 * MILLISECOND));
+            }
+            if (mishap != Mishap.RUN_TWICE) {
+                run.kill();
+            }
+        }
+
+        private ProgramRun rerun(Worker worker) {
+            Temper temper = dice.nextBoolean() ? Temper.PATIENT : runsDiffer ? Temper.FICKLE : Temper.HASTY;
+            ProgramRun run = worker.start(runsDiffer ? program.vary(dice) : program, temper);
+            if (dice.chance(0.3)) {
+                run.afterFrames(dice.between(1, 2 * LENGTH), () -> fullUntil = world.now() + 200 * MILLISECOND);
+            }
             return run;
         }
 
-        boolean finishes(WorkerRun run) {
-            try {
-                cluster.runUntil(run::hasEnded);
-                cluster.runFor(100);
-                checkpointsAfterNoRoom += run.checkpointsAfterNoRoom;
-                checkpointsRefused += run.checkpointsRefused;
-                return run.hasFinished();
-            } catch (RuntimeException | AssertionError e) {
-                throw new AssertionError(name + ": " + program, e);
-            }
-        }
-
-        void finishAndCheck() {
-            finishes(start(1 + random.nextInt(30)));
-            for (int runs = 0; !finishes(start(0)); runs++) {
-                assertThat(runs).as(name).isLessThan(MOST_RUNS);
-            }
-            for (int counter = 0; counter < Program.COUNTERS; counter++) {
-                assertThat(cluster.resultOf(driver.counter("counter-" + counter).getAsync()))
-                        .as("counter %d of %s: %s", counter, name, program)
-                        .isEqualTo(WorkerRun.added(
-                                program, told, program.instructions().size(), counter));
-            }
-            fencesLifted += cluster.fencesLifted;
-            cluster.runFor(200);
-            assertThat(cluster.resultOf(driver.semaphore("lock").availablePermitsAsync()))
-                    .as("the free permits of %s: %s", name, program)
-                    .isEqualTo(1);
-        }
-
-        private void holdLockForAWhile() {
-            var unused = driver.semaphore("lock")
-                    .acquireAsync(1)
-                    .thenAccept(lease -> cluster.after(random.nextInt(80), () -> {
-                        var unusedToo = driver.semaphore("lock").releaseAsync(lease);
-                    }));
+        private void await(BooleanSupplier goal, Worker worker) {
+            assertThat(world.runUntil(goal, MINUTE))
+                    .as("progress of %s", worker)
+                    .isTrue();
         }
     }
 }

@@ -33,7 +33,7 @@ class ChosenNumbersTest extends Story {
         assertThat(resultOf(client.follow(view.counter(TAG).incrementAndGetAsync())))
                 .isEqualTo(ModelResult.error(Status.CONFLICT));
         assertReturns(client.follow(view.counter(lower).incrementAndGetAsync()), 1);
-        assertReturns(client.follow(client.muster().counter(TAG).getAsync()), 0);
+        assertReturns(client.follow(client.muster().unrecorded().counter(TAG).getAsync()), 0);
     }
 
     @Test
@@ -62,7 +62,8 @@ class ChosenNumbersTest extends Story {
                                 client.muster().step("tidy").counter(TAG).deleteAsync()))
                         .status())
                 .isEqualTo(Status.NO_ROOM);
-        assertReturns(client.follow(client.muster().counter(TAG).deleteAsync()), true);
+        SimulatedClient other = cluster.connect("other", null);
+        assertReturns(other.follow(other.muster().counter(TAG).deleteAsync()), true);
     }
 
     @Test

@@ -1,44 +1,101 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.protocol.CallHeader;
+import io.muster.client.OutcomeUnknownException;
+import io.muster.client.SharedQueue;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.ModelRequest;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClosingStoriesTest extends Story {
     private static final String JOBS = TAG + "jobs";
 
-    @Test
-    void aNamedTakeThatClosingWithdrawsSaysSo() {
-        SimulatedClient ada = cluster.connectAs("ada", null);
-        var take = ada.muster().queue(JOBS).takeAsync();
-        world.runFor(SECOND);
-        ada.muster().close();
-        world.runFor(SECOND);
+    private final SimulatedClient other = clientOf(c);
+    private final SharedQueue jobs = other.muster().queue(JOBS);
 
-        assertThat(take.exceptionNow()).hasMessageContaining("took the call back");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void closingEndsATakeAtOnceAndSaysWhy(boolean isNamed) {
+        SimulatedClient taker = isNamed ? clientNamed("ada", b) : clientOf(b);
+        var take = taker.muster().queue(JOBS).takeAsync();
+        world.runFor(SECOND);
+        taker.muster().close();
+        world.runFor(SECOND);
+        assertThat(take.exceptionNow()).hasMessageContaining("closed");
+        assertReturns(other.follow(jobs.putAsync(1).thenCompose(_ -> jobs.pollAsync())), 1);
     }
 
     @Test
-    void anItemThatNobodyCollectedGoesToTheBackOfItsQueueThroughAFailover() {
-        SimulatedClient hasty = clientOf(b);
-        cluster.history()
-                .sent(hasty.toString(), CallHeader.DEFAULT_NAMESPACE, null, ModelRequest.of("queue", JOBS, "take"));
-        var take = hasty.muster().queue(JOBS).takeAsync();
+    void aCancelledTakeLeavesItsItemInPlace() {
+        var take = clientOf(b).muster().queue(JOBS).takeAsync();
         world.runFor(SECOND);
         take.cancel(false);
-        assertReturns(send(ModelRequest.of("queue", JOBS, "put", 1)), 0);
-        assertReturns(send(ModelRequest.of("queue", JOBS, "put", 2)), 1);
+        putTwo();
+        world.runFor(SECOND);
+        assertPolls(1, 2);
+    }
 
+    @Test
+    void anItemThatWasConfirmedForNobodyGoesToTheBackOfItsQueueThroughAFailover() {
+        putTwo();
+        SimulatedClient hasty = clientOf(b);
+        takeUntilItsConfirmIsSent(hasty).cancel(false);
         a.crash();
-        cluster.history().giveBacks.closing(hasty.toString());
         hasty.muster().close();
         world.runFor(5 * SECOND);
         a.start();
-        assertReturns(send(ModelRequest.of("queue", JOBS, "poll")), 2);
-        assertReturns(send(ModelRequest.of("queue", JOBS, "poll")), 1);
+        assertThat(hasty.thrownByClose()).isEmpty();
+        assertPolls(2, 1);
+    }
+
+    @Test
+    void aTakeWhoseConfirmIsNotAnsweredFailsWithItsItem() {
+        putTwo();
+        SimulatedClient taker = cluster.connect("taker", cluster.builder().deadline(Duration.ofSeconds(1)), null);
+        CompletableFuture<?> take = takeUntilItsConfirmIsSent(taker);
+        cluster.members().forEach(machine -> machine.hideFromClients(5 * SECOND));
+        taker.muster().close();
+        within(2 * SECOND, take::isDone);
+        assertThat(take.exceptionNow())
+                .isInstanceOfSatisfying(
+                        OutcomeUnknownException.class,
+                        error -> assertThat(error.items()).containsExactly(1L));
+    }
+
+    /** As with any queue. A caller that cannot afford this receives the item, and confirms it once its work is done. */
+    @Test
+    void aTakerThatDiesOnceItHasConfirmedDiesWithItsItem() {
+        putTwo();
+        SimulatedClient taker = clientOf(b);
+        var _ = takeUntilItsConfirmIsSent(taker);
+        taker.kill();
+        world.runFor(MINUTE);
+        assertPolls(2);
+    }
+
+    private CompletableFuture<?> takeUntilItsConfirmIsSent(SimulatedClient taker) {
+        resultOf(taker.call(ADD));
+        int[] frames = {0};
+        taker.afterSending(() -> frames[0]++);
+        CompletableFuture<?> take = taker.muster().queue(JOBS).takeAsync();
+        assertThat(world.runUntil(() -> frames[0] == 2, SECOND)).isTrue();
+        return take;
+    }
+
+    private void putTwo() {
+        resultOf(other.follow(jobs.putAsync(1).thenCompose(_ -> jobs.putAsync(2))));
+    }
+
+    private void assertPolls(int... items) {
+        for (int item : items) {
+            assertReturns(other.follow(jobs.pollAsync()), item);
+        }
+        assertReturns(other.follow(jobs.sizeAsync()), 0);
     }
 }

@@ -56,6 +56,7 @@ abstract class CombiningStory extends Story {
         assertThat(answers.stream().map(this::resultOf)).allMatch(result -> result.isOk());
     }
 
+    @Override
     <T> T valueOf(CompletableFuture<T> future) {
         within(5000 * MILLISECOND, future::isDone);
         return future.resultNow();

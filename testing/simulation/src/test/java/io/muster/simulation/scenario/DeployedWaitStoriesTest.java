@@ -4,7 +4,9 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.muster.client.DidNotHappenException;
 import io.muster.client.Muster;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
@@ -18,10 +20,10 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An unnamed wait on a deployed type has a lease. Here {@code take} waits for an even count, and adds one. */
+/** A deployed type's {@code take} waits for an even count, and adds one. Its {@code watch} only waits. */
 class DeployedWaitStoriesTest extends Story {
     private static final ModelRequest TURN = ModelRequest.of("turn", TAG + "t", "add");
     private static final ModelRequest TAKE = ModelRequest.of("turn", TAG + "t", "take");
@@ -32,46 +34,49 @@ class DeployedWaitStoriesTest extends Story {
     void deploy() {
         Map<String, ?> methods = Map.of(
                 "turn",
-                Map.of("add", "changes", "get", "reads", "take", "waits", "take-turn", "waits", "watch", "waits"));
+                Map.of("add", "changes", "get", "reads", "take", "waits", "take-turn", "waits", "watch", "watches"));
         cluster.operator().changeEveryGroup("deploy", List.of(1, new byte[1], methods), () -> {});
         within(MINUTE, cluster.operator()::isIdle);
         assertReturns(send(TURN), 1);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {50, 7000})
-    void aKilledClientsWaitTakesNothing(int millisLater) {
-        waiter(b, TAKE).kill();
-        world.runFor(millisLater * MILLISECOND);
-        assertThatNobodyTakes();
+    @ValueSource(ints = {0, 20_000})
+    void anUnnamedClientsWaitThatWouldChangeItsObjectIsRefused(int argumentBytes) {
+        SimulatedClient client = clientOf(b);
+        String argument = "x".repeat(argumentBytes);
+        var wait = client.muster().awaitAsync("turn", TAG + "t", "take", argument);
+        var generic = client.muster().callAsync("turn", TAG + "t", "take", argument);
+        for (CompletableFuture<?> call : List.of(wait, generic)) {
+            within(SECOND, call::isDone);
+            assertThat(call.exceptionNow())
+                    .isInstanceOf(DidNotHappenException.class)
+                    .hasMessageContaining("named");
+        }
+        assertReturns(send(TURN), 2);
+        assertReturns(send(LOOK), 2);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {50, 7000})
-    void norDoesOneWithLongArguments(int millisLater) {
-        waiter(b, LONG_TAKE).kill();
-        world.runFor(millisLater * MILLISECOND);
-        assertThatNobodyTakes();
+    @CsvSource({"false,false", "true,false", "false,true"})
+    void whatAKilledClientsWaitTakesGoesToItsRerun(boolean isLong, boolean diesWithThePrimary) {
+        ModelRequest take = isLong ? LONG_TAKE : TAKE;
+        SimulatedClient run = clientNamed("ada", a);
+        assertNoAnswerFor(3 * SECOND, run.call(take, run.muster(), "ada#1"));
+        run.kill();
+        if (diesWithThePrimary) {
+            a.crash();
+        }
+        assertReturns(clientOf(c).call(TURN), 2);
+        assertReturns(clientOf(c).call(TURN), 4);
+        SimulatedClient rerun = clientNamed("ada", b);
+        assertReturns(rerun.call(take, rerun.muster(), "ada#1"), 3);
+        assertReturns(clientOf(c).call(LOOK), 4);
     }
 
     @Test
-    void aLongWaitThatLapsedIsMadeAgainWithItsArguments() {
-        SimulatedClient client = clientOf(b);
-        Answer take = client.call(LONG_TAKE);
-        assertNoAnswerFor(20 * SECOND, take);
-        client.process().pause();
-        world.runFor(12 * SECOND);
-        assertThatNobodyTakes();
-
-        client.process().resume();
-        assertReturns(take, 3);
-        assertReturns(send(TURN), 4);
-        assertReturns(send(LOOK), 4);
-    }
-
-    @Test
-    void aLongWaitKeepsItsPlaceBetweenItsWholeCopies() {
-        Answer first = clientOf(b).call(LONG_TAKE);
+    void aLongWaitKeepsItsPlace() {
+        Answer first = waiter(b, LONG_TAKE);
         world.runFor(SECOND);
         waiter(c, TAKE);
         world.runFor(MINUTE);
@@ -81,24 +86,14 @@ class DeployedWaitStoriesTest extends Story {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aWaitThatDiesWithItsNodeTakesNothing(boolean isPrimary) {
-        Machine home = isPrimary ? a : b;
-        waiter(home, TAKE).process().pause();
-        home.crash();
-        world.runFor(50 * MILLISECOND);
-        assertThatNobodyTakes();
-    }
-
-    @Test
-    void aFrozenClientsWaitIsMadeAgainOnceWhenItThaws() {
-        SimulatedClient client = clientOf(b);
-        Answer take = client.call(TAKE);
+    @ValueSource(booleans = {false, true})
+    void aFrozenClientsWaitRunsOnce(boolean isLong) {
+        SimulatedClient client = clientNamed("ada", b);
+        Answer take = client.call(isLong ? LONG_TAKE : TAKE);
         assertNoAnswerFor(SECOND, take);
         client.process().pause();
         world.runFor(12 * SECOND);
-        assertThatNobodyTakes();
-
+        assertReturns(send(TURN), 2);
         client.process().resume();
         assertReturns(take, 3);
         assertReturns(send(TURN), 4);
@@ -107,11 +102,11 @@ class DeployedWaitStoriesTest extends Story {
 
     @Test
     void liveClientsKeepTheirPlacesThroughAFailover() {
-        Answer first = clientOf(b).call(TAKE);
+        Answer first = waiter(b, TAKE);
         world.runFor(SECOND);
-        Answer second = clientOf(c).call(LONG_TAKE);
+        Answer second = waiter(c, LONG_TAKE);
         world.runFor(SECOND);
-        Answer third = clientOf(b).call(TAKE);
+        Answer third = waiter(b, TAKE);
         world.runFor(20 * SECOND);
         a.cutPower();
         world.runFor(20 * SECOND);
@@ -126,7 +121,9 @@ class DeployedWaitStoriesTest extends Story {
     @Test
     void aCallThatNeedNotWaitStillRunsAfterItsClientsDeath() {
         cluster.members().forEach(machine -> machine.setCanRunCode(false));
-        waiter(b, TURN).kill();
+        SimulatedClient client = clientOf(b);
+        assertNoAnswerFor(3 * SECOND, client.call(TURN));
+        client.kill();
         world.runFor(10 * SECOND);
         cluster.members().forEach(machine -> machine.setCanRunCode(true));
         assertReturns(send(TURN), 3);
@@ -134,19 +131,18 @@ class DeployedWaitStoriesTest extends Story {
 
     @Test
     void aGenericCallThatWasGivenUpIsResumed() {
-        SimulatedClient client = clientOf(b);
+        SimulatedClient client = clientNamed("ada", b);
         var first = client.muster().callAsync("turn", TAG + "t", "take");
         world.runFor(SECOND);
         first.cancel(false);
         assertReturns(send(TURN), 2);
         assertReturns(client.follow(client.muster().callAsync("turn", TAG + "t", "take")), 3);
-        assertReturns(client.follow(client.muster().readAsync("turn", TAG + "t", "$waits", "take")), true);
-        assertReturns(client.follow(client.muster().readAsync("turn", TAG + "t", "$waits", "add")), false);
+        assertReturns(client.follow(client.muster().readAsync("turn", TAG + "t", "get")), 3);
     }
 
     @Test
     void aResumedWaitKeepsItsPlaceThroughAFailover() {
-        SimulatedClient client = clientOf(a);
+        SimulatedClient client = clientNamed("ada", a);
         Muster limited = client.muster().withWaitLimit(Duration.ofMinutes(2));
         giveUp(limited, "take");
         Answer first = client.follow(limited.awaitAsync("turn", TAG + "t", "take"));
@@ -160,10 +156,10 @@ class DeployedWaitStoriesTest extends Story {
     }
 
     @Test
-    void aCopyEndsItsWaitWhileAnotherIsInDoubt() {
-        SimulatedClient client = clientOf(c);
+    void aRepeatEndsItsWaitAtItsOwnLimitBesideAnother() {
+        SimulatedClient client = clientNamed("ada", c);
         giveUp(client.muster(), "take");
-        waiter(b, TAKE).process().pause();
+        waiter(b, TAKE);
         world.runFor(3500 * MILLISECOND);
 
         Answer take = client.follow(
@@ -188,10 +184,11 @@ class DeployedWaitStoriesTest extends Story {
 
     @ParameterizedTest
     @ValueSource(strings = {"turn", "queue"})
-    void aWaitThatLapsedWhileItsClientWasFrozenDoesNotStartItsLimitAgain(String type) {
+    void aFrozenClientsWaitDoesNotStartItsLimitAgain(String type) {
         SimulatedClient client = clientOf(b);
         Muster limited = client.muster().withWaitLimit(Duration.ofSeconds(15));
-        Answer take = client.follow(limited.awaitAsync(type, TAG + type.charAt(0), "take"));
+        Answer take =
+                client.follow(limited.awaitAsync(type, TAG + type.charAt(0), type.equals("turn") ? "watch" : "take"));
         assertNoAnswerFor(SECOND, take);
         client.process().pause();
         world.runFor(17 * SECOND);
@@ -217,8 +214,7 @@ class DeployedWaitStoriesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("a named client does not know that its generic call waits")
-    void aRerunThatSkipsAReadSeesWhatCameBeforeItsGenericStepWasReleased() {
+    void aRerunThatSkipsAReadBeforeAGenericStepIsRefused() {
         Muster first = cluster.connectAs("ada", null).muster();
         valueOf(first.counter(TAG + "trees").getAsync());
         send(ModelRequest.of("counter", TAG + "trees", "add", 7L));
@@ -228,12 +224,10 @@ class DeployedWaitStoriesTest extends Story {
         Muster rerun = cluster.connectAs("ada", null).muster();
         valueOf(rerun.step("gate").callAsync("turn", TAG + "t", "watch"));
 
-        assertThat(valueOf(rerun.counter(TAG + "trees").getAsync())).isEqualTo(7);
-    }
-
-    private <T> T valueOf(CompletableFuture<T> call) {
-        within(MINUTE, call::isDone);
-        return call.join();
+        assertThatThrownBy(() -> valueOf(rerun.counter(TAG + "trees").getAsync()))
+                .hasMessageContaining("unrecorded()");
+        assertThat(valueOf(rerun.unrecorded().counter(TAG + "trees").getAsync()))
+                .isEqualTo(7);
     }
 
     private void giveUp(Muster view, String method) {
@@ -242,14 +236,10 @@ class DeployedWaitStoriesTest extends Story {
         wait.cancel(false);
     }
 
-    private SimulatedClient waiter(Machine home, ModelRequest request) {
-        SimulatedClient client = clientOf(home);
-        assertNoAnswerFor(3 * SECOND, client.call(request));
-        return client;
-    }
-
-    private void assertThatNobodyTakes() {
-        assertReturns(clientOf(c).call(TURN), 2);
-        assertReturns(clientOf(c).call(LOOK), 2);
+    private Answer waiter(Machine home, ModelRequest request) {
+        Answer answer =
+                clientNamed("waiter-" + cluster.liveClients().size(), home).call(request);
+        assertNoAnswerFor(3 * SECOND, answer);
+        return answer;
     }
 }

@@ -40,14 +40,17 @@ class HandedBackWaitsTest extends Story {
         cluster.operator().changeEveryGroup("deploy", List.of(1, new byte[1], methods), () -> {});
         within(MINUTE, cluster.operator()::isIdle);
         assertReturns(send(TURN), 1);
-        client = clientOnlyOf(b);
-        take = client.call(TAKE);
+        client = cluster.connect(
+                "ada",
+                cluster.builder().clientName("ada").addresses(b.address()).pinned(),
+                null);
+        take = client.call(TAKE, client.muster(), "ada#1");
         assertNoAnswerFor(3 * SECOND, take);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void itKeepsItsLeaseDuringASlowUpload(boolean failsOver) {
+    void itKeepsItsPlaceDuringASlowUpload(boolean failsOver) {
         slowDownFor(6 * SECOND);
         if (failsOver) {
             a.crash();
@@ -65,19 +68,19 @@ class HandedBackWaitsTest extends Story {
     }
 
     @Test
-    void itTakesNothingOnceItsClientIsKilled() {
+    void itsResultGoesToARerunOnceItsClientIsKilled() {
         client.kill();
         world.runFor(50 * MILLISECOND);
-        assertTurnsGive(2, 3);
+        assertThatARerunGetsItsResult();
     }
 
     @Test
-    void itLapsesIfTheUploadStops() {
+    void soItDoesIfTheUploadStops() {
         slowDownFor(6 * SECOND);
         slowed.forEach(socket -> socket.stallCalls(MINUTE));
         client.process().pause();
         world.runFor(3500 * MILLISECOND);
-        assertTurnsGive(2, 3);
+        assertThatARerunGetsItsResult();
     }
 
     /** An upload takes 20 s, on any further connection too. */
@@ -91,5 +94,12 @@ class HandedBackWaitsTest extends Story {
     private void assertTurnsGive(int first, int second) {
         assertReturns(clientOf(c).call(TURN), first);
         assertReturns(clientOf(c).call(TURN), second);
+    }
+
+    private void assertThatARerunGetsItsResult() {
+        assertTurnsGive(2, 4);
+        SimulatedClient rerun = clientNamed("ada", c);
+        assertReturns(rerun.call(TAKE, rerun.muster(), "ada#1"), 3);
+        assertReturns(send(TURN), 5);
     }
 }

@@ -13,9 +13,8 @@ import org.junit.jupiter.api.Test;
 class LeftOverArrivalTest extends Story {
     private static final ModelRequest AWAIT = ModelRequest.of("barrier", "level", "await", 3);
 
-    /** Seed 305009589. The history must know that the last wait began with the first. */
     @Test
-    void anArrivalThatCouldNotBeResumedBesideAnArriveIsResumedOnceThatHasFailed() {
+    void anArrivalThatWasGivenUpCountsOnceAndItsClientWaitsNoMoreUntilItDeletesTheBarrier() {
         SimulatedClient client = clientOf(b);
         send(AWAIT);
         resultOf(client.call(ADD));
@@ -24,8 +23,32 @@ class LeftOverArrivalTest extends Story {
         Answer givenUp = client.call(AWAIT, client.muster().withDeadline(Duration.ofMillis(20)), null);
         assertThat(resultOf(givenUp).status()).isEqualTo(Status.NO_ANSWER);
         assertThat(resultOf(wrong).status()).isEqualTo(Status.FAILED);
+        assertRefuses(client);
         assertReturns(send(AWAIT), 0);
+        world.runFor(SECOND);
+        assertRefuses(client);
+        assertReturns(client.call(ModelRequest.of("barrier", "level", "await-round", 0)), 0);
+        assertReturns(client.call(ModelRequest.of("barrier", "level", "delete")), true);
+        assertPasses(client);
+    }
 
-        assertReturns(client.call(AWAIT), 0);
+    @Test
+    void theRefusalEndsWhenTheArrivalIsWithdrawnAtItsLimit() {
+        SimulatedClient client = clientOf(b);
+        resultOf(client.call(AWAIT.withWaitLimit(2000), client.muster().withDeadline(Duration.ofSeconds(1)), null));
+        assertRefuses(client);
+        world.runFor(2 * SECOND);
+        assertPasses(client);
+    }
+
+    private void assertRefuses(SimulatedClient client) {
+        assertThat(resultOf(client.call(AWAIT)).status()).isEqualTo(Status.NOT_SENT);
+    }
+
+    private void assertPasses(SimulatedClient client) {
+        Answer wait = client.call(AWAIT);
+        assertNoAnswerFor(SECOND, wait, send(AWAIT));
+        assertReturns(send(AWAIT), 0);
+        assertReturns(wait, 0);
     }
 }

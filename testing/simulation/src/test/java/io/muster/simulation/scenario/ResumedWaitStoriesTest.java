@@ -1,22 +1,34 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Muster;
+import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelResult;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The calls stay out of the history, since a recorded wait is always resumed with the limit that it began with. */
+/** A named client gives up a wait, and makes it again. The deployed {@code take} shows in which order waits are served. */
 class ResumedWaitStoriesTest extends Story {
-    private static final String JOBS = TAG + "jobs";
+    private static final String TURNS = TAG + "turns";
 
-    private SimulatedClient early = clientOf(b);
-    private final SimulatedClient late = clientOf(c);
+    private final SimulatedClient early = clientNamed("ada", b);
+    private final SimulatedClient late = clientNamed("bob", c);
+
+    @BeforeEach
+    void deploy() {
+        Map<String, ?> methods = Map.of("turn", Map.of("add", "changes", "take", "waits"));
+        cluster.operator().changeEveryGroup("deploy", List.of(1, new byte[1], methods), () -> {});
+        within(MINUTE, cluster.operator()::isIdle);
+        assertReturns(turn(), 1);
+    }
 
     @Test
     void aResumedTakeKeepsItsPlace() {
@@ -34,14 +46,7 @@ class ResumedWaitStoriesTest extends Story {
     }
 
     @Test
-    void soDoesANamedClients() {
-        early = cluster.connectAs("ada", null);
-        assertKeepsItsPlace(limited(4), limited(20));
-    }
-
-    @Test
     void soDoesAStep() {
-        early = cluster.connectAs("ada", null);
         assertKeepsItsPlace(limited(4).step("job"), early.muster().step("job"));
     }
 
@@ -57,24 +62,25 @@ class ResumedWaitStoriesTest extends Story {
 
     @Test
     void theGroupEndsAWaitAtItsLastLimitThoughNobodyWaitsForIt() {
-        early = cluster.connectAs("ada", null);
         for (int tries = 0; tries < 12; tries++) {
             giveUp(limited(10));
         }
         world.runFor(10 * SECOND);
-        assertReturns(late.follow(late.muster().callAsync("queue", JOBS, "put", "kept")), 1);
+        assertReturns(turn(), 2);
+        assertReturns(turn(), 3);
     }
 
     @Test
-    void aTakeWhoseResumptionIsHeldUpPastItsOldLimitIsMadeAgain() {
+    void aTakeWhoseResumptionIsHeldUpPastItsOldLimitEndsThere() {
         giveUp(limited(2));
         early.openSockets().forEach(socket -> socket.stallCalls(2 * SECOND));
         Answer resumed = take(early, limited(60));
         early.process().pause();
         world.runFor(3 * SECOND);
-        assertReturns(late.follow(late.muster().callAsync("queue", JOBS, "put", "kept")), 1);
+        assertReturns(turn(), 2);
+        assertReturns(turn(), 3);
         early.process().resume();
-        assertReturns(resumed, "kept");
+        assertThat(resultOf(resumed).status()).isEqualTo(Status.WAIT_LIMIT);
     }
 
     private Muster limited(int seconds) {
@@ -96,16 +102,18 @@ class ResumedWaitStoriesTest extends Story {
     }
 
     private void assertServedInOrder(Answer resumed, Answer later) {
-        SimulatedClient producer = clientOf(a);
-        for (String job : List.of("first", "second")) {
-            assertReturns(producer.follow(producer.muster().callAsync("queue", JOBS, "put", job)), 0);
-        }
-        assertThat(List.of(resultOf(resumed), resultOf(later)))
-                .as("takers are served in arrival order")
-                .containsExactly(ModelResult.ok("first"), ModelResult.ok("second"));
+        assertReturns(turn(), 2);
+        assertReturns(turn(), 4);
+        assertReturns(resumed, 3);
+        assertReturns(later, 5);
+    }
+
+    private Answer turn() {
+        SimulatedClient client = clientOf(a);
+        return client.follow(client.muster().callAsync("turn", TURNS, "add"));
     }
 
     private static Answer take(SimulatedClient client, Muster view) {
-        return client.follow(view.awaitAsync("queue", JOBS, "take"));
+        return client.follow(view.awaitAsync("turn", TURNS, "take"));
     }
 }

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node comes back from a pause or a cut, with calls of clients that may have died meanwhile. */
 class ReturningHomeStoriesTest extends Story {
@@ -117,7 +116,6 @@ class ReturningHomeStoriesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("so short a pause is common on a busy node, whose takes must go on")
     void aHomeTakesNothingForTheDeadAfterAShortPause() {
         List<SimulatedClient> takers = clientsOnlyOf(b);
         Runnable thaw = b.pause();
@@ -152,8 +150,9 @@ class ReturningHomeStoriesTest extends Story {
     }
 
     private void assertThatEachItemStays() {
-        world.runFor(10 * SECOND);
+        world.runFor(15 * SECOND); // A late request's lease begins only when it arrives.
         for (int i = 0; i < QUEUES; i++) {
+            assertReturns(send(ModelRequest.of("queue", TAG + i, "peek")), "job");
             assertReturns(send(ModelRequest.of("queue", TAG + i, "size")), 1);
         }
     }

@@ -18,6 +18,7 @@ import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import io.muster.state.core.Slots;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -88,6 +89,13 @@ abstract class Story {
                 "client", cluster.builder().addresses(home.address()).pinned(), null);
     }
 
+    SimulatedClient clientNamed(String name, Machine home) {
+        return cluster.connect(
+                name,
+                cluster.builder().clientName(name).addresses(home.address()).preferGivenAddresses(),
+                null);
+    }
+
     Answer send(ModelRequest request) {
         return cluster.connect("client", null).call(request);
     }
@@ -128,6 +136,11 @@ abstract class Story {
     ModelResult resultOf(Answer answer) {
         world.runUntil(answer::isGiven, MINUTE);
         return answer.result();
+    }
+
+    <T> T valueOf(CompletableFuture<T> call) {
+        assertThat(world.runUntil(call::isDone, MINUTE)).as("answered in time").isTrue();
+        return call.join();
     }
 
     void assertReturns(Answer answer, Object value) {

@@ -14,34 +14,21 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VanishedTakerStoriesTest extends Story {
     private static final ModelRequest TAKE = ModelRequest.of("queue", TAG + "jobs", "take");
     private static final ModelRequest PUT = ModelRequest.of("queue", TAG + "jobs", "put", "job");
+    private static final ModelRequest SIZE = ModelRequest.of("queue", TAG + "jobs", "size");
+    private static final long TERM = 10 * SECOND;
 
-    @Test
-    void aKilledClientsTakeSwallowsNothing() {
+    @ParameterizedTest
+    @ValueSource(ints = {50, 500, 7000, 11_000})
+    void aKilledClientsTakeSwallowsNothing(int millisLater) {
         taker(b).kill();
-        world.runFor(7 * SECOND);
+        world.runFor(millisLater * MILLISECOND);
         assertThatNobodyTakes();
     }
 
-    @Test
-    void aTakeLapsesWithinHalfASecondOfTheEndOfItsConnection() {
-        taker(b).kill();
-        world.runFor(500 * MILLISECOND);
-        assertThatNobodyTakes();
-    }
-
-    @Test
-    void anItemThatIsPutJustAfterATakersDeathIsKept() {
-        taker(b).kill();
-        world.runFor(50 * MILLISECOND);
-        assertThatNobodyTakes();
-    }
-
-    /** As a Redis client's take does, which no other node can send again. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aTakeThatDiesWithItsNodeSwallowsNothing(boolean isPrimary) {
@@ -49,7 +36,7 @@ class VanishedTakerStoriesTest extends Story {
         taker(home).process().pause();
         home.crash();
         world.runFor(50 * MILLISECOND);
-        assertReturns(clientOf(c).call(PUT), 1);
+        assertThatNobodyTakes();
     }
 
     @Test
@@ -64,11 +51,10 @@ class VanishedTakerStoriesTest extends Story {
         taker(b).process().pause();
         var _ = b.pause();
         world.runFor(3300 * MILLISECOND);
-        assertReturns(clientOf(c).call(PUT), 1);
+        assertThatNobodyTakes();
     }
 
     @Test
-    @ExpectedToFail("a taker that has just frozen cannot be told from one that is between two pings")
     void anItemThatIsPutJustAfterATakerHasFrozenIsKept() {
         taker(b).process().pause();
         world.runFor(50 * MILLISECOND);
@@ -87,23 +73,45 @@ class VanishedTakerStoriesTest extends Story {
         producers.stream().map(producer -> producer.call(PUT)).toList().forEach(this::resultOf);
 
         assertReturns(first, "job");
-        assertReturns(send(ModelRequest.of("queue", TAG + "jobs", "size")), 1);
+        assertThatTheItemStays();
     }
 
     @Test
-    void aTakerThatWasOnlyInDoubtKeepsItsPlace() {
+    void aTakerThatWasFrozenForLessThanItsLeaseKeepsItsPlace() {
         SimulatedClient first = clientOf(b);
         Answer take = first.call(TAKE);
         world.runFor(SECOND);
         Answer second = clientOf(c).call(TAKE);
         first.process().pause();
         world.runFor(3300 * MILLISECOND);
-        Answer put = send(PUT);
-        assertNoAnswerFor(SECOND, put);
-
+        assertReturns(send(PUT), 1);
+        world.runFor(SECOND);
         first.process().resume();
         assertReturns(take, "job");
         assertNoAnswerFor(SECOND, second);
+    }
+
+    @Test
+    void aTakerThatThawsAfterItsItemHasGoneToAnotherWaitsForTheNext() {
+        SimulatedClient first = clientOf(b);
+        Answer take = first.call(TAKE);
+        world.runFor(SECOND);
+        first.process().pause();
+        assertReturns(send(PUT), 1);
+        assertReturns(send(TAKE), "job");
+        first.process().resume();
+        assertNoAnswerFor(TERM, take);
+        call(ModelRequest.of("queue", TAG + "jobs", "put", "next"));
+        assertReturns(take, "next");
+    }
+
+    @Test
+    void aDeadTakersItemReturnsToItsPlace() {
+        taker(b).kill();
+        assertReturns(send(PUT), 1);
+        call(ModelRequest.of("queue", TAG + "jobs", "put", "next"));
+        world.runFor(TERM + SECOND);
+        assertReturns(send(TAKE), "job");
     }
 
     @Test
@@ -131,6 +139,7 @@ class VanishedTakerStoriesTest extends Story {
         world.runFor(50 * MILLISECOND);
 
         assertReturns(holder.follow(holder.muster().callAsync("semaphore", TAG + "lock", "release", lease)), true);
+        world.runFor(TERM);
         assertReturns(holder.follow(holder.muster().callAsync("semaphore", TAG + "lock", "available")), 1);
     }
 
@@ -146,6 +155,7 @@ class VanishedTakerStoriesTest extends Story {
         world.runFor(3300 * MILLISECOND);
 
         assertReturns(holder.follow(holder.muster().callAsync("semaphore", TAG + "lock", "release", lease)), true);
+        world.runFor(TERM);
         assertReturns(holder.follow(holder.muster().callAsync("semaphore", TAG + "lock", "available")), 1);
     }
 
@@ -202,6 +212,14 @@ class VanishedTakerStoriesTest extends Story {
     }
 
     private void assertThatNobodyTakes() {
-        assertReturns(send(PUT), 1);
+        assertReturns(clientOf(c).call(PUT), 1);
+        assertThatTheItemStays();
+    }
+
+    /** It is free again within one term. */
+    private void assertThatTheItemStays() {
+        world.runFor(TERM);
+        assertReturns(clientOf(c).call(ModelRequest.of("queue", TAG + "jobs", "peek")), "job");
+        assertReturns(clientOf(c).call(SIZE), 1);
     }
 }

@@ -103,13 +103,14 @@ final class NetworkFaults {
                 "rerun",
                 true,
                 client -> client.clientName("rerun").addresses(home.address()).pinned());
-        first.muster().ready().join();
+        first.send(Shape.count("rerun"), "look").join();
         trial.rig.network().cut(home.address(), Switchboard.CLIENTS);
         first.send(claim, "claim");
         awaitCommit(trial, home, List.of("rerun"));
         first.close();
         restartAll(trial);
         RecordingCaller second = trial.recorder.caller("rerun", false, client -> client.clientName("rerun"));
+        second.send(Shape.count("rerun"), "look").join();
         expectOriginalResults(
                 trial, "a named client's next run gets the original result", List.of(second.send(claim, "claim")));
         leaveInDoubt(trial, home);

@@ -3,7 +3,7 @@ package io.muster.tools.faults;
 import static io.muster.tools.faults.Trial.OPERATIONS;
 import static io.muster.tools.faults.Trial.PROGRESS;
 
-import io.muster.faults.load.PermitLoad;
+import io.muster.faults.load.LeaseLoad;
 import io.muster.faults.load.TrainingLoad;
 import io.muster.faults.load.WorkerRun;
 import java.io.IOException;
@@ -125,14 +125,16 @@ final class ProcessFaults {
     }
 
     static void permits(Trial trial) throws IOException, InterruptedException {
-        PermitLoad load =
-                trial.under(new PermitLoad(() -> trial.rig.client().namespace(trial.namespace), trial.dice.split()));
+        LeaseLoad load =
+                trial.under(new LeaseLoad(() -> trial.rig.client().namespace(trial.namespace), trial.dice.split()));
         trial.underMixedLoad();
         strikeAtRandom(trial);
         trial.finishLoads();
-        trial.note("P1 P3", "a semaphore's permits are held as its users were told", load.violations());
+        trial.note("P1 P3", "permits and items are held as their users were told", load.violations());
         long exact = load.timesSeen("permits counted exactly");
         trial.expect(PROGRESS, "some semaphores end with no outcome unknown", exact > 0);
+        trial.expect(PROGRESS, "some queues are drained", load.timesSeen("queue drained") > 0);
+        trial.figure("queues_drained", load.timesSeen("queue drained"));
         trial.figure("semaphores_exact", exact);
         trial.figure("semaphores_in_doubt", load.timesSeen("permits counted with some in doubt"));
     }

@@ -24,8 +24,9 @@ final class UserTypeFaults {
         deploy(trial, jar);
         RecordingCaller patient = trial.recorder.caller("patient");
         addToParked(patient);
-        List<CompletableFuture<Exchange>> parked =
-                Turnstiles.toEach("parked", "take").stream().map(patient::send).toList();
+        List<CompletableFuture<Exchange>> parked = Turnstiles.toEach("parked", "take").stream()
+                .map(taker(trial, "patient-taker")::send)
+                .toList();
         underLoad(trial);
 
         ProcessFaults.killHotPrimaries(trial);
@@ -63,10 +64,18 @@ final class UserTypeFaults {
     /** Loads are finished last first, so the adds go on until every take has had its turn. */
     private static void underLoad(Trial trial) {
         List<RecordingCaller> callers = Callers.connect(24, number -> trial.recorder.caller("caller-" + number));
+        List<RecordingCaller> takers = Callers.connect(24, number -> taker(trial, "taker-" + number));
         double rate = trial.size.mixedRate();
         trial.under(new Paced(callers, Turnstiles.toEach("busy", "add"), rate, trial.dice.split()));
         trial.under(new Paced(callers, Turnstiles.toEach("busy", "get"), rate / 4, trial.dice.split()));
-        trial.under(new Paced(callers, Turnstiles.toEach("busy", "take"), rate / 5, trial.dice.split()));
+        trial.under(new Paced(takers, Turnstiles.toEach("busy", "take"), rate / 5, trial.dice.split()));
+    }
+
+    /** A wait that changes its object needs a named client. */
+    private static RecordingCaller taker(Trial trial, String name) {
+        return trial.recorder
+                .caller(name, false, client -> client.clientName(name))
+                .inSteps();
     }
 
     private static void growAndDrain(Trial trial, NodeMachine leaver) throws IOException, InterruptedException {

@@ -2,11 +2,10 @@ package io.muster.faults.load;
 
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
-import io.muster.client.OutcomeUnknownException;
 import io.muster.faults.record.Recorder;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.model.ModelResult;
-import io.muster.simulation.workload.PermitContest;
+import io.muster.simulation.workload.LeaseContest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,10 +21,9 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** Runs the simulator's {@link PermitContest} on a real cluster, several times a second. */
-public final class PermitLoad implements Load, PermitContest.Host {
+/** Runs the simulator's {@link LeaseContest} on a real cluster, several times a second. */
+public final class LeaseLoad implements Load, LeaseContest.Host {
     /** Also how long {@code close} tries. */
     private static final Duration DEADLINE = Duration.ofSeconds(5);
 
@@ -34,13 +32,13 @@ public final class PermitLoad implements Load, PermitContest.Host {
     private final User auditor;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().factory());
-    private final List<PermitContest> contests = new ArrayList<>();
+    private final List<LeaseContest> contests = new ArrayList<>();
     private final Queue<String> violations = new ConcurrentLinkedQueue<>();
     private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
     private final CountDownLatch finished = new CountDownLatch(1);
     private volatile boolean finishing;
 
-    public PermitLoad(Supplier<Muster.Builder> clients, Dice dice) {
+    public LeaseLoad(Supplier<Muster.Builder> clients, Dice dice) {
         this.clients = clients;
         this.dice = dice;
         auditor = new User(clients.get().deadline(Recorder.DEADLINE).build());
@@ -49,9 +47,9 @@ public final class PermitLoad implements Load, PermitContest.Host {
 
     private void startNext() {
         if (!finishing) {
-            contests.add(new PermitContest(this, auditor, "permits-" + contests.size(), dice.split()));
-            after(dice.nextLong(300), this::startNext);
-        } else if (contests.stream().allMatch(PermitContest::isOver)) {
+            contests.add(new LeaseContest(this, auditor, "stock-" + contests.size(), dice.split()));
+            after(dice.nextLong(150), this::startNext);
+        } else if (contests.stream().allMatch(LeaseContest::isOver)) {
             judge(0);
         } else {
             after(100, this::startNext);
@@ -73,7 +71,7 @@ public final class PermitLoad implements Load, PermitContest.Host {
     public void finish() throws InterruptedException {
         finishing = true;
         if (!finished.await(2 * Recorder.DEADLINE.toSeconds(), TimeUnit.SECONDS)) {
-            violations.add("the contests for permits did not end");
+            violations.add("the contests for leases did not end");
         }
         thread.shutdownNow();
         auditor.muster.close();
@@ -89,9 +87,13 @@ public final class PermitLoad implements Load, PermitContest.Host {
     }
 
     @Override
-    public PermitContest.Client connect(@Nullable String clientName) {
-        Muster.Builder builder = clients.get().deadline(DEADLINE);
-        return new User((clientName == null ? builder : builder.clientName(clientName)).build());
+    public LeaseContest.Client connect() {
+        return new User(clients.get().deadline(DEADLINE).build());
+    }
+
+    @Override
+    public long millis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     @Override
@@ -112,7 +114,7 @@ public final class PermitLoad implements Load, PermitContest.Host {
         counts.merge(event, 1L, Long::sum);
     }
 
-    private final class User implements PermitContest.Client {
+    private final class User implements LeaseContest.Client {
         private final Muster muster;
         private int unanswered;
 
@@ -136,14 +138,14 @@ public final class PermitLoad implements Load, PermitContest.Host {
         }
 
         @Override
-        public void close(Consumer<Boolean> next) {
+        public void close(Runnable next) {
             Thread.startVirtualThread(() -> {
                 try {
                     muster.close();
-                    onceAnswered(() -> next.accept(true));
-                } catch (OutcomeUnknownException _) {
-                    onceAnswered(() -> next.accept(false));
+                } catch (MusterException e) {
+                    violations.add("close threw " + e);
                 }
+                onceAnswered(next);
             });
         }
 
@@ -155,11 +157,6 @@ public final class PermitLoad implements Load, PermitContest.Host {
                     onceAnswered(work);
                 }
             });
-        }
-
-        @Override
-        public boolean kill() {
-            return false;
         }
     }
 }

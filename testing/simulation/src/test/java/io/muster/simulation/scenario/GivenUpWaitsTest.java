@@ -1,8 +1,14 @@
-package io.muster.simulation.programs;
+package io.muster.simulation.scenario;
 
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Muster;
+import io.muster.client.Namespace;
+import io.muster.simulation.cluster.ClientSocket;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,10 +27,15 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A client makes random waits, gives them up in every way, deletes their objects and closes, while its calls overtake each
  * other and its connections break. Nothing that it took may be lost, and it may never pass a barrier of two alone.
  */
-class GivenUpWaitsTest {
+class GivenUpWaitsTest extends Story {
     private static final int TRIALS = Integer.getInteger("programs", 300);
     private static final long GAVE_UP = -1;
     private static final int PERMITS = 3;
+
+    @Override
+    Setup setup() {
+        return new Setup(3).groups(1, 3).networkLatency(2 * MILLISECOND);
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -32,11 +43,10 @@ class GivenUpWaitsTest {
         IntStream.range(0, TRIALS).forEach(seed -> new Trial(seed).run(deletes));
     }
 
-    private static final class Trial {
+    private final class Trial {
         private final int seed;
         private final RandomGenerator random;
-        private final DirectCluster cluster;
-        private final DirectCluster.ClientProcess process;
+        private final SimulatedClient process;
         private final Muster driver;
 
         /** Those that were put since the last delete. */
@@ -50,32 +60,35 @@ class GivenUpWaitsTest {
         Trial(int seed) {
             this.seed = seed;
             random = new SplittableRandom(seed);
-            cluster = new DirectCluster(seed, 20);
-            process = cluster.start(null);
-            driver = cluster.start(null).muster;
+            SimulatedClient operator = cluster.connect("operator", null);
+            Namespace namespace = valueOf(operator.muster().namespaces().createAsync("trial-" + seed));
+            process = cluster.connect("client", namespace);
+            driver = cluster.connect("driver", namespace).muster();
         }
 
         void run(boolean deletes) {
-            cluster.resultOf(driver.semaphore("slots").initAsync(PERMITS));
+            valueOf(driver.semaphore("slots").initAsync(PERMITS));
             for (int action = 0; action < 40; action++) {
                 act(deletes);
-                cluster.runFor(random.nextInt(8));
+                world.runFor(random.nextInt(8) * MILLISECOND);
             }
-            process.muster.close();
-            cluster.runFor(5000);
-            assertThat(process.isConnected())
+            process.muster().close();
+            world.runFor(5 * SECOND);
+            assertThat(process.openSockets())
                     .as("seed %d is still closing", seed)
-                    .isFalse();
-            for (Object item; (item = cluster.resultOf(driver.queue("jobs").pollAsync())) != null; ) {
+                    .isEmpty();
+            world.runFor(10 * SECOND); // A request that its release overtook has to expire.
+            for (Object item; (item = valueOf(driver.queue("jobs").pollAsync())) != null; ) {
                 found.add(item);
             }
 
-            assertThat(process.leftByClose).as("seed %d", seed).isEmpty();
+            assertThat(process.thrownByClose()).as("seed %d", seed).isEmpty();
             assertThat(found).as("items of seed %d", seed).containsAll(owed).doesNotHaveDuplicates();
             assertThat(releases).as("releases of seed %d", seed).isEmpty();
-            assertThat(cluster.resultOf(driver.semaphore("slots").availablePermitsAsync()))
+            assertThat(valueOf(driver.semaphore("slots").availablePermitsAsync()))
                     .as("permits of seed %d", seed)
                     .isEqualTo(PERMITS);
+            cluster.liveClients().forEach(SimulatedClient::kill);
         }
 
         private void act(boolean deletes) {
@@ -92,7 +105,7 @@ class GivenUpWaitsTest {
                 }
                 case 2 -> {
                     owed.add(++items);
-                    cluster.resultOf(driver.queue("jobs").putAsync(items));
+                    valueOf(driver.queue("jobs").putAsync(items));
                 }
                 case 3, 4 -> {
                     var unused = impatient(view -> view.semaphore("slots").acquireAsync(1))
@@ -108,12 +121,12 @@ class GivenUpWaitsTest {
                                 });
                     }
                 }
-                case 7 -> process.breakConnection();
+                case 7 -> process.openSockets().forEach(ClientSocket::sever);
                 case 8 -> {
-                    cluster.resultOf(process.muster.queue("jobs").deleteAsync());
+                    valueOf(process.muster().queue("jobs").deleteAsync());
                     owed.clear();
                 }
-                default -> cluster.resultOf(process.muster.barrier("step", 2).deleteAsync());
+                default -> valueOf(process.muster().barrier("step", 2).deleteAsync());
             }
         }
 
@@ -123,12 +136,12 @@ class GivenUpWaitsTest {
             int way = random.nextInt(7);
             CompletableFuture<T> future = wait.apply(
                     switch (way) {
-                        case 0 -> process.muster.withDeadline(patience);
-                        case 1 -> process.muster.withWaitLimit(patience);
-                        default -> process.muster;
+                        case 0 -> process.muster().withDeadline(patience);
+                        case 1 -> process.muster().withWaitLimit(patience);
+                        default -> process.muster();
                     });
             T instead = (T) Long.valueOf(GAVE_UP);
-            cluster.after(patience.toMillis(), () -> {
+            world.after(patience.toNanos(), () -> {
                 switch (way) {
                     case 2 -> future.cancel(true);
                     case 3 -> future.completeExceptionally(new TimeoutException());

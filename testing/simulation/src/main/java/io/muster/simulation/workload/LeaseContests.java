@@ -15,11 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Starts one {@link PermitContest} after another in the simulator, and judges them all at the end. */
-public final class PermitContests implements Workload, PermitContest.Host {
-    private static final int MOST_CONTESTS = 16;
+/** Starts one {@link LeaseContest} after another in the simulator, and judges them all at the end. */
+public final class LeaseContests implements Workload, LeaseContest.Host {
+    private static final int MOST_CONTESTS = 32;
 
     /** Also how long {@code close} tries. */
     private static final Duration DEADLINE = Duration.ofSeconds(2);
@@ -27,11 +26,11 @@ public final class PermitContests implements Workload, PermitContest.Host {
     private final Cluster cluster;
     private final Dice dice;
     private final User auditor;
-    private final List<PermitContest> contests = new ArrayList<>();
+    private final List<LeaseContest> contests = new ArrayList<>();
     private boolean finishing;
     private int judged;
 
-    public PermitContests(Cluster cluster, Dice dice) {
+    public LeaseContests(Cluster cluster, Dice dice) {
         this.cluster = cluster;
         this.dice = dice;
         auditor = new User(cluster.world(), cluster.connect("auditor", null));
@@ -40,15 +39,15 @@ public final class PermitContests implements Workload, PermitContest.Host {
 
     private void startNext() {
         if (!finishing && contests.size() < MOST_CONTESTS) {
-            contests.add(new PermitContest(this, auditor, "permits-" + contests.size(), dice.split()));
-            after(dice.nextLong(1000), this::startNext);
+            contests.add(new LeaseContest(this, auditor, "stock-" + contests.size(), dice.split()));
+            after(dice.nextLong(500), this::startNext);
         }
     }
 
     @Override
     public void finish() {
         finishing = true;
-        if (!contests.stream().allMatch(PermitContest::isOver)) {
+        if (!contests.stream().allMatch(LeaseContest::isOver)) {
             after(500, this::finish);
             return;
         }
@@ -66,14 +65,14 @@ public final class PermitContests implements Workload, PermitContest.Host {
     }
 
     @Override
-    public PermitContest.Client connect(@Nullable String clientName) {
-        Muster.Builder builder = cluster.builder().deadline(DEADLINE);
+    public LeaseContest.Client connect() {
         return new User(
-                cluster.world(),
-                cluster.connect(
-                        clientName == null ? "holder" : clientName,
-                        clientName == null ? builder : builder.clientName(clientName),
-                        null));
+                cluster.world(), cluster.connect("holder", cluster.builder().deadline(DEADLINE), null));
+    }
+
+    @Override
+    public long millis() {
+        return cluster.fastestClockMillis();
     }
 
     @Override
@@ -83,7 +82,7 @@ public final class PermitContests implements Workload, PermitContest.Host {
 
     @Override
     public void count(String event) {
-        cluster.world().count("permits", event);
+        cluster.world().count("leases", event);
     }
 
     @Override
@@ -91,7 +90,7 @@ public final class PermitContests implements Workload, PermitContest.Host {
         return contests.stream().filter(contest -> !contest.isOver()).toList().toString();
     }
 
-    private record User(World world, SimulatedClient client) implements PermitContest.Client {
+    private record User(World world, SimulatedClient client) implements LeaseContest.Client {
         @Override
         public Muster muster() {
             return client.muster();
@@ -103,16 +102,25 @@ public final class PermitContests implements Workload, PermitContest.Host {
         }
 
         @Override
-        public void close(Consumer<Boolean> next) {
-            world.note(client, "closes");
-            client.muster().close();
-            client.process().after(DEADLINE.toNanos() + SECOND / 10, () -> {
-                if (client.awaitsAnswers()) {
-                    throw new Violation(client + " has closed, and a call of its has not ended");
-                }
-                client.kill();
-                next.accept(!client.wasWarnedByClose());
+        public void close(Runnable next) {
+            client.process().run(() -> {
+                world.note(client, "closes");
+                client.muster().close();
+                client.process().after(DEADLINE.toNanos() + SECOND / 10, () -> {
+                    if (client.awaitsAnswers() || !client.thrownByClose().isEmpty()) {
+                        throw new Violation(client + " has closed, but left a call or threw " + client.thrownByClose());
+                    }
+                    client.kill();
+                    next.run();
+                });
             });
+        }
+
+        @Override
+        public void freeze(long millis) {
+            world.count(client, "lease's user frozen");
+            client.process().pause();
+            world.after(millis * MILLISECOND, client.process()::resume);
         }
 
         @Override

@@ -1,0 +1,87 @@
+package io.muster.simulation.check;
+
+import io.muster.protocol.Status;
+import io.muster.simulation.kernel.Violation;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** A take or a poll is a receive and then a confirm. This puts one queue's calls into the steps that its model knows. */
+final class Takes {
+    private final List<Exchange> calls;
+    private final ToLongFunction<Exchange> millisTaken;
+    private final Predicate<Exchange> hasSentConfirm;
+
+    Takes(List<Exchange> calls, ToLongFunction<Exchange> millisTaken, Predicate<Exchange> hasSentConfirm) {
+        this.calls = calls;
+        this.millisTaken = millisTaken;
+        this.hasSentConfirm = hasSentConfirm;
+    }
+
+    /** Each list holds all the attempts at one take, since even one that had no effect may have held an item for a while. */
+    List<Exchange> inSteps(Stream<List<Exchange>> takes) {
+        List<Exchange> steps = new ArrayList<>();
+        for (int taker = 0; taker < calls.size(); taker++) {
+            Exchange call = calls.get(taker);
+            stepsOf(call, taker).forEach(step -> steps.add(call.asking(step)));
+        }
+        takes.forEach(attempts -> attempts.forEach(attempt -> {
+            long strays = straysOf(attempt, attempts.size() > 1);
+            if (strays > 0) {
+                steps.add(attempt.asking(step(attempt, "stray", strays))
+                        .answeredAt(attempt.sent() + 1, ModelResult.ok(null)));
+            }
+        }));
+        return steps;
+    }
+
+    private List<ModelRequest> stepsOf(Exchange call, int taker) {
+        Object item = call.result().item();
+        if (call.request().method().equals("peek") && call.isOk()) {
+            return List.of(item == null ? step(call, "find-none") : step(call, "see", item));
+        } else if (!call.request().isTake()) {
+            return List.of(call.request());
+        } else if (call.isUnknown() && item != null) {
+            return List.of(step(call, "take-in-hand", taker, item), step(call, "put-back", taker, item));
+        } else if (call.isUnknown()) {
+            return call.identity() != null || hasSentConfirm.test(call)
+                    ? List.of(step(call, "take-unseen", taker, itemsReturned()))
+                    : List.of();
+        } else if (item != null) {
+            return List.of(step(call, "receive", taker, item), step(call, "confirm", taker));
+        } else if (call.isOk()
+                || (call.ended(Status.WAIT_LIMIT) && call.request().hasWaitLimit())) {
+            return List.of(step(call, "find-none"));
+        } else if (call.ended(Status.DELETED) && call.request().isWait()) {
+            return List.of(step(call, "park"));
+        }
+        throw new Violation("no take may end like this: " + call);
+    }
+
+    private List<Object> itemsReturned() {
+        return calls.stream()
+                .filter(call -> call.request().isTake() && call.isOk())
+                .map(call -> call.result().item())
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** A take asks again if its lease expires or its queue is deleted, and a twin's grant may go unused. */
+    private long straysOf(Exchange take, boolean isRepeated) {
+        long deletes = calls.stream()
+                .filter(call -> call.request().method().equals("delete"))
+                .filter(delete -> delete.sent() < take.answered() && take.sent() < delete.answered())
+                .count();
+        long expiries = millisTaken.applyAsLong(take) / LeaseLedger.TERM_MILLIS;
+        return deletes + expiries + (isRepeated || !take.isConclusive() ? 1 : 0);
+    }
+
+    private static ModelRequest step(Exchange call, String method, Object... arguments) {
+        return ModelRequest.of("queue", call.request().name(), method, arguments);
+    }
+}

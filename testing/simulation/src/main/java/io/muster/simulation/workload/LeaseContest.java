@@ -1,0 +1,349 @@
+package io.muster.simulation.workload;
+
+import io.muster.client.Muster;
+import io.muster.protocol.Status;
+import io.muster.simulation.check.LeaseLedger;
+import io.muster.simulation.check.LeaseLedger.Request;
+import io.muster.simulation.check.LeaseLedger.Verb;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.model.ModelResult;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/**
+ * A few clients compete for one new semaphore's permits, or one new queue's items. They give up, close, freeze and die,
+ * and an auditor must then find every permit free, or every item that nobody confirmed. In a contest that is played out,
+ * each user's last life has no deadline and must finish, whatever the dead were holding.
+ */
+public final class LeaseContest {
+    private static final Duration DAY = Duration.ofDays(1);
+    private static final int MOST_LIVES = 3;
+    private static final long AUDIT_PAUSE_MILLIS = 500;
+
+    /** Three terms: a request may be held up for one, and a new primary loses a little time. */
+    private static final long MOST_LOOKS = 3 * LeaseLedger.TERM_MILLIS / AUDIT_PAUSE_MILLIS;
+
+    private static final Set<Status> DESERVED_REFUSALS = Set.of(Status.WAIT_LIMIT, Status.LEASE_LOST, Status.FULL);
+
+    private final Host host;
+    private final Client auditor;
+    private final String name;
+    private final Dice dice;
+    private final boolean isQueue;
+    private final String type;
+    private final int stock;
+    private final boolean playedOut;
+    private final LeaseLedger ledger;
+    private final List<String> found = new ArrayList<>();
+    private int users;
+    private boolean over;
+    private boolean calledOff;
+
+    /** A simulated world or a real one. It runs all that it is given on one thread. */
+    public interface Host {
+        Client connect();
+
+        void after(long millis, Runnable work);
+
+        /** A clock that no group's gains on. */
+        long millis();
+
+        void count(String event);
+    }
+
+    public interface Client {
+        Muster muster();
+
+        void follow(CompletableFuture<?> call, Consumer<ModelResult> next);
+
+        /** Goes on once all calls have ended. */
+        void close(Runnable next);
+
+        /** Returns false if this host cannot. */
+        default boolean kill() {
+            return false;
+        }
+
+        default void freeze(long millis) {}
+    }
+
+    public LeaseContest(Host host, Client auditor, String name, Dice dice) {
+        this.host = host;
+        this.auditor = auditor;
+        this.name = name;
+        this.dice = dice;
+        isQueue = dice.nextBoolean();
+        type = isQueue ? "queue" : "semaphore";
+        stock = dice.between(1, isQueue ? 6 : 3);
+        playedOut = dice.chance(0.25);
+        ledger = new LeaseLedger(isQueue ? stock : 1, isQueue ? 1 : stock, host::millis);
+        if (isQueue) {
+            put(0);
+        } else {
+            insist(() -> auditor.muster().semaphore(name).initAsync(stock), _ -> start());
+        }
+    }
+
+    /** Whether all users have gone, and the leases of a day that they were told of have been released. */
+    public boolean isOver() {
+        return over;
+    }
+
+    /** Call it once the contest and the faults are over. */
+    public void judge(Consumer<List<String>> violations) {
+        if (calledOff) {
+            violations.accept(List.of());
+            return;
+        }
+        audit(0, () -> {
+            found.addAll(ledger.violations());
+            violations.accept(found.isEmpty() ? found : List.of(found.getFirst() + "\nin " + this));
+        });
+    }
+
+    @Override
+    public String toString() {
+        return type + " " + name + " with " + ledger;
+    }
+
+    /** A put of unknown outcome leaves the stock unknown. */
+    private void put(int item) {
+        if (item == stock) {
+            start();
+            return;
+        }
+        auditor.follow(auditor.muster().queue(name).putAsync(item), result -> {
+            if (result.isOk()) {
+                put(item + 1);
+            } else if (result.status().outcome() == Status.Outcome.UNKNOWN) {
+                calledOff = true;
+                over = true;
+            } else {
+                host.after(AUDIT_PAUSE_MILLIS, () -> put(item));
+            }
+        });
+    }
+
+    private void start() {
+        users = dice.between(2, 4);
+        for (int user = 0; user < users; user++) {
+            new Life(user, 1).nextRound();
+        }
+    }
+
+    private void audit(int looks, Runnable next) {
+        if (looks == MOST_LOOKS) {
+            found.add("something is held for ever");
+            next.run();
+            return;
+        }
+        Runnable lookAgain = () -> host.after(AUDIT_PAUSE_MILLIS, () -> audit(looks + 1, next));
+        insist(() -> auditor.muster().readAsync(type, name, isQueue ? "size" : "available"), left -> {
+            if (isQueue && left.number() > 0) {
+                drainOne(() -> audit(looks, next), lookAgain);
+            } else if (isQueue) {
+                host.count("queue drained");
+                found.addAll(ledger.violationsOfItems());
+                next.run();
+            } else if (left.number() < stock - ledger.permitsInDoubt()) {
+                lookAgain.run();
+            } else {
+                host.count(
+                        ledger.permitsInDoubt() == 0
+                                ? "permits counted exactly"
+                                : "permits counted with some in doubt");
+                if (left.number() > stock) {
+                    found.add(left + " permits are free");
+                }
+                next.run();
+            }
+        });
+    }
+
+    private void drainOne(Runnable next, Runnable otherwise) {
+        Request request = ledger.asked("auditor", 1, 0);
+        auditor.follow(auditor.muster().withWaitLimit(Duration.ZERO).awaitAsync(type, name, "receive"), grant -> {
+            request.answered(grant);
+            if (grant.isOk()) {
+                endAsAuditor(request, Verb.CONFIRM, next);
+            } else {
+                otherwise.run();
+            }
+        });
+    }
+
+    private void endAsAuditor(Request request, Verb verb, Runnable next) {
+        LeaseLedger.Call call = request.sent(verb);
+        auditor.follow(callOnLease(auditor.muster(), verb, request.number(), 0), result -> {
+            call.answered(result);
+            if (result.isOk() || result.status() == Status.LEASE_LOST) {
+                next.run();
+            } else {
+                host.after(AUDIT_PAUSE_MILLIS, () -> endAsAuditor(request, verb, next));
+            }
+        });
+    }
+
+    private CompletableFuture<?> callOnLease(Muster view, Verb verb, long number, long ttlMillis) {
+        return view.callAsync(type, name, verb.name().toLowerCase(Locale.ROOT), withoutZeros(number, ttlMillis));
+    }
+
+    private static Object[] withoutZeros(long... arguments) {
+        return LongStream.of(arguments)
+                .filter(argument -> argument != 0)
+                .boxed()
+                .toArray();
+    }
+
+    private void insist(Supplier<CompletableFuture<?>> call, Consumer<ModelResult> next) {
+        auditor.follow(call.get(), result -> {
+            if (result.isOk()) {
+                next.accept(result);
+            } else {
+                host.after(AUDIT_PAUSE_MILLIS, () -> insist(call, next));
+            }
+        });
+    }
+
+    /** One client of a user. */
+    private final class Life {
+        private final int user;
+        private final int number;
+        private final String label;
+        private final boolean mustFinish;
+        private final Client client = host.connect();
+        private final Queue<Request> leasesOfADay = new ArrayDeque<>();
+        private int roundsLeft = dice.between(1, 4);
+        private boolean mayEnd;
+        private boolean ended;
+
+        Life(int user, int number) {
+            this.user = user;
+            this.number = number;
+            label = "user " + user + "." + number;
+            mustFinish = playedOut && number == MOST_LIVES;
+        }
+
+        void nextRound() {
+            later(roundsLeft-- > 0 ? this::ask : this::end);
+        }
+
+        private void ask() {
+            long ttlMillis = dice.chance(0.3) ? dice.spread(5, 500) : dice.chance(0.3) ? DAY.toMillis() : 0;
+            int amount = isQueue ? 1 : dice.between(1, stock);
+            // Nobody can release a lease whose number was never heard, and others could not wait a day for it.
+            boolean mustHear = ttlMillis == DAY.toMillis() && (playedOut || isQueue);
+            mayEnd = !mustFinish && !mustHear;
+            Muster view = view();
+            if (dice.nextBoolean() || (isQueue && !mayEnd)) { // The others may confirm every item.
+                view = view.withWaitLimit(Duration.ofMillis(dice.spread(1, dice.chance(0.9) ? 500 : 15_000)));
+            }
+            Request request = ledger.asked(label, amount, ttlMillis);
+            CompletableFuture<?> call = isQueue
+                    ? view.awaitAsync(type, name, "receive", withoutZeros(ttlMillis))
+                    : view.awaitAsync(type, name, "acquire", withoutZeros(amount, ttlMillis));
+            follow(Verb.ASK, call, result -> {
+                request.answered(result);
+                mayEnd = !mustFinish;
+                if (!result.isOk()) {
+                    nextRound();
+                    return;
+                }
+                if (ttlMillis == DAY.toMillis()) {
+                    leasesOfADay.add(request);
+                }
+                later(() -> hold(request, ttlMillis, dice.oneOf(0, 1, 2)));
+            });
+        }
+
+        private void hold(Request request, long ttlMillis, int renewals) {
+            Verb verb = renewals > 0 ? Verb.RENEW : isQueue && dice.chance(0.4) ? Verb.CONFIRM : Verb.RELEASE;
+            LeaseLedger.Call call = request.sent(verb);
+            follow(verb, callOnLease(view(), verb, request.number(), renewals > 0 ? ttlMillis : 0), result -> {
+                call.answered(result);
+                if (renewals > 0 || dice.chance(result.isOk() ? 0.1 : 0.6)) {
+                    later(() -> hold(request, ttlMillis, renewals > 0 ? renewals - 1 : dice.oneOf(0, 1)));
+                } else if (!result.isOk() && leasesOfADay.remove(request)) {
+                    endAsAuditor(request, Verb.RELEASE, this::nextRound);
+                } else {
+                    nextRound();
+                }
+            });
+        }
+
+        private Muster view() {
+            return client.muster()
+                    .withDeadline(mayEnd ? Duration.ofMillis(dice.chance(0.3) ? dice.spread(1, 300) : 3000) : DAY);
+        }
+
+        private void follow(Verb verb, CompletableFuture<?> call, Consumer<ModelResult> next) {
+            client.follow(call, result -> {
+                Status status = result.status();
+                host.count(type + "'s " + verb + " " + status + (ended ? " at close" : ""));
+                if (status.outcome() == Status.Outcome.DID_NOT_HAPPEN && !DESERVED_REFUSALS.contains(status)) {
+                    found.add(label + " was refused with " + status);
+                } else if (status == Status.FULL && verb == Verb.RELEASE) {
+                    found.add(label + " needed room to release");
+                }
+                next.accept(result);
+            });
+            if (dice.chance(0.1)) {
+                host.after(dice.spread(1, 200) - 1, this::suffer);
+            }
+        }
+
+        private void suffer() {
+            if (dice.chance(0.2) && !ended) {
+                client.freeze(dice.nextLong(LeaseLedger.TERM_MILLIS * 3 / 2));
+            } else if (mayEnd) {
+                end();
+            }
+        }
+
+        private void later(Runnable work) {
+            host.after(dice.chance(0.3) ? 0 : dice.spread(1, 200), () -> {
+                // This passes through the client's process, and so waits while that is frozen.
+                client.follow(CompletableFuture.completedFuture(true), _ -> {
+                    if (!ended) {
+                        work.run();
+                    }
+                });
+            });
+        }
+
+        private void end() {
+            if (ended) {
+                return;
+            }
+            ended = true;
+            if (mustFinish) {
+                host.count("lease's user finished with no deadline");
+            }
+            if (dice.chance(0.2) && client.kill()) {
+                gone();
+            } else {
+                ledger.closing(label);
+                client.close(this::gone);
+            }
+        }
+
+        private void gone() {
+            if (!leasesOfADay.isEmpty()) {
+                endAsAuditor(leasesOfADay.remove(), Verb.RELEASE, this::gone);
+            } else if (number < MOST_LIVES && (playedOut || dice.chance(0.3))) {
+                new Life(user, number + 1).nextRound();
+            } else {
+                over = --users == 0;
+            }
+        }
+    }
+}

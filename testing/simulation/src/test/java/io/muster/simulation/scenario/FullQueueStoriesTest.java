@@ -1,0 +1,82 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.client.Namespace;
+import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.ModelResult;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A queue has taken all the room that there is. */
+class FullQueueStoriesTest extends Story {
+    private static final int MIB = 1 << 20;
+
+    @Override
+    Setup setup() {
+        return new Setup(3).groups(2, 3).logBytes(256 << 10).stateBytes(2 * MIB);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"take,16384", "poll,16384", "receive,16384", "take,300"})
+    void fullNodesDrain(String method, int itemBytes) {
+        fillAndDrain(cluster.connect("client", null), method, itemBytes);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"take,16384", "poll,300"})
+    void soDoesANamespaceThatIsOverItsQuota(String method, int itemBytes) {
+        SimulatedClient driver = cluster.connect("driver", null);
+        Answer created = driver.follow(driver.muster().namespaces().createAsync("night", Duration.ofDays(1), MIB));
+        fillAndDrain(cluster.connect("client", (Namespace) resultOf(created).value()), method, itemBytes);
+    }
+
+    @Test
+    void aHolderKeepsItsItemOnFullNodesAndCanReleaseIt() {
+        SimulatedClient client = cluster.connect("client", null);
+        fill(client, 16384);
+        List<?> grant = (List<?>) onQueue(client, "receive").value();
+        fill(client, 300);
+        world.runFor(MINUTE);
+        assertThat(onQueue(client, "release", grant.getFirst())).isEqualTo(ModelResult.ok(true));
+    }
+
+    private void fillAndDrain(SimulatedClient client, String method, int itemBytes) {
+        int items = fill(client, itemBytes);
+        assertThat(items).isPositive();
+        for (int item = 0; item < items; item++) {
+            ModelResult taken = onQueue(client, method);
+            assertThat(taken.status()).as("item %d of %d", item, items).isEqualTo(Status.OK);
+            if (taken.value() instanceof List<?> grant) {
+                assertThat(onQueue(client, "confirm", grant.getFirst())).isEqualTo(ModelResult.ok(true));
+            }
+        }
+        assertThat(onQueue(client, "size")).isEqualTo(ModelResult.ok(0));
+    }
+
+    /** Ends when a put is refused even after the offers of room have settled. */
+    private int fill(SimulatedClient client, int itemBytes) {
+        int items = 0;
+        for (int refusals = 0; refusals < 2; ) {
+            Status status =
+                    onQueue(client, "put", items + "x".repeat(itemBytes)).status();
+            assertThat(status).isIn(Status.OK, Status.FULL);
+            items += status == Status.OK ? 1 : 0;
+            refusals = status == Status.OK ? 0 : refusals + 1;
+            world.runFor(refusals * SECOND);
+        }
+        return items;
+    }
+
+    private ModelResult onQueue(SimulatedClient client, String method, Object... arguments) {
+        return resultOf(client.follow(client.muster().callAsync("queue", "jobs", method, arguments)));
+    }
+}
