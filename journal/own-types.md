@@ -48,3 +48,18 @@ On a quiet machine, one run gave 1.1 and 1.7 ms for the two changes, and 360 and
 
 A single call into the JDK that exhausted the heap or never returned was not metered, and each new primary met it again.
 The code now runs in [a process of its own](code-process.md).
+
+## No transient fields, and no unnamed wait that changes
+
+**Problem.** A transient field could be a default, a view or a second name for a stored field. The runner told them apart by walking the
+constructed object, and 28 rows of `InitialValuesTest` pinned its guesses. An alias and a default look the same, so one of them always
+lost writes. Likewise an unnamed client resumed a given-up wait by its bytes, and needed a mark on each result to say whether the call had changed anything.
+
+| Option | Verdict |
+|---|---|
+| Annotations that say which kind a transient field is | It keeps the walk, and views inside maps stay wrong. |
+| **Refuse `transient`** | Chosen. An old jar still loads, so that the next deploy can compare its fields, but only its other types can be called. |
+| Refuse an unnamed wait when its call is applied, and sweep the waiters at each deploy and at the upgrade | Three places, each with a gate in `LogRules`. |
+| **Let the primary end such calls in an outcome** (`UnnamedWaits`) | Chosen. One rule covers all three, and no entry applies differently. A refusal takes two trips through the log. |
+
+`Guard.waitUntil` used to work in a method that was not `@Blocking`, which would have passed round the rule. Such a call now fails.

@@ -11,9 +11,6 @@ public final class BuiltInMethods {
     /** The read that asks an object of a deployed type whether the method in its argument waits. */
     public static final String WAITS_QUESTION = "$waits";
 
-    /** How long after asking a client goes by the answer. A deploy that changes an answer waits as long before it returns. */
-    public static final long WAITS_ANSWER_MILLIS = 1000;
-
     /** Of any object. It does nothing, but like every call it brings the group its client's floor. */
     public static final String RECEIPT = "$receipt";
 

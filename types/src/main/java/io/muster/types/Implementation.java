@@ -2,7 +2,6 @@ package io.muster.types;
 
 import io.muster.client.types.Contract;
 import io.muster.client.types.Guard;
-import io.muster.ext.deployed.OutcomeMaker;
 import io.muster.ext.deployed.Program;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
@@ -49,8 +48,8 @@ final class Implementation {
 
     /** Lets an Error pass, unless it is a wait. */
     Outcome call(byte[] state, String method, ByteReader arguments) {
+        Contract.Signature signature = contract.methods().get(method);
         try {
-            Contract.Signature signature = contract.methods().get(method);
             if (signature == null) {
                 throw new Refusal(
                         Status.NO_SUCH_METHOD, "type '" + contract.name() + "' has no method '" + method + "'");
@@ -61,7 +60,8 @@ final class Implementation {
         } catch (ReflectiveOperationException | RuntimeException e) {
             Throwable cause = e instanceof InvocationTargetException ? e.getCause() : e;
             if (cause instanceof Guard.NotYet) {
-                return new Outcome(null, state);
+                boolean mayWait = signature != null && signature.blocking();
+                return new Outcome(mayWait ? null : failure(method, "is not @Blocking, so it cannot wait"), state);
             }
             if (cause instanceof Error error) {
                 throw error;
@@ -90,15 +90,7 @@ final class Implementation {
         // Initial values are stored like any others, since a later version may have different ones.
         byte[] after = instance.save();
         requireWithin("the object's fields", after, MAX_STATE_BYTES);
-        if (Arrays.equals(after, state)) {
-            return new Outcome(result, state);
-        }
-        meter.restartClock();
-        // Storing initial values, or the same ones in this version's form, is no change that the wait made.
-        // A plain method's call may have begun as a wait under an earlier version.
-        boolean onlyWatched = (signature.blocking() || instance.hadOtherFields)
-                && Arrays.equals(after, fields.restore(construct(), state).save());
-        return new Outcome(onlyWatched ? OutcomeMaker.markedAsWatch(result) : result, after);
+        return new Outcome(result, Arrays.equals(after, state) ? state : after);
     }
 
     private static @Nullable Object[] decode(Contract.Signature signature, ByteReader in) {

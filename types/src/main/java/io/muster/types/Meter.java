@@ -68,11 +68,6 @@ public final class Meter {
         begin();
     }
 
-    /** Before work that the call did not ask for. */
-    void restartClock() {
-        cpuNanosAtStart = -1;
-    }
-
     /** Before a method or constructor. The JVM counts what is allocated, so library calls and all arrays count too. */
     void begin() {
         allocatedAtStart = THREADS.getCurrentThreadAllocatedBytes();

@@ -117,15 +117,9 @@ final class StoredFields {
         return addedIn.getOrDefault(path, 0L) > knewThrough;
     }
 
-    private boolean isDropped(String name) {
-        return !fields.containsKey(name) && !name.endsWith(REORDERED);
-    }
-
     /** An instance for one call. A field whose initial value is sorted takes that order, which may be the class's own code. */
     final class Instance {
         final Object object;
-        /** Whether the state is blank, or fields have been added or dropped since it was written. */
-        final boolean hadOtherFields;
 
         private final Map<Field, Order> initialOrders = new HashMap<>();
         private final Set<Field> tied = new HashSet<>();
@@ -133,9 +127,6 @@ final class StoredFields {
         private Instance(Object object, InitialValues initial, Map<String, @Nullable Object> values)
                 throws ReflectiveOperationException {
             this.object = object;
-            hadOtherFields = knewThrough != lastAddedIn
-                    || !values.keySet().containsAll(fields.keySet())
-                    || values.keySet().stream().anyMatch(StoredFields.this::isDropped);
             Map<Field, @Nullable Object> constructed = new HashMap<>();
             for (StoredField stored : fields.values()) {
                 constructed.put(stored.field, stored.field.get(object));

@@ -112,7 +112,8 @@ public final class TypeKit<T> {
     private CompletableFuture<@Nullable Object> send(String typeName, String method, @Nullable Object... arguments) {
         ByteWriter out = new ByteWriter();
         calls++;
-        CallHeader.generated(out, 0, CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT, 0, 0, calls, calls, 0);
+        CallHeader.named(
+                out, 0, CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT, "kit".getBytes(UTF_8), calls, 0);
         Operation.begin(out, typeName, "0", method);
         Arrays.stream(arguments).forEach(argument -> Values.write(out, argument));
         CallView call = new CallView().wrap(out.array(), 0, out.size());

@@ -3,7 +3,6 @@ package io.muster.types;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.muster.ext.deployed.OutcomeMaker;
 import io.muster.ext.deployed.Program;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -11,14 +10,12 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An object that is stored between calls answers as one instance of its class would. */
 class InitialValuesTest {
@@ -107,46 +104,10 @@ class InitialValuesTest {
     }
 
     @Test
-    void aWaitThatChangesNothingSaysSoAlthoughItIsTheFirstToStoreItsObject() throws IOException {
-        TypeJar jar = new TypeJar(Jars.of(scratch, """
-            @SharedType("probe") interface Face { @Blocking long poke(long n); }
-            class Code implements Face { long count; public long poke(long n) { count += n; return 0; } }
-            """));
-        Program.Run first = poke(jar, Program.BLANK, 0);
-
-        assertThat(first.result()).isEqualTo(OutcomeMaker.markedAsWatch(Values.result(0)));
-        assertThat(first.state()).isNotEmpty();
-        assertThat(poke(jar, Program.BLANK, 1).result()).isEqualTo(Values.result(0));
-    }
-
-    @Test
-    void soDoesAPlainMethodWhichMayHaveBeenAWaitBeforeADeploy() throws IOException {
-        TypeJar jar = counting("new", "long sum; long kept;");
-        for (byte[] state : new byte[][] {
-            Program.BLANK,
-            poke(counting("fewer", "long sum;"), Program.BLANK, 1).state(),
-            poke(counting("more", "long sum; long kept; long dropped;"), Program.BLANK, 1)
-                    .state()
-        }) {
-            assertThat(poke(jar, state, 0).result()).isEqualTo(OutcomeMaker.markedAsWatch(Values.result(0)));
-            assertThat(poke(jar, state, 1).result()).isEqualTo(Values.result(0));
-        }
-    }
-
-    @Test
-    @ExpectedToFail("only a second copy of the object, made for every change, would show it")
-    void evenIfTheDeployChangedOnlyHowAFieldIsStored() throws IOException {
-        byte[] state = poke(counting("old", "long sum; List<Long> f = List.of(1L, 1L);"), Program.BLANK, 1)
-                .state();
-
-        assertThat(poke(counting("new", "long sum; Set<Long> f;"), state, 0).result())
-                .isEqualTo(OutcomeMaker.markedAsWatch(Values.result(0)));
-    }
-
-    private TypeJar counting(String version, String fields) throws IOException {
-        return new TypeJar(Jars.probe(
-                Files.createDirectory(scratch.resolve(version)),
-                fields + "public long poke(long n) { sum += n; return 0; }"));
+    void aMethodThatIsNotBlockingCannotWait() throws IOException {
+        assertThat(afterFourCalls("List<Long> f = List.of();", "Guard.waitUntil(n < 0);"))
+                .asString(StandardCharsets.UTF_8)
+                .contains("'poke' is not @Blocking");
     }
 
     private byte[] afterFourCalls(String fields, String change) throws IOException {

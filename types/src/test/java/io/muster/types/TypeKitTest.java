@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.client.DidNotHappenException;
-import io.muster.ext.deployed.OutcomeMaker;
 import io.muster.ext.deployed.Program;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -306,7 +305,7 @@ class TypeKitTest {
         Values.write(arguments, 0);
         assertThat(jar.run("probe", old.bool(false).toArray(), "poke", new ByteReader(arguments.toArray()))
                         .result())
-                .isEqualTo(size == 2 ? OutcomeMaker.markedAsWatch(Values.result(size)) : Values.result(size));
+                .isEqualTo(Values.result(size));
     }
 
     @ParameterizedTest
@@ -325,8 +324,7 @@ class TypeKitTest {
         byte[] state = old.bool(false).toArray();
         for (int call = 0; call < 2; call++) {
             var run = jar.run("probe", state, "poke", new ByteReader(arguments.toArray()));
-            assertThat(run.result())
-                    .isEqualTo(call == 0 ? OutcomeMaker.markedAsWatch(Values.result(2)) : Values.result(2));
+            assertThat(run.result()).isEqualTo(Values.result(2));
             state = run.state();
         }
     }

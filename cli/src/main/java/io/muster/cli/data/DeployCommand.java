@@ -4,7 +4,6 @@ import io.muster.cli.common.ClusterOptions;
 import io.muster.cli.common.CommandFailure;
 import io.muster.client.DidNotHappenException;
 import io.muster.client.Muster;
-import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.Operation;
 import io.muster.server.monitor.Ranges;
 import io.muster.state.core.Slots;
@@ -38,7 +37,7 @@ public final class DeployCommand implements Callable<Integer> {
     private final ClusterOptions cluster = new ClusterOptions();
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException {
         try (InputStream in = Files.newInputStream(file);
                 CodeProcess process = new CodeProcess()) {
             byte[] jar = in.readNBytes(TypeJar.MAX_BYTES + 1);
@@ -60,8 +59,7 @@ public final class DeployCommand implements Callable<Integer> {
     }
 
     /** The first group puts deploys in order: it refuses one that was not checked against its own versions. */
-    private long deploy(Muster muster, CodeProcess process, byte[] jar, Map<String, ?> methods)
-            throws InterruptedException {
+    private long deploy(Muster muster, CodeProcess process, byte[] jar, Map<String, ?> methods) {
         Ranges ranges = new Ranges(muster);
         List<Ranges.Answer> groups = ranges.read(0, Slots.COUNT, "types");
         long version = 1 + Collections.max(versionsIn(groups, methods.keySet()).values());
@@ -80,16 +78,7 @@ public final class DeployCommand implements Callable<Integer> {
         for (Ranges.Answer group : groups) {
             ranges.change(List.of(group), "deploy", version, stored, methods);
         }
-        if (DeployedType.in(groups).stream().anyMatch(old -> changesKinds(old, methods))) {
-            Thread.sleep(BuiltInMethods.WAITS_ANSWER_MILLIS);
-        }
         return version;
-    }
-
-    /** Running clients remember for a while which of a type's methods wait. */
-    private static boolean changesKinds(DeployedType old, Map<String, ?> methods) {
-        return methods.containsKey(old.name())
-                && !(old.everywhere() && old.methods().equals(methods.get(old.name())));
     }
 
     /** The newest that these groups have of each type, or 0. */

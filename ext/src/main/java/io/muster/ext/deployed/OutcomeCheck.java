@@ -71,6 +71,6 @@ public record OutcomeCheck(String type, byte[] before, List<Call> calls, byte[] 
         if (own == null || logged[0] != Status.OK.code()) {
             return own != null && own[0] == logged[0];
         }
-        return Arrays.equals(logged.length > own.length ? OutcomeMaker.markedAsWatch(own) : own, logged);
+        return Arrays.equals(own, logged);
     }
 }

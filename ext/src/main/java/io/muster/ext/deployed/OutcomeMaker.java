@@ -4,7 +4,6 @@ import io.muster.objects.core.ObjectType.Effect;
 import io.muster.objects.values.Footprint;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Status;
-import io.muster.protocol.Values;
 import io.muster.state.core.QuotaSteps;
 import io.muster.state.core.Room;
 import java.util.ArrayList;
@@ -87,7 +86,7 @@ public final class OutcomeMaker {
         }
     }
 
-    /** A method that waits is let in when its namespace is over its quota, since most add nothing. This holds it to that. */
+    /** A wait may have been let in long before its namespace passed its quota. */
     void keepToQuota(int quotaStep) {
         if (quotaStep >= QuotaSteps.OVER) {
             mostAddedByWaits = quotaStep >= QuotaSteps.PAST_ALL_GROWTH ? 0 : Room.SLIGHT_BYTES;
@@ -97,6 +96,11 @@ public final class OutcomeMaker {
     /** These calls are tasks' writes, whose workers cannot be refused. */
     void noteStaged(Set<Long> staged) {
         stagedCalls = staged;
+    }
+
+    /** These calls must not run. If there are any, the outcome ends only them. */
+    void refuse(List<UserOutcome.Ending> refused) {
+        endings.addAll(refused);
     }
 
     public long nanos() {
@@ -115,6 +119,9 @@ public final class OutcomeMaker {
 
     /** It ends before a call that would take its charge past {@code maxCharge}. */
     public UserOutcome make(Programs programs, long maxNanos, long maxBytes, long maxCharge) {
+        if (!endings.isEmpty()) {
+            return new UserOutcome(revision, code.stamp(), endings, null, triedThrough);
+        }
         Program program = programs.of(code);
         while (!ready.isEmpty()
                 && wanted == 0
@@ -167,8 +174,7 @@ public final class OutcomeMaker {
             }
             charge = cost;
         }
-        // Whatever its method is now, the call may have begun as a wait under an earlier version.
-        line.result = run.state() == state && result[0] == Status.OK.code() ? markedAsWatch(result) : result;
+        line.result = result;
         line.sawState = state;
         if (run.state() != state) {
             state = run.state();
@@ -177,13 +183,6 @@ public final class OutcomeMaker {
             waiting.clear();
         }
         end(line, run.repeatable());
-    }
-
-    /** A second value tells the client that a call changed nothing, so that it never hands the result to a later one. */
-    public static byte[] markedAsWatch(byte[] result) {
-        byte[] marked = Arrays.copyOf(result, result.length + 1);
-        marked[result.length] = Values.TRUE;
-        return marked;
     }
 
     private void end(Line line, boolean checkable) {

@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -267,9 +268,11 @@ public class UserCalls implements CallHook {
             StoredObject stored = find(address);
             if (stored != null && stored.live instanceof UserObject object) {
                 UserType code = deployments.named(object.typeName());
-                if (object.lastCall() > object.triedThrough(code)) {
+                List<UserOutcome.Ending> refused = UnnamedWaits.refusedIn(stored, object, code);
+                if (!refused.isEmpty() || object.lastCall() > object.triedThrough(code)) {
                     OutcomeMaker maker = new OutcomeMaker(object, code, room);
                     maker.keepToQuota(Objects.requireNonNull(namespaces.find(address.generation)).quotaStep);
+                    maker.refuse(refused);
                     maker.noteStaged(stagedCallsOf(stored));
                     begun.makers.put(address, maker);
                     proposed.add(address);

@@ -101,6 +101,10 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
         return hasWithdrawn && triedWith != code.stamp();
     }
 
+    boolean hasWaitedUnderOtherCode(long call, UserType code) {
+        return triedWith != code.stamp() && call <= triedThrough;
+    }
+
     public long lastCall() {
         return calls == null ? -1 : calls.requests.lastKey();
     }

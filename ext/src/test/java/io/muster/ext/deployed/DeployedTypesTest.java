@@ -27,13 +27,15 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Deployed types in one group, with a program that stands in for a jar. */
 class DeployedTypesTest {
     private static final Map<String, ?> METHODS = Map.of(
             "pot",
             Map.of(
-                    "add", "changes", "dice", "changes", "swell", "changes", "take", "waits", "watch", "waits", "get",
+                    "add", "changes", "dice", "changes", "swell", "changes", "take", "waits", "watch", "watches", "get",
                     "reads"));
 
     private long rolls;
@@ -55,7 +57,8 @@ class DeployedTypesTest {
         byte[] next = after == held || after < 0
                 ? state
                 : new ByteWriter().signed(after).toArray();
-        return new Program.Run(after < 0 ? null : Values.result(after), next, true, 0);
+        return new Program.Run(
+                after < 0 || (method.equals("watch") && held == 0) ? null : Values.result(after), next, true, 0);
     }
 
     private Object range(String method, Object... arguments) {
@@ -138,7 +141,7 @@ class DeployedTypesTest {
     @Test
     void aWaitLimitEndsOnlyACallThatHasToWait() {
         deploy(1);
-        assertThat(call(Caller.generated(1, 1).limit(0).call("pot", "p", "take")))
+        assertThat(call(Caller.named("c1", 1).limit(0).call("pot", "p", "take")))
                 .isEqualTo(Status.WAIT_LIMIT);
         assertThat(primary.state.view().objectCount()).isZero();
         assertThat(call(Caller.generated(1, 2).limit(0).call("pot", "p", "add", 1)))
@@ -146,32 +149,35 @@ class DeployedTypesTest {
     }
 
     @Test
-    void theResultOfAWaitSaysIfItChangedNothing() {
+    void anUnnamedClientMayWaitOnlyToWatch() {
         deploy(1);
-        call(Caller.generated(1, 1).call("pot", "p", "add", 1));
-        long watch = primary.send(Caller.generated(1, 2).call("pot", "p", "watch"));
-        long take = primary.send(Caller.generated(1, 3).call("pot", "p", "take"));
-        settle(1);
+        long watch = primary.send(Caller.generated(1, 1).call("pot", "p", "watch"));
+        long named = primary.send(Caller.named("ada", 1).call("pot", "p", "take"));
+        assertThat(call(Caller.generated(1, 2).call("pot", "p", "take"))).isEqualTo(Status.BAD_ARGUMENT);
+        assertThat(primary.answer(watch)).isEqualTo(Inbox.WAITING);
 
-        assertThat(primary.inbox.results.get(watch))
-                .startsWith(Values.result(1))
-                .endsWith((byte) Values.TRUE)
-                .hasSize(Values.result(1).length + 1);
-        assertThat(primary.inbox.results.get(take)).isEqualTo(Values.result(0));
+        call(Caller.generated(1, 3).call("pot", "p", "add", 5));
+        assertThat(call(Caller.generated(1, 4).call("pot", "p", "take"))).isEqualTo(Status.BAD_ARGUMENT);
+        assertThat(primary.inbox.results.get(watch)).isEqualTo(Values.result(5));
+        assertThat(primary.answer(named)).isEqualTo(4L);
+        assertThat(held()).isEqualTo(4L);
     }
 
-    @Test
-    void soDoesThatOfAWaitWhoseMethodHasStoppedBlocking() {
-        long version = 0;
-        for (String effect : List.of("changes", "reads")) {
-            deploy(++version);
-            long watch = primary.send(Caller.generated(1, version).call("pot", "p", "watch"));
-            assertThat(range("deploy", ++version, new byte[] {2}, Map.of("pot", Map.of("watch", effect))))
-                    .isInstanceOf(Map.class);
-            settle(1);
+    @ParameterizedTest
+    @CsvSource({"changes, FAILED", "reads, FAILED", "waits, BAD_ARGUMENT"})
+    void aDeployThatChangesAMethodsKindFailsItsUnnamedWaiters(String kind, Status failure) {
+        deploy(1);
+        long named = primary.send(Caller.named("ada", 1).call("pot", "p", "watch"));
+        long unnamed = primary.send(Caller.generated(1, 1).call("pot", "p", "watch"));
+        settle(1);
+        deploy(2);
+        settle(1);
+        assertThat(primary.answer(unnamed)).isEqualTo(Inbox.WAITING);
 
-            assertThat(primary.inbox.results.get(watch)).isEqualTo(OutcomeMaker.markedAsWatch(Values.result(0)));
-        }
+        range("deploy", 3, new byte[] {2}, Map.of("pot", Map.of("watch", kind, "add", "changes")));
+        call(Caller.generated(2, 1).call("pot", "p", "add", 5));
+        assertThat(primary.answer(unnamed)).isEqualTo(failure);
+        assertThat(primary.answer(named)).isEqualTo(5L);
     }
 
     @Test
@@ -185,7 +191,7 @@ class DeployedTypesTest {
     @Test
     void aWaiterThatWithdrawsBeforeItsOutcomeTakesNothing() {
         deploy(1);
-        long taker = primary.send(Caller.generated(1, 1).limit(10).call("pot", "p", "take"));
+        long taker = primary.send(Caller.named("c1", 1).limit(10).call("pot", "p", "take"));
         settle(1);
         primary.send(Caller.generated(2, 1).call("pot", "p", "add", 1));
         byte[] stale = primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {});
@@ -199,7 +205,7 @@ class DeployedTypesTest {
     @Test
     void aFenceEndsWaitsAndLastsUntilTheNextVersion() {
         deploy(1);
-        long waiter = primary.send(Caller.generated(2, 1).call("pot", "other", "take"));
+        long waiter = primary.send(Caller.named("c2", 1).call("pot", "other", "take"));
         assertThat(call(Caller.generated(1, 1).call("pot", "p", "dice"))).isEqualTo(1L);
         assertThat(states.takeDivergences()).containsExactly(new Divergence("pot", 1, "dice"));
         range("$fence", "pot", 1, "dice");
@@ -262,10 +268,13 @@ class DeployedTypesTest {
     void aMethodThatWaitsCannotSwellItsObjectPastAQuota() {
         range("deploy", 1, new byte[] {1}, Map.of("pot", Map.of("add", "changes", "swell", "waits", "take", "waits")));
         call(Caller.generated(1, 1).in(7).call("pot", "p", "add", 5));
+        long swell = primary.send(Caller.named("ada", 1).in(7).call("pot", "p", "swell"));
+        long take = primary.send(Caller.named("bob", 1).in(7).call("pot", "p", "take"));
         range("over-quota", new long[] {7});
+        settle(1);
 
-        assertThat(call(Caller.generated(1, 2).in(7).call("pot", "p", "swell"))).isEqualTo(Status.FULL);
-        assertThat(call(Caller.generated(1, 3).in(7).call("pot", "p", "take"))).isEqualTo(4L);
+        assertThat(primary.answer(swell)).isEqualTo(Status.FULL);
+        assertThat(primary.answer(take)).isEqualTo(4L);
     }
 
     @Test

@@ -308,11 +308,6 @@ public enum LogRules {
         return isSince(4);
     }
 
-    /** Older outcomes came from a release that stored fields otherwise, so running them again would seem to differ. */
-    public boolean hasCheckableOutcomes() {
-        return isSince(4);
-    }
-
     /** Before, the waiters on a value got the first that a Redis transaction wrote, though no read could see that. */
     public boolean wakesAfterTransactions() {
         return isSince(4);
@@ -324,6 +319,11 @@ public enum LogRules {
     }
 
     // Since version 5.
+
+    /** Older outcomes came from a release that stored fields and results otherwise, so running them again would seem to differ. */
+    public boolean hasCheckableOutcomes() {
+        return isSince(5);
+    }
 
     /** Before, a named client's calls were known by their positions, and any run of it could make a new one. */
     public boolean hasTurns() {
