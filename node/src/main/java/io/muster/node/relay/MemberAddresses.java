@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 final class MemberAddresses {
     private static final String LOCALHOST = "localhost:";
     private static final int MOST_BYTES = 64 << 10;
-    private static final long PATIENCE_MILLIS = 1500;
+
+    /** Twice the time for which a moved node lets others object, before it gives its new address. */
+    private static final long PATIENCE_MILLIS = 3000;
+
     private static final long LOOK_EVERY_MILLIS = 50;
 
     private final Relay relay;

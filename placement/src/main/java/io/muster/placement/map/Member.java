@@ -3,6 +3,8 @@ package io.muster.placement.map;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
+import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -11,7 +13,7 @@ import java.util.stream.Stream;
  * @param id never reused within a cluster
  * @param changedAt the version of the map in which this entry last changed
  * @param firstEpoch where the node last started over, or 0: a folder that has not got that far is an old copy
- * @param formerAddress where it was before it last moved, and may have left a folder behind
+ * @param formerAddresses where it was before its last few moves, the latest first
  */
 public record Member(
         int id,
@@ -23,9 +25,11 @@ public record Member(
         State state,
         long changedAt,
         long firstEpoch,
-        String formerAddress) {
+        List<String> formerAddresses) {
     public static final int MAX_ID = (1 << 22) - 1;
     private static final int MAX_TEXT_LENGTH = 300;
+    private static final int FORMER_ADDRESSES_KEPT = 8;
+    private static final Pattern SPACE = Pattern.compile(" ");
 
     /** Set in the written id if the last two fields follow. Formats 1 and 2 never have it. */
     private static final int HAS_PAST = MAX_ID + 1;
@@ -55,7 +59,7 @@ public record Member(
 
     /** A node as it describes itself. */
     public static Member of(int id, String address, String resp, String http, String zone, String machine) {
-        return new Member(id, address, resp, http, zone, machine, State.ACTIVE, 0, 0, "");
+        return new Member(id, address, resp, http, zone, machine, State.ACTIVE, 0, 0, List.of());
     }
 
     /** Whether the node is expected to be running. */
@@ -65,11 +69,11 @@ public record Member(
 
     /** This node's addresses, zone and machine under another standing. */
     Member as(int newId, State newState, long version) {
-        return new Member(newId, address, resp, http, zone, machine, newState, version, firstEpoch, formerAddress);
+        return new Member(newId, address, resp, http, zone, machine, newState, version, firstEpoch, formerAddresses);
     }
 
     Member at(String newAddress) {
-        return new Member(id, newAddress, resp, http, zone, machine, state, changedAt, firstEpoch, formerAddress);
+        return new Member(id, newAddress, resp, http, zone, machine, state, changedAt, firstEpoch, formerAddresses);
     }
 
     /** These details in place of that entry, which passes on what it knows of the node's past. */
@@ -84,7 +88,15 @@ public record Member(
                 entry.state,
                 entry.changedAt,
                 Math.max(entry.firstEpoch, knownFirstEpoch),
-                address.equals(entry.address) ? entry.formerAddress : entry.address);
+                Stream.concat(Stream.of(entry.address), entry.formerAddresses.stream())
+                        .filter(former -> !former.equals(address))
+                        .limit(FORMER_ADDRESSES_KEPT)
+                        .toList());
+    }
+
+    /** Where it was before it last moved, and may have left a folder behind. */
+    public String formerAddress() {
+        return formerAddresses.isEmpty() ? "" : formerAddresses.getFirst();
     }
 
     public byte[] encode() {
@@ -94,7 +106,7 @@ public record Member(
     }
 
     public void write(ByteWriter out) {
-        boolean hasPast = firstEpoch > 0 || !formerAddress.isEmpty();
+        boolean hasPast = firstEpoch > 0 || !formerAddresses.isEmpty();
         out.varint(hasPast ? id | HAS_PAST : id)
                 .text(address)
                 .text(resp)
@@ -103,7 +115,7 @@ public record Member(
                 .text(machine);
         out.text(state.name()).varint(changedAt);
         if (hasPast) {
-            out.varint(firstEpoch).text(formerAddress);
+            out.varint(firstEpoch).text(String.join(" ", formerAddresses));
         }
     }
 
@@ -121,7 +133,11 @@ public record Member(
                     State.valueOf(in.text()),
                     in.varint(),
                     hasPast ? in.varint() : 0,
-                    hasPast ? in.text() : "");
+                    hasPast
+                            ? SPACE.splitAsStream(in.text())
+                                    .filter(each -> !each.isEmpty())
+                                    .toList()
+                            : List.of());
         } catch (IllegalArgumentException e) {
             throw new MalformedException(String.valueOf(e.getMessage()));
         }
