@@ -99,6 +99,7 @@ public final class Node {
     private final FloorSweep floorSweep;
     private final PressureWatch pressureWatch;
     private final Housekeeper housekeeper;
+    private final CutOff cutOff;
     private final Readiness readiness;
     private final Inbound inbound;
     private final AtomicReference<ClusterMap> map;
@@ -160,7 +161,8 @@ public final class Node {
         combining =
                 new JunctionCombiner(clock, peers, junctions, replyBatcher, counters, settings.combiningBytes() / 2);
         router = new Router(id, map(), clock, peers, junctions, relays, groups::onCalls, settings.timing());
-        readiness = new Readiness(id, this::map, clock, groups, condition, peers.health(), relays);
+        cutOff = new CutOff(id, groups, peers, settings.timing());
+        readiness = new Readiness(id, this::map, clock, groups, condition, peers.health(), cutOff, relays);
         home = new RelayGateway(
                 id,
                 outside.self().address(),
@@ -314,6 +316,11 @@ public final class Node {
 
     public boolean isReadyToStop() {
         return epochs.isReadyToStop();
+    }
+
+    /** Whether most of its groups are out of its reach, so that it sends its clients elsewhere. */
+    public boolean isCutOff() {
+        return cutOff.holds();
     }
 
     public boolean isDraining() {

@@ -29,6 +29,7 @@ final class Readiness {
     private final Replicas groups;
     private final NodeCondition condition;
     private final LinkHealth links;
+    private final CutOff cutOff;
     private final Relays relays;
     private final CatchUp catchUp = new CatchUp();
     private volatile boolean serving;
@@ -51,6 +52,7 @@ final class Readiness {
             Replicas groups,
             NodeCondition condition,
             LinkHealth links,
+            CutOff cutOff,
             Relays relays) {
         this.self = self;
         this.map = map;
@@ -58,6 +60,7 @@ final class Readiness {
         this.groups = groups;
         this.condition = condition;
         this.links = links;
+        this.cutOff = cutOff;
         this.relays = relays;
     }
 
@@ -119,7 +122,8 @@ final class Readiness {
             knowsTime = groups.all().stream().anyMatch(GroupReplica::isPrimary);
         }
         boolean unready = catchingUp || (restarted && catchUp.isUndecided(now)) || (serving && !knowsTime);
-        shedClients(stopping || unready || links.givesWay() || isDraining(), now);
+        cutOff.tick(now);
+        shedClients(stopping || unready || links.givesWay() || cutOff.holds() || isDraining(), now);
 
         if (!serving && !stopping && now - openedAt >= START_ALONE_MILLIS) {
             serving = true;
@@ -134,7 +138,7 @@ final class Readiness {
         }
         boolean moving = relays.haveClientsToMove();
         if (moving) {
-            relays.tellSessions(Sessions::moveSomeOn);
+            relays.tellSessions(cutOff.holds() ? Sessions::moveAllOn : Sessions::moveSomeOn);
         }
         if (!stopping || moving || groups.hasGroupToHandOver()) {
             lastNeededAt = now;

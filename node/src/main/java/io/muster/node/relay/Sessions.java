@@ -35,6 +35,12 @@ public final class Sessions {
         }
     }
 
+    /** For a node that can answer none of them meanwhile. */
+    public void moveAllOn() {
+        movedAtOnce = Integer.MAX_VALUE;
+        moveSomeOn();
+    }
+
     /** Any thread may ask. */
     public boolean hasClientsToMove() {
         return !toMove.isEmpty();

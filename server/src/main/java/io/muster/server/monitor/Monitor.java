@@ -34,7 +34,7 @@ public final class Monitor {
     private volatile List<HotObject> hottest = List.of();
 
     /** The node at one moment. */
-    record Look(NodeStatus status, ClusterMap map, boolean serving) {
+    record Look(NodeStatus status, ClusterMap map, boolean serving, boolean cutOff) {
         boolean isReady() {
             return whyNotReady() == null;
         }
@@ -49,6 +49,8 @@ public final class Monitor {
                     || !map.groups().stream().allMatch(this::holdsItsShareOf)
                     || status.replicas().stream().anyMatch(replica -> replica.recovering() || replica.lost())) {
                 return "starting, catching up or stopping";
+            } else if (cutOff) {
+                return "it cannot reach the primaries of most of its groups";
             } else if (status.replicas().stream().anyMatch(ReplicaReport::restoring)) {
                 return ClusterHealth.UNFINISHED_RESTORE;
             }
@@ -86,7 +88,7 @@ public final class Monitor {
 
     /** Blocks, and throws if the node's thread does not answer in time. */
     Look look() {
-        Supplier<Look> look = () -> new Look(node.status(), node.map(), node.isServing());
+        Supplier<Look> look = () -> new Look(node.status(), node.map(), node.isServing(), node.isCutOff());
         return CompletableFuture.supplyAsync(look, nodeThread)
                 .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .join();
