@@ -83,7 +83,7 @@ record RelayGateway(
     @Override
     public List<String> memberAddresses() {
         Stream<String> mapped = map.get().membersAndRemoved().stream()
-                .flatMap(member -> Stream.of(member.address(), member.formerAddress()));
+                .flatMap(member -> Stream.concat(Stream.of(member.address()), member.formerAddresses().stream()));
         return Stream.concat(mapped, Stream.of(address)).toList();
     }
 
