@@ -24,8 +24,8 @@ import io.muster.server.net.EventThread;
 import io.muster.server.net.Fatal;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
-import io.muster.server.redis.Departure;
 import io.muster.server.redis.RedisPort;
+import io.muster.server.redis.UnwrittenTakes;
 import io.muster.server.security.Security;
 import io.muster.state.GroupStates;
 import io.muster.types.CodeProcess;
@@ -54,7 +54,7 @@ public final class Server implements PeerNetwork.Receiver {
     private final PeerNetwork peers;
     private final Node node;
     private final Traffic traffic = new Traffic();
-    private final Departure redisDeparture = new Departure();
+    private final UnwrittenTakes redisTakes = new UnwrittenTakes();
 
     private final Security security;
     private final CompletableFuture<Optional<String>> removed = new CompletableFuture<>();
@@ -153,7 +153,7 @@ public final class Server implements PeerNetwork.Receiver {
     public void stop() {
         LOG.info("Stopping");
         readyToStop.completeOnTimeout(null, HAND_OVER_SECONDS, TimeUnit.SECONDS);
-        redisDeparture.stop(); // First, since a node that has handed over passes no calls on.
+        redisTakes.stop(); // First, since a node that has handed over passes no calls on.
         nodeThread.execute(() -> {
             stopping = true;
             node.beginShutdown();
@@ -203,7 +203,7 @@ public final class Server implements PeerNetwork.Receiver {
     private void serveSidePorts(SidePorts ports, List<RelayHost> relays, Address address) {
         Monitor monitor = new Monitor(node, nodeThread, traffic, ports.thread());
         ports.serve(
-                new RedisPort(node.map().clusterId(), security::roleOf, MEMORY_BYTES, redisDeparture),
+                new RedisPort(node.map().clusterId(), security::roleOf, MEMORY_BYTES, redisTakes),
                 relays,
                 new HttpPort(monitor, address.toString(), security::client, security::roleOf));
     }
@@ -228,7 +228,7 @@ public final class Server implements PeerNetwork.Receiver {
     private boolean turn() {
         boolean again = node.turn();
         wakeWithin(node.millisUntilTick());
-        redisDeparture.setDraining(node.isDraining());
+        redisTakes.setDraining(node.isDraining());
         if (stopping && node.isReadyToStop()) {
             readyToStop.complete(null);
         }

@@ -9,6 +9,7 @@ import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Role;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
@@ -16,15 +17,17 @@ import io.muster.protocol.Values;
 import io.muster.server.net.Address;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
-import io.muster.server.redis.Departure;
 import io.muster.server.redis.RedisPort;
+import io.muster.server.redis.UnwrittenTakes;
 import io.muster.state.records.Envelope;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -38,11 +41,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RedisConnectionTest {
     private static final String TAKE = "MUSTER.CALL queue jobs take\r\n";
+    private static final byte[] TRUE = Values.result(true);
     private static final int LONG_BYTES = 8 << 20;
     private static final String START_OF_LONG_SET = "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$" + LONG_BYTES + "\r\n";
 
     private final Endpoint node = new Endpoint("test", 0, PeerNetwork.Bounds.forMemory(0), Transport.best());
-    private final Departure departure = new Departure();
+    private final UnwrittenTakes takes = new UnwrittenTakes();
+    private final Deque<Forwarded> unread = new ArrayDeque<>();
     private volatile boolean revoked;
     private RedisPort port;
     private Socket client;
@@ -52,7 +57,7 @@ class RedisConnectionTest {
 
     @BeforeEach
     void connect() throws Exception {
-        port = new RedisPort("test", _ -> new Role(Role.Rank.CLIENT, null, () -> revoked), 0, departure);
+        port = new RedisPort("test", _ -> new Role(Role.Rank.CLIENT, null, () -> revoked), 0, takes);
         CompletableFuture<Channel> accepted = new CompletableFuture<>();
         Address address = Endpoint.freeAddress();
         new Acceptor(node.host.thread(), socket -> {
@@ -76,6 +81,7 @@ class RedisConnectionTest {
         node.serving = false;
         send(TAKE);
         client.shutdownOutput();
+
         assertThat(rest()).startsWith("-WITHDRAWN");
         assertThat(node.forwarded).isEmpty();
     }
@@ -83,119 +89,79 @@ class RedisConnectionTest {
     @Test
     void theEndOfTlsWithdrawsATake() throws Exception {
         send(TAKE);
-        next();
+        Object key = firstArgumentOf(next("receive"));
         channel.pipeline().fireUserEventTriggered(SslCloseCompletionEvent.SUCCESS);
-        Forwarded withdrawal = next();
-        assertThat(withdrawal.call.isWithdrawal()).isTrue();
-        answer(withdrawal, Status.WITHDRAWN.result(""));
+
+        Forwarded release = next("release");
+        assertThat(firstArgumentOf(release)).isEqualTo(key);
+        answer(release, TRUE);
         assertThat(rest()).startsWith("-WITHDRAWN");
     }
 
     @Test
-    void aWithdrawnTokenEndsAWaitAndItsItemIsPutBack() throws Exception {
-        send(TAKE);
-        next();
-        revoked = true;
-        assertThat(rest()).startsWith("-NOAUTH");
-        answer(next(), Values.result("job"));
-        assertThat(next().call.method().toString()).isEqualTo("put");
+    void aTakeIsRenewedWhileItWaitsAndBeginsAgainIfItsLeaseIsLost() throws Exception {
+        send(TAKE + "QUIT\r\n");
+        Forwarded first = next("receive");
+        assertThat(firstArgumentOf(next("renew"))).isEqualTo(firstArgumentOf(first));
+        answer(first, Values.result(List.of(1L, "expired")));
+        answer(next("confirm"), Status.LEASE_LOST.result(""));
+
+        handOut("job");
+        assertThat(rest()).isEqualTo("$3\r\njob\r\n+OK\r\n");
     }
 
     @Test
-    void aNodeStopsOnlyOnceItsTakeIsWithdrawnAndWhatThatGotIsPutBack() throws Exception {
+    void aGrantIsWrittenOnlyOnceItHasItsTerm() throws Exception {
+        send("MUSTER.CALL semaphore gpu acquire 1 60000\r\nQUIT\r\n");
+        answer(next("acquire"), Values.result(1L));
+        answer(next("renew"), Status.LEASE_LOST.result(""));
+        List<Forwarded> releaseAndRequest = List.of(next("release"), next("acquire"));
+        answer(releaseAndRequest.getLast(), Values.result(2L));
+        answer(next("renew"), TRUE);
+
+        assertThat(rest()).isEqualTo(":2\r\n+OK\r\n");
+    }
+
+    @Test
+    void aWithdrawnTokenEndsATakeAndItsItemIsPutBack() throws Exception {
         send(TAKE);
-        next();
-        CompletableFuture<Void> stopped = CompletableFuture.runAsync(departure::stop, Thread::startVirtualThread);
-        Forwarded withdrawal = next();
-        assertThat(withdrawal.call.isWithdrawal()).isTrue();
-        answer(withdrawal, Values.result("job"));
-        Forwarded put = next();
-        assertThat(put.call.method().toString()).isEqualTo("put");
-        answer(put, Values.result(1L));
+        answer(next("receive"), Values.result(List.of(1L, "job")));
+        Forwarded confirm = next("confirm");
+        revoked = true;
+
+        assertThat(rest()).startsWith("-NOAUTH");
+        answer(confirm, TRUE);
+        assertThat(firstArgumentOf(next("put"))).isEqualTo("job");
+    }
+
+    @Test
+    void aNodeThatIsStoppingConfirmsNoItem() throws Exception {
+        send(TAKE);
+        Forwarded receive = next("receive");
+        takes.stop();
+
+        answer(receive, Values.result(List.of(1L, "job")));
+        answer(next("release"), TRUE);
         assertThat(rest()).startsWith("-WITHDRAWN the node is stopping");
-        stopped.get();
     }
 
     @Test
     void aStoppingNodePutsBackAnItemThatItsClientIsSlowToRead() throws Exception {
         send(TAKE);
-        answer(next(), Values.result("x".repeat(12_000_000)));
+        handOut("x".repeat(12_000_000));
         assertThat(client.getInputStream().read()).isEqualTo('$');
-        CompletableFuture<Void> stopped = CompletableFuture.runAsync(departure::stop, Thread::startVirtualThread);
-        Forwarded put = next();
-        while (put.call.method().toString().equals("receipt")) {
-            answer(put, Status.WITHDRAWN.result(""));
-            put = next();
-        }
-        assertThat(put.call.method().toString()).isEqualTo("put");
-        answer(put, Values.result(1L));
+        CompletableFuture<Void> stopped = CompletableFuture.runAsync(takes::stop, Thread::startVirtualThread);
+        answer(next("put"), Values.result(1L));
         stopped.get();
         assertThat(rest()).hasSizeLessThan(12_000_000);
     }
 
     @Test
     void noTakeBeginsAtANodeThatIsBeingDrained() throws Exception {
-        departure.setDraining(true);
+        takes.setDraining(true);
         send("PING\r\n" + TAKE);
         assertThat(rest()).startsWith("+PONG\r\n-WITHDRAWN");
         assertThat(node.forwarded).isEmpty();
-    }
-
-    @Test
-    void aDeployedWaitEndsWithItsClientsInputAndNothingBehindItRuns() throws Exception {
-        send("MUSTER.CALL inbox jobs next\r\nINCR done\r\n");
-        Forwarded wait = next();
-        client.shutdownOutput();
-        Forwarded copy = next();
-        assertThat(copy.call.waitLimitMillis()).isZero();
-        assertThat(copy.call.sequence()).isEqualTo(wait.call.sequence());
-        answer(wait, Status.WAIT_LIMIT.result(""));
-        answer(copy, Status.WAIT_LIMIT.result(""));
-        assertThat(rest()).matches("-WITHDRAWN[^\r]*\r\n");
-    }
-
-    @Test
-    void aDeployedWaitThatLayUnreadInAPauseIsWithdrawnIfItsClientHasGone() throws Exception {
-        node.now = node.thawedAt = 1000;
-        send("MUSTER.CALL inbox jobs next\r\nINCR done\r\n");
-        client.shutdownOutput();
-        Forwarded ending = next();
-        node.now = 1500;
-        for (Forwarded copy : new Forwarded[] {ending, next()}) {
-            assertThat(copy.call.isWithdrawal()).isTrue();
-            answer(copy, Status.WITHDRAWN.result(""));
-        }
-        assertThat(rest()).matches("-WITHDRAWN[^\r]*\r\n");
-    }
-
-    @Test
-    void aDeployedWaitIsWithdrawnIfItsGroupIsOutOfReachLongAfterItsClientHasGone() throws Exception {
-        send("MUSTER.CALL inbox jobs next\r\n");
-        client.shutdownOutput();
-        assertThat(new Forwarded[] {next(), next()}).noneMatch(copy -> copy.call.isWithdrawal());
-        node.now = 10_000;
-        assertThat(next().call.isWithdrawal()).isTrue();
-    }
-
-    @Test
-    void theEndOfInputIsSeenBehindADeployedWaitAndALongCommand() throws Exception {
-        send("MUSTER.CALL inbox jobs next\r\n" + START_OF_LONG_SET + "x".repeat(LONG_BYTES) + "\r\n");
-        client.shutdownOutput();
-        Forwarded wait = next();
-        Forwarded copy = next();
-        while (copy.call.waitLimitMillis() != 0) {
-            copy = next();
-        }
-        assertThat(copy.call.sequence()).isEqualTo(wait.call.sequence());
-    }
-
-    @Test
-    void theKernelLooksAsSoonForTheClientOfADeployedWait() throws Exception {
-        send("MUSTER.CALL inbox jobs next\r\n");
-        while (secondsToFindSilence() > 8) {
-            Thread.sleep(20);
-        }
-        assertThat(next().call.method().toString()).isEqualTo("next");
     }
 
     @ParameterizedTest
@@ -211,7 +177,7 @@ class RedisConnectionTest {
     @Test
     void whatWasReadBehindATakeKeepsNobodyOutDuringTheNextWait() throws Exception {
         send(TAKE + "MUSTER.CALL latch l await\r\n" + START_OF_LONG_SET);
-        answer(next(), Values.result("job"));
+        handOut("job");
         port.waiting().incrementAndGet();
         assertThat(rest()).startsWith("$3\r\njob\r\n-OOM");
     }
@@ -340,7 +306,7 @@ class RedisConnectionTest {
         while (secondsToFindSilence() > 8) {
             Thread.sleep(20);
         }
-        answer(take, Values.result("job"));
+        answer(take, Status.DELETED.result(""));
         while (secondsToFindSilence() <= 8) {
             Thread.sleep(20);
         }
@@ -381,11 +347,32 @@ class RedisConnectionTest {
     }
 
     private Forwarded next() throws InterruptedException {
-        CallSection section = node.forwarded.poll(20, SECONDS);
-        assertThat(section).as("the next call").isNotNull();
-        Envelopes calls = new Envelopes().wrap(section.bytes(), section.offset(), section.length());
-        assertThat(calls.next()).isTrue();
-        return new Forwarded(calls.tag(), calls.parseInto(new Envelope()).call());
+        if (unread.isEmpty()) {
+            CallSection section = node.forwarded.poll(20, SECONDS);
+            assertThat(section).as("the next call").isNotNull();
+            Envelopes calls = new Envelopes().wrap(section.bytes(), section.offset(), section.length());
+            while (calls.next()) {
+                unread.add(new Forwarded(
+                        calls.tag(), calls.parseInto(new Envelope()).call()));
+            }
+        }
+        return unread.remove();
+    }
+
+    private Forwarded next(String method) throws InterruptedException {
+        Forwarded next = next();
+        assertThat(next.call.method()).hasToString(method);
+        return next;
+    }
+
+    private void handOut(String item) throws InterruptedException {
+        answer(next("receive"), Values.result(List.of(2L, item)));
+        answer(next("confirm"), TRUE);
+    }
+
+    private static Object firstArgumentOf(Forwarded forwarded) {
+        CallView call = forwarded.call;
+        return Values.read(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
     }
 
     private void answer(Forwarded call, byte[] result) {

@@ -8,6 +8,7 @@ import io.muster.ext.Extensions;
 import io.muster.objects.BuiltInTypes;
 import io.muster.objects.core.DeclaredType;
 import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
@@ -74,6 +75,8 @@ class BurstsTest {
             List.of("large", 1),
             List.of("large", 1, 2),
             List.of(1, 1, 1000),
+            List.of(new byte[LeaseCalls.KEY_BYTES]),
+            List.of(new byte[LeaseCalls.KEY_BYTES], 1),
             List.of("sparse", SPARSE),
             List.of("sum", SPARSE, "max"),
             List.of(Map.of("a", SPARSE, "b", SPARSE, "sum", SPARSE)),

@@ -23,13 +23,13 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
     private static final byte[] WAIT_ENDED =
             Status.LEASE_LOST.result("the lease expired or was released while it waited");
 
-    final Leases leases = new Leases();
+    final LeaseTable leases = new LeaseTable();
 
     Lessor() {}
 
     /** Whether this release wrote a saved queue or semaphore, given any of its parts. */
     public static boolean hasSaved(ByteReader part) {
-        return part.peek() >= Leases.LAST_NUMBER;
+        return part.peek() >= LeaseTable.LAST_NUMBER;
     }
 
     public static Refusal leaseLost() {
@@ -50,9 +50,9 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
     abstract boolean hasFree(long amount);
 
     /** Sets aside what the lease has just been granted. */
-    abstract void handOut(Lease lease);
+    abstract void handOut(LeaseEntry lease);
 
-    abstract void takeBack(Lease lease);
+    abstract void takeBack(LeaseEntry lease);
 
     abstract byte[] resultOfGrant(long number);
 
@@ -74,24 +74,27 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
             long number = grant(key, amount, expiry);
             call.completeWithGrant(number, resultOfGrant(number));
         } else {
-            leases.add(new Lease(key, call.park(), 0, amount, expiry, false));
+            leases.add(new LeaseEntry(key, call.park(), 0, amount, expiry, false));
         }
         setTimer(call);
     }
 
     final void renew(Arguments arguments, Invocation call) {
-        Lease found = find(arguments);
+        boolean isAutomatic = namesKey(arguments);
+        LeaseEntry found = find(arguments);
         boolean hasTerm = arguments.hasMore();
         long term = hasTerm ? arguments.integer("TERM_MILLIS", 1, LeaseCalls.MAX_TERM_MILLIS) : LeaseCalls.TERM_MILLIS;
         arguments.end();
-        Lease lease = required(found);
+        LeaseEntry lease = required(found);
         if (hasTerm && !lease.isGranted()) {
             throw new Refusal(Status.FAILED, "a lease can be given a term only once it has been granted");
         }
-        if (hasTerm || !lease.hasTerm()) {
-            leases.setExpiry(lease, call.now() + term, hasTerm);
-            setTimer(call);
+        if (hasTerm) {
+            leases.setExpiry(lease, call.now() + term, true);
+        } else if (!isAutomatic || !lease.hasTerm()) {
+            leases.setExpiry(lease, Math.max(lease.expiry(), call.now() + term), lease.hasTerm());
         }
+        setTimer(call);
         call.complete(CommonResults.of(true));
     }
 
@@ -101,15 +104,15 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
         call.complete(CommonResults.of(true));
     }
 
-    final Lease onlyArgument(Arguments arguments) {
-        Lease found = find(arguments);
+    final LeaseEntry onlyArgument(Arguments arguments) {
+        LeaseEntry found = find(arguments);
         arguments.end();
         return required(found);
     }
 
     /** Grants requests in order up to the first that must wait, so that small ones cannot starve a large one. */
     final void serve(Context context) {
-        for (Lease next; (next = leases.firstInLine()) != null && hasFree(next.amount()); ) {
+        for (LeaseEntry next; (next = leases.firstInLine()) != null && hasFree(next.amount()); ) {
             leases.remove(next);
             long number = grant(next.key(), next.amount(), next.expiry());
             context.wakeWithGrant(next.waiter(), number, resultOfGrant(number));
@@ -148,12 +151,12 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
     }
 
     private long grant(@Nullable UUID key, long amount, long expiry) {
-        Lease lease = leases.grant(key, amount, expiry);
+        LeaseEntry lease = leases.grant(key, amount, expiry);
         handOut(lease);
         return lease.number();
     }
 
-    private void end(Lease lease, Context context) {
+    private void end(LeaseEntry lease, Context context) {
         leases.remove(lease);
         if (lease.isGranted()) {
             takeBack(lease);
@@ -164,16 +167,18 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
 
     private void setTimer(Context context) {
         long expiry = leases.nextExpiry();
-        context.wakeAt(expiry == Lease.NEVER ? -1 : expiry);
+        context.wakeAt(expiry == LeaseEntry.NEVER ? -1 : expiry);
     }
 
-    private @Nullable Lease find(Arguments arguments) {
-        return arguments.at("LEASE").peek() == Values.BYTES
-                ? leases.withKey(readKey(arguments))
-                : leases.withNumber(arguments.integer("LEASE"));
+    private @Nullable LeaseEntry find(Arguments arguments) {
+        return namesKey(arguments) ? leases.withKey(readKey(arguments)) : leases.withNumber(arguments.integer("LEASE"));
     }
 
-    private static Lease required(@Nullable Lease lease) {
+    private static boolean namesKey(Arguments arguments) {
+        return arguments.at("LEASE").peek() == Values.BYTES;
+    }
+
+    private static LeaseEntry required(@Nullable LeaseEntry lease) {
         if (lease == null) {
             throw leaseLost();
         }

@@ -54,7 +54,7 @@ public final class LiveQueue extends Lessor {
     private static final int EMPTY_HEAP_BYTES = 192;
     private static final int HEAP_BYTES_PER_ENTRY = 64;
 
-    private static final int FRESH = Leases.LEASE + 1;
+    private static final int FRESH = LeaseTable.LEASE + 1;
     private static final int RETURNED = FRESH + 1;
     private static final int LEASED = RETURNED + 1;
 
@@ -166,21 +166,21 @@ public final class LiveQueue extends Lessor {
             arguments.end();
             return CommonResults.NULL;
         }
-        Lease lease = grantIn(arguments);
+        LeaseEntry lease = grantIn(arguments);
         byte[] result = call.reserveResult(resultOfGrant(lease.number()));
         confirm(lease, call);
         return result;
     }
 
-    private Lease grantIn(Arguments arguments) {
-        Lease lease = onlyArgument(arguments);
+    private LeaseEntry grantIn(Arguments arguments) {
+        LeaseEntry lease = onlyArgument(arguments);
         if (!lease.isGranted()) {
             throw new Refusal(Status.FAILED, "the lease still waits, so it has no item to confirm");
         }
         return lease;
     }
 
-    private void confirm(Lease lease, Context context) {
+    private void confirm(LeaseEntry lease, Context context) {
         leases.remove(lease);
         Object item = Objects.requireNonNull(leased.remove(lease.number())).stored;
         resultBytes -= StoredValues.resultLength(item);
@@ -195,14 +195,14 @@ public final class LiveQueue extends Lessor {
     }
 
     @Override
-    void handOut(Lease lease) {
+    void handOut(LeaseEntry lease) {
         leased.put(
                 lease.number(),
                 returned.isEmpty() ? counted(lease.number(), fresh.removeFirst()) : returned.pollFirst());
     }
 
     @Override
-    void takeBack(Lease lease) {
+    void takeBack(LeaseEntry lease) {
         returned.add(Objects.requireNonNull(leased.remove(lease.number())));
     }
 
@@ -233,8 +233,8 @@ public final class LiveQueue extends Lessor {
     public void restore(ByteReader part) {
         RecordRuns.read(part, tag -> {
             switch (tag) {
-                case Leases.LAST_NUMBER -> startAbove(part.varint());
-                case Leases.LEASE -> leases.add(Lease.read(part));
+                case LeaseTable.LAST_NUMBER -> startAbove(part.varint());
+                case LeaseTable.LEASE -> leases.add(LeaseEntry.read(part));
                 case RETURNED -> returned.add(readItem(part));
                 case LEASED -> leased.put(part.varint(), readItem(part));
                 case FRESH -> fresh.add(part.blob());

@@ -26,7 +26,7 @@ public final class LiveSemaphore extends Lessor {
             () -> new LiveSemaphore(0),
             Map.of("init", UPDATES, "available", READS, "acquire", UPDATES, "renew", SHRINKS, "release", SHRINKS));
 
-    private static final int PERMITS = Leases.LEASE + 1;
+    private static final int PERMITS = LeaseTable.LEASE + 1;
 
     private long permits;
     private long held;
@@ -38,7 +38,7 @@ public final class LiveSemaphore extends Lessor {
 
     /** Takes over a lease that an earlier release granted. An expiry of {@code Long.MAX_VALUE} never comes. */
     public void adopt(long number, long amount, long expiry) {
-        restoreLease(new Lease(null, 0, number, amount, expiry, true));
+        restoreLease(new LeaseEntry(null, 0, number, amount, expiry, true));
     }
 
     @Override
@@ -72,7 +72,7 @@ public final class LiveSemaphore extends Lessor {
             throw new Refusal(Status.FAILED, "the semaphore already has " + permits + " permits, not " + count);
         }
         permits = count;
-        for (Lease request : leases.line()) {
+        for (LeaseEntry request : leases.line()) {
             if (request.amount() > permits) {
                 leases.remove(request);
                 context.wake(request.waiter(), tooMany(request.amount()).result());
@@ -102,12 +102,12 @@ public final class LiveSemaphore extends Lessor {
     }
 
     @Override
-    void handOut(Lease lease) {
+    void handOut(LeaseEntry lease) {
         held += lease.amount();
     }
 
     @Override
-    void takeBack(Lease lease) {
+    void takeBack(LeaseEntry lease) {
         held -= lease.amount();
     }
 
@@ -125,15 +125,15 @@ public final class LiveSemaphore extends Lessor {
     public void restore(ByteReader part) {
         RecordRuns.read(part, tag -> {
             switch (tag) {
-                case Leases.LAST_NUMBER -> startAbove(part.varint());
-                case Leases.LEASE -> restoreLease(Lease.read(part));
+                case LeaseTable.LAST_NUMBER -> startAbove(part.varint());
+                case LeaseTable.LEASE -> restoreLease(LeaseEntry.read(part));
                 case PERMITS -> permits = part.varint();
                 default -> throw RecordRuns.unknown(tag);
             }
         });
     }
 
-    private void restoreLease(Lease lease) {
+    private void restoreLease(LeaseEntry lease) {
         leases.add(lease);
         if (lease.isGranted()) {
             handOut(lease);

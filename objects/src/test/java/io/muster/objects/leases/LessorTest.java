@@ -91,6 +91,15 @@ class LessorTest {
     }
 
     @Test
+    void aHoldersOwnRenewalAlwaysGivesAWholeTerm() {
+        semaphore.call("init", 1);
+        semaphore.call("renew", semaphore.call("acquire", key(1), 1), 100);
+        semaphore.call("renew", 1);
+        semaphore.advance(LeaseCalls.TERM_MILLIS - 1);
+        assertThat(semaphore.call("available")).isEqualTo(0L);
+    }
+
+    @Test
     void badCallsChangeNothing() {
         queue.send("receive", key(1));
         queue.assertRefused(Status.CONFLICT, "draw a new one", "receive", key(1));

@@ -9,13 +9,13 @@ import io.muster.ext.redis.Scalars;
 import io.muster.objects.BuiltInTypes;
 import io.muster.objects.core.ObjectType.Effect;
 import io.muster.objects.values.Footprint;
+import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,39 +30,24 @@ final class AnyCall {
     private final String clusterId;
     private final RedisCaller caller;
     private final Resp reply;
-    private final Runnable afterWithdrawal;
+    private final RedisConnection connection;
     private final boolean onlyReads;
-    private final boolean takes;
     private final boolean outlivesWaitLimit;
-    private final String type;
-    private final byte[] name;
     private ByteReader operation;
     private @Nullable String namespace;
     private long generation;
     private byte @Nullable [] client;
     private long sequence;
-    private int attempt = ThreadLocalRandom.current().nextInt();
     private long waitLimitMillis = CallHeader.NO_WAIT_LIMIT;
-    private Stage stage = Stage.UNSENT;
+    private boolean isAnswered;
     private boolean endsConnection;
-    private @Nullable String whyCutShort;
-    private @Nullable Runnable givingBack;
+    private @Nullable LeasedCall leased;
 
-    /** The call, once a copy of it is on its way. It must then keep its number even if it is turned back. */
-    private byte @Nullable [] copied;
-
-    private enum Stage {
-        UNSENT,
-        SENT,
-        WITHDRAWING,
-        ANSWERED
-    }
-
-    AnyCall(RedisRequest request, String clusterId, RedisCaller caller, Resp reply, Runnable afterWithdrawal) {
+    AnyCall(RedisRequest request, String clusterId, RedisCaller caller, Resp reply, RedisConnection connection) {
         this.clusterId = clusterId;
         this.caller = caller;
         this.reply = reply;
-        this.afterWithdrawal = afterWithdrawal;
+        this.connection = connection;
         byte[][] words = request.words;
         if (request.target == null) {
             throw RedisError.arity(KEYWORD);
@@ -75,12 +60,14 @@ final class AnyCall {
         if ((client == null) != (sequence == 0)) {
             throw new RedisError("ERR CLIENT and SEQ go together");
         }
-        type = target.type();
-        name = words[at + 1];
+        if (target.renewsOrReleases()) {
+            client = null;
+        }
+        String type = target.type();
         String method = target.method();
         onlyReads = BuiltInTypes.all().stream()
                 .anyMatch(known -> known.name().equals(type) && known.effectOf(method) == Effect.READS);
-        takes = target.takes();
+
         outlivesWaitLimit = (type.equals("barrier") && method.equals("await") && words.length > at + 4)
                 || (type.equals("allreduce") && method.matches("reduce|allgather|broadcast"));
         ByteWriter encoded =
@@ -111,19 +98,12 @@ final class AnyCall {
     }
 
     boolean isUnderWay() {
-        return stage != Stage.ANSWERED;
+        return !isAnswered;
     }
 
     /** Whether the commands behind it must not run, since they may count on it. */
     boolean endsConnection() {
         return endsConnection;
-    }
-
-    @Nullable
-    Runnable handOverTaken() {
-        Runnable handed = givingBack;
-        givingBack = null;
-        return handed;
     }
 
     void send() {
@@ -136,50 +116,21 @@ final class AnyCall {
         }
     }
 
-    /** Takes the call back, if it needs its client and has not been answered. A take closes the connection's caller. */
+    /** Takes the call back, if it takes something and has not been answered. That ends the connection. */
     void withdraw(String reason) {
-        if (!target.needsItsClient() || stage == Stage.WITHDRAWING || stage == Stage.ANSWERED) {
+        if (!target.takes() || isAnswered || endsConnection) {
             return;
         }
-        if (!takes) {
-            stopWaiting(reason);
-            return;
-        }
-        byte[] sent = caller.sentCall();
-        caller.close();
         endsConnection = true;
-        Runnable answerWithdrawn = () -> {
-            fail(Status.WITHDRAWN + " " + reason);
-            afterWithdrawal.run();
-        };
-        boolean mayHaveRun = stage == Stage.SENT;
-        stage = Stage.WITHDRAWING;
-        if (sent == null || !mayHaveRun) {
-            var _ = caller.after(0, answerWithdrawn);
+        if (leased != null) {
+            leased.withdraw(reason);
             return;
         }
-        AbandonedTake.withdraw(caller, sent, (status, result) -> {
-            if (status == Status.OK && client == null) {
-                giveBack(result, answerWithdrawn);
-            } else if (status == Status.WITHDRAWN) {
-                answerWithdrawn.run();
-            } else {
-                onAnswer(status, result);
-                afterWithdrawal.run();
-            }
+        caller.close();
+        var _ = caller.after(0, () -> {
+            fail(Status.WITHDRAWN + " " + reason);
+            connection.afterAnswer();
         });
-    }
-
-    /** A deployed call that need not wait is answered as usual, and the commands behind it run. */
-    private void stopWaiting(String reason) {
-        whyCutShort = waitLimitMillis == 0 ? whyCutShort : reason;
-        waitLimitMillis = 0;
-        caller.setUnattended(true);
-        copied = stage == Stage.SENT ? caller.sentCall() : null;
-        if (copied != null) {
-            stage = Stage.WITHDRAWING;
-            AbandonedTake.stopWaiting(caller, copied);
-        }
     }
 
     private void takeOption(String option, byte[] value) {
@@ -232,29 +183,36 @@ final class AnyCall {
 
     private void sendIn(long itsGeneration) {
         generation = itsGeneration;
-        stage = Stage.SENT;
-        caller.call(this::write, ResultWriter::mostBytesFor, (status, result) -> {
-            if (status == Status.WITHDRAWN && client != null && takes) {
-                attempt++; // It was another connection's attempt that was withdrawn.
-                sendIn(generation);
-            } else {
-                onAnswer(status, result);
-            }
-        });
+        if (!target.takes()) {
+            caller.call(this::write, ResultWriter::mostBytesFor, (status, result) -> answer(status, result, onlyReads));
+            return;
+        }
+        try {
+            LeaseOrder order = LeaseOrder.of(generation, client, sequence, operation);
+            leased = new LeasedCall(order, waitLimitMillis, caller, connection.channel(), this::onLeasedAnswer);
+            leased.begin();
+        } catch (Refusal refusal) {
+            fail(Status.BAD_ARGUMENT + " " + refusal.getMessage());
+        }
+    }
+
+    private void onLeasedAnswer(Status status, ByteReader result, LeasedCall.@Nullable Delivery delivery) {
+        boolean isResult = answer(status, result, delivery != null);
+        if (delivery != null && isResult) {
+            connection.flushFor(delivery);
+        } else if (delivery != null) {
+            delivery.ended(false);
+        }
+        // In a task of its own, when the room that was held for the result is free for the reply.
+        connection.thread().execute(connection::afterAnswer);
     }
 
     private void write(ByteWriter out) {
-        if (copied != null) {
-            CallHeader.copyWithNoTimeLeft(out, copied);
-            return;
-        }
+
         if (client == null) {
             caller.writeHeader(out, onlyReads, generation, waitLimitMillis);
         } else {
-            CallHeader.named(out, takes ? CallHeader.NONCE : 0, generation, waitLimitMillis, client, sequence, 0);
-            if (takes) {
-                out.i32(attempt);
-            }
+            CallHeader.named(out, 0, generation, waitLimitMillis, client, sequence, 0);
         }
         int start = out.size();
         out.raw(operation.array(), operation.position(), operation.remaining());
@@ -262,55 +220,28 @@ final class AnyCall {
         operation = new ByteReader(out.array(), start, out.size() - start);
     }
 
-    private void onAnswer(Status status, ByteReader result) {
-        stage = Stage.ANSWERED;
-        caller.setUnattended(false);
-        boolean mustGiveBack = status == Status.OK && takes && client == null;
-        endsConnection |= client == null && RedisSession.mayYetRun(status);
-        ByteReader value = new ByteReader(result.array(), result.position(), result.remaining());
+    /** Returns whether the reply is the call's result. */
+    private boolean answer(Status status, ByteReader result, boolean canBeUndone) {
+        isAnswered = true;
+        endsConnection |= status == Status.WITHDRAWN || (client == null && RedisSession.mayYetRun(status));
         if (caller.isRevoked()) {
             endsConnection = true;
             fail(RedisSession.TOKEN_WITHDRAWN);
-        } else if (status == Status.NOT_SENT && copied != null) {
-            endsConnection = true;
-            fail(failure(Status.NO_ANSWER, result));
-        } else if (status == Status.WAIT_LIMIT && whyCutShort != null) {
-            endsConnection = true;
-            fail(Status.WITHDRAWN + " " + whyCutShort);
-        } else if (status == Status.WITHDRAWN && target.needsItsClient() && !takes) {
-            endsConnection = true;
-            fail(status + " the call was held up for long, and its connection is ending");
         } else if (status == Status.WAIT_LIMIT && outlivesWaitLimit) {
             fail(failure(status, result) + ", and a named party's arrival still counts");
         } else if (status != Status.OK) {
             fail(failure(status, result));
         } else if (ResultWriter.write(result, reply)) {
-            givingBack = mustGiveBack ? () -> giveBack(value, () -> {}) : null;
-            return;
+            return true;
         } else {
-            fail((onlyReads || mustGiveBack
-                            ? Status.TOO_LARGE + " the reply is"
-                            : "NOREPLY the call ran, but its reply is")
+            fail((canBeUndone ? Status.TOO_LARGE + " the reply is" : "NOREPLY the call ran, but its reply is")
                     + " over the limit of " + (ResultWriter.MAX_REPLY_BYTES >> 20) + " MiB");
         }
-        if (mustGiveBack) {
-            giveBack(value, () -> {});
-        }
-    }
-
-    private void giveBack(ByteReader taken, Runnable done) {
-        if (taken.peek() == Values.NULL) {
-            done.run();
-            return;
-        }
-        ByteWriter undoing = new ByteWriter().text(type).blob(name).text(type.equals("queue") ? "put" : "release");
-        AbandonedTake.giveBack(
-                caller, generation, undoing.raw(taken.array(), taken.position(), taken.remaining()), done);
+        return false;
     }
 
     private void fail(String error) {
-        stage = Stage.ANSWERED;
-        caller.setUnattended(false);
+        isAnswered = true;
         reply.error(error);
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.ext.redis.Scalars;
 import io.muster.protocol.BuiltInMethods;
+import io.muster.protocol.LeaseCalls;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -12,19 +13,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param typeAt the place of the type's word, which follows the options
  */
-record CallTarget(int typeAt, String type, String method, boolean isNamed) {
+record CallTarget(int typeAt, String type, String method) {
     private static final Set<String> OPTIONS = Set.of("namespace", "client", "seq", "waitlimit");
+    private static final Set<String> TAKING_ITEMS = Set.of("take", "poll", "receive");
 
     /** Null if the command has too few words. */
     static @Nullable CallTarget of(byte[][] words) {
         int at = 1;
-        boolean isNamed = false;
-        for (; at + 1 < words.length && OPTIONS.contains(Scalars.keyword(words[at])); at += 2) {
-            isNamed |= Scalars.keyword(words[at]).equals("client");
+        while (at + 1 < words.length && OPTIONS.contains(Scalars.keyword(words[at]))) {
+            at += 2;
         }
         return words.length < at + 3
                 ? null
-                : new CallTarget(at, new String(words[at], UTF_8), new String(words[at + 2], UTF_8), isNamed);
+                : new CallTarget(at, new String(words[at], UTF_8), new String(words[at + 2], UTF_8));
     }
 
     /** Whether it may wait for other clients' calls. Any method of a deployed type may, and 0.1.0 let those have the last two names. */
@@ -38,13 +39,14 @@ record CallTarget(int typeAt, String type, String method, boolean isNamed) {
 
     /** Whether it takes an item or permits from other clients. */
     boolean takes() {
-        return type.equals("queue")
-                ? method.equals("take") || (method.equals("poll") && !isNamed)
-                : type.equals("semaphore") && method.equals("acquire");
+        return type.equals(LeaseCalls.QUEUE)
+                ? TAKING_ITEMS.contains(method)
+                : type.equals(LeaseCalls.SEMAPHORE) && method.equals("acquire");
     }
 
-    /** Whether it must not wait once its client has gone. A deployed type's method may take something too. */
-    boolean needsItsClient() {
-        return takes() || (BuiltInMethods.isDeployed(type) && !isNamed);
+    /** Whether it renews or releases a lease. Such a call is never replayed, so a client's name is left out of it. */
+    boolean renewsOrReleases() {
+        return (type.equals(LeaseCalls.QUEUE) || type.equals(LeaseCalls.SEMAPHORE))
+                && (method.equals("renew") || method.equals("release"));
     }
 }

@@ -1,13 +1,15 @@
 package io.muster.server.redis;
 
+import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a group that a connection has its result, which is otherwise kept until the connection's next call there. It is
- * a call with a higher floor, withdrawn from the start so that it does nothing else.
+ * a call with a higher floor that does nothing else.
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Receipt(long namespace, byte[] operation) {
@@ -17,13 +19,14 @@ record Receipt(long namespace, byte[] operation) {
     /** A smaller result takes little more than the floor that must stay. */
     static final int LEAST_BYTES = 256;
 
-    /** Null if the call has no record. */
+    /** Null if the call has no record, or one without its result. */
     static @Nullable Receipt of(CallView call) {
-        if (call.kind() != CallHeader.GENERATED) {
+        if (call.kind() != CallHeader.GENERATED || LeaseCalls.isRequest(call)) {
             return null;
         }
         ByteWriter operation =
                 new ByteWriter().blob(call.type().toArray()).blob(call.name().toArray());
-        return new Receipt(call.namespace(), operation.text("receipt").toArray());
+        return new Receipt(
+                call.namespace(), operation.text(BuiltInMethods.RECEIPT).toArray());
     }
 }

@@ -38,6 +38,10 @@ final class RedisCaller implements Connection {
     private final RedisPort port;
     private final Owner owner;
     private final CallNumbers numbers;
+
+    /** Of its detached callers, whose floor a wait must not hold down. */
+    private @Nullable CallNumbers sideNumbers;
+
     private @Nullable Role role;
     private @Nullable Session session;
     private @Nullable Call underWay;
@@ -45,15 +49,11 @@ final class RedisCaller implements Connection {
     /** The frame of the call under way. */
     private @Nullable ByteWriter sent;
 
-    /** Whether the relay has turned that frame back, so that no group has seen it. */
-    private boolean turnedBack;
-
     private BooleanSupplier mayTakeLongResult = () -> true;
 
     private @Nullable Receipt owed;
     private long sequence = CallNumbers.NONE;
     private int attempts;
-    private long unattendedSince = Long.MAX_VALUE;
 
     /** Whoever the results are for. */
     interface Owner {
@@ -113,7 +113,8 @@ final class RedisCaller implements Connection {
 
     /** A caller in the same role that does not depend on the connection. */
     RedisCaller detached() {
-        return inSameRole(Owner.NOBODY, new CallNumbers());
+        sideNumbers = sideNumbers == null ? new CallNumbers() : sideNumbers;
+        return inSameRole(Owner.NOBODY, sideNumbers);
     }
 
     private RedisCaller inSameRole(Owner itsOwner, CallNumbers itsNumbers) {
@@ -187,23 +188,6 @@ final class RedisCaller implements Connection {
         attempt();
     }
 
-    /** The call under way, if a group may have seen it. */
-    byte @Nullable [] sentCall() {
-        return underWay == null || sent == null || turnedBack
-                ? null
-                : Arrays.copyOfRange(sent.array(), FLAGS_OFFSET, sent.size());
-    }
-
-    /** While this holds, a call that is held up for long is withdrawn, since it could take something for nobody. */
-    void setUnattended(boolean value) {
-        unattendedSince = value ? Math.min(unattendedSince, host.relay().nowMillis()) : Long.MAX_VALUE;
-    }
-
-    @Override
-    public long unattendedSince() {
-        return unattendedSince;
-    }
-
     @Override
     public boolean hasRoomFor(int bytes) {
         return underWay != null
@@ -225,8 +209,7 @@ final class RedisCaller implements Connection {
         reply.varint(); // The request id.
         reply.varint(); // The cluster time.
         Status status = Status.of(reply.u8());
-        turnedBack = status == Status.NOT_SENT;
-        if (turnedBack && attempts < MAX_ATTEMPTS) {
+        if (status == Status.NOT_SENT && attempts < MAX_ATTEMPTS) {
             host.thread().after(Relay.TICK_MILLIS, this::attempt);
         } else {
             host.thread().execute(() -> {
@@ -244,6 +227,7 @@ final class RedisCaller implements Connection {
         if (underWay == null) {
             sendReceipt();
         }
+        numbers.release(sequence);
         underWay = null;
         sent = null;
         owed = null;
@@ -265,15 +249,13 @@ final class RedisCaller implements Connection {
         if (owed != null) {
             ByteWriter out = new ByteWriter().u8(Frames.CALL).varint(0);
             writeHeader(out, false, owed.namespace(), CallHeader.NO_WAIT_LIMIT);
-            sendWithdrawn(out.raw(owed.operation()).toArray());
+            ReceiptSession.send(
+                    host,
+                    Objects.requireNonNull(role),
+                    out.raw(owed.operation()).toArray());
             numbers.release(sequence);
             owed = null;
         }
-    }
-
-    private void sendWithdrawn(byte[] frame) {
-        frame[FLAGS_OFFSET] |= CallHeader.WITHDRAW | CallHeader.RETRY;
-        Withdrawal.send(host, Objects.requireNonNull(role), frame);
     }
 
     private void attempt() {
@@ -282,7 +264,7 @@ final class RedisCaller implements Connection {
             ByteWriter frame = new ByteWriter(128).u8(Frames.CALL).varint(0);
             underWay.content.accept(frame);
             sent = frame;
-            turnedBack = false;
+
             Objects.requireNonNull(session).share(frame.array(), frame.size());
         }
     }

@@ -66,7 +66,6 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
     private final WaitWatch waitWatch;
     private final InputCredit input;
     private long repliesPutOffBefore;
-    private int unwrittenTakes;
     private boolean waitCheckDue;
     private boolean shrinkDue;
     private @Nullable RedisError lastWords;
@@ -87,44 +86,29 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         input = new InputCredit(port.input(), thread, this::advance);
         channel.config().setRecvByteBufAllocator(reads.maxMessagesPerRead(1));
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, SendBuffer.UNSENT_IN_KERNEL_BYTES);
-        conversation =
-                new RedisSession(port, new RedisCaller(relay, port, this), replies, decoder::trust, this::advance);
+        conversation = new RedisSession(port, new RedisCaller(relay, port, this), replies, decoder::trust, this);
         waitWatch = new WaitWatch(channel, conversation);
     }
 
     @Override
     public void afterAnswer() {
-        Runnable givingBack = conversation.handOverTaken();
-        if (givingBack != null) {
-            flush();
-            unwrittenTakes++;
-            port.departure().hold();
-            // This fails only if the reply's last byte never reached the socket, so the client cannot have had it.
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER)
-                    .addListener(written -> thread.execute(() -> {
-                        if (!written.isSuccess()) {
-                            givingBack.run();
-                        }
-                        unwrittenTakes--;
-                        port.departure().release();
-                    }));
-        }
         advance();
+    }
+
+    /** The latest reply carries an item or a lease, which is given back unless it is written. */
+    void flushFor(LeasedCall.Delivery delivery) {
+        flush();
+        // This fails only if the reply's last byte never reached the socket, so the client cannot have had it.
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER)
+                .addListener(written -> thread.execute(() -> delivery.ended(written.isSuccess())));
+    }
+
+    Channel channel() {
+        return channel;
     }
 
     EventThread thread() {
         return thread;
-    }
-
-    void withdraw(String reason) {
-        conversation.withdraw(reason);
-    }
-
-    /** What it has yet to write is then given back. */
-    void closeIfHoldingTaken() {
-        if (unwrittenTakes > 0) {
-            channel.close();
-        }
     }
 
     /** Commands that have overrun their share may be waiting for these very replies, which then go one at a time. */
@@ -141,7 +125,6 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        port.departure().add(this);
         watch();
     }
 
@@ -188,7 +171,6 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
     public void channelInactive(ChannelHandlerContext context) {
         ending = true;
         conversation.close();
-        port.departure().remove(this);
         port.memory().giveBack(reservedBytes + reservedReplyBytes);
         port.commands().giveBack(reservedBytes);
         input.holdOpen(0);

@@ -31,11 +31,11 @@ public record RedisPort(
         AtomicInteger waiting,
         AtomicLong repliesPutOff,
         AtomicInteger pipelining,
-        Departure departure) {
+        UnwrittenTakes takes) {
     private static final long LEAST_BYTES = 96 << 20;
 
     public RedisPort(
-            String clusterId, Function<String, @Nullable Role> authenticate, long memoryBytes, Departure departure) {
+            String clusterId, Function<String, @Nullable Role> authenticate, long memoryBytes, UnwrittenTakes takes) {
         this(
                 clusterId,
                 authenticate,
@@ -46,7 +46,7 @@ public record RedisPort(
                 new AtomicInteger(),
                 new AtomicLong(),
                 new AtomicInteger(),
-                departure);
+                takes);
     }
 
     /** Call it on the relay's thread. */

@@ -51,7 +51,7 @@ final class RedisRequest {
     }
 
     boolean mayTake() {
-        return target != null && target.needsItsClient();
+        return target != null && target.takes();
     }
 
     void needWords(int least, int most) {

@@ -40,8 +40,8 @@ final class RedisSession {
     private final String clusterId;
     private final Credits memory;
     private final Credits parked;
-    private final Departure departure;
-    private final Runnable afterWithdrawal;
+    private final UnwrittenTakes takes;
+    private final RedisConnection connection;
     private final RedisCaller caller;
     private final Lanes lanes;
     private final ReadWaves waves;
@@ -70,11 +70,11 @@ final class RedisSession {
             RedisCaller caller,
             ByteWriter replies,
             Runnable onAuthenticated,
-            Runnable afterWithdrawal) {
-        this.afterWithdrawal = afterWithdrawal;
+            RedisConnection connection) {
+        this.connection = connection;
         memory = port.memory();
         parked = port.parked();
-        departure = port.departure();
+        takes = port.takes();
         this.caller = caller;
         lanes = new Lanes(caller, replies);
         waves = new ReadWaves(caller);
@@ -153,7 +153,7 @@ final class RedisSession {
     boolean mayTake() {
         AnyCall call = callUnderWay();
         return call != null
-                && (call.target.needsItsClient()
+                && (call.target.takes()
                         || (call.target.mayWait() && queue.stream().anyMatch(RedisRequest::mayTake)));
     }
 
@@ -170,12 +170,6 @@ final class RedisSession {
             callBytes = 0;
         }
         return room;
-    }
-
-    /** If the latest reply carries an item or a lease, what gives that back should it not be sent. */
-    @Nullable
-    Runnable handOverTaken() {
-        return lastCall == null ? null : lastCall.handOverTaken();
     }
 
     /** The client may have gone. A take that is under way is withdrawn, and none begins. */
@@ -279,13 +273,12 @@ final class RedisSession {
             reply().status("QUEUED");
         } else if (request.keyword.equals(AnyCall.KEYWORD)) {
             connectionCommands.requireAuthentication();
-            lastCall = new AnyCall(request, clusterId, caller, reply(), afterWithdrawal);
+            lastCall = new AnyCall(request, clusterId, caller, reply(), connection);
             callBytes = request.weight;
-            String refusal = whyNoTakes == null ? departure.refusal() : whyNoTakes;
-            if (refusal != null) {
+            String refusal = takes.isLeaving() ? UnwrittenTakes.LEAVING : whyNoTakes;
+            if (refusal != null && lastCall.target.takes()) {
                 lastCall.withdraw(refusal);
-            }
-            if (refusal == null || !lastCall.target.takes()) {
+            } else {
                 lastCall.send();
             }
         } else if (request.keyword.equals("muster.order")) {

@@ -21,10 +21,9 @@ final class WaitWatch {
         this.conversation = conversation;
     }
 
-    /** Most deployed calls do not wait, so one counts only once a check has found it unanswered. */
     boolean looksForEndOfInput() {
         AnyCall call = conversation.callUnderWay();
-        return call != null && (call.target.takes() || (call.target.needsItsClient() && call.equals(watched)));
+        return call != null && call.target.takes();
     }
 
     /**
@@ -49,12 +48,12 @@ final class WaitWatch {
         if (!conversation.isAuthenticated()) {
             return RedisSession.TOKEN_WITHDRAWN;
         }
-        blindChecks = same && call.target.needsItsClient() && !readsOn ? blindChecks + 1 : 0;
+        blindChecks = same && call.target.takes() && !readsOn ? blindChecks + 1 : 0;
         if (blindChecks >= PATIENCE_CHECKS) {
             conversation.withdraw("the node has no room for all that was sent behind this call");
         }
         // What was read behind an earlier take may now lie behind a wait that is never withdrawn.
-        boolean isStuck = keepsOthersOut && call.target.mayWait() && !call.target.needsItsClient();
+        boolean isStuck = keepsOthersOut && call.target.mayWait() && !call.target.takes();
         checksWithoutRoom = (conversation.tryPark() && !isStuck) || !same ? 0 : checksWithoutRoom + 1;
         return checksWithoutRoom < PATIENCE_CHECKS ? null : RedisConnection.NO_MEMORY;
     }

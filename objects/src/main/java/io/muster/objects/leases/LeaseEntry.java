@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param expiry on the group's clock
  * @param hasTerm whether its holder chose the expiry, which automatic renewals must then leave alone
  */
-record Lease(@Nullable UUID key, long waiter, long number, long amount, long expiry, boolean hasTerm) {
+record LeaseEntry(@Nullable UUID key, long waiter, long number, long amount, long expiry, boolean hasTerm) {
     /** Only earlier releases granted leases with this expiry. */
     static final long NEVER = Long.MAX_VALUE;
 
-    static Lease read(ByteReader in) {
+    static LeaseEntry read(ByteReader in) {
         UUID key = in.bool() ? new UUID(in.i64(), in.i64()) : null;
-        return new Lease(key, in.varint(), in.varint(), in.varint(), in.varint(), in.bool());
+        return new LeaseEntry(key, in.varint(), in.varint(), in.varint(), in.varint(), in.bool());
     }
 
     void write(ByteWriter out) {
@@ -36,7 +36,7 @@ record Lease(@Nullable UUID key, long waiter, long number, long amount, long exp
         return number != 0;
     }
 
-    Lease until(long newExpiry, boolean isChosen) {
-        return new Lease(key, waiter, number, amount, newExpiry, isChosen);
+    LeaseEntry until(long newExpiry, boolean isChosen) {
+        return new LeaseEntry(key, waiter, number, amount, newExpiry, isChosen);
     }
 }

@@ -13,7 +13,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One object's leases, by key, by number, by place in line and by expiry. No change to one takes more than logarithmic time. */
-final class Leases {
+final class LeaseTable {
     /** The tags of saved records. Earlier releases saved only lower ones, so the first tells the formats apart. */
     static final int LAST_NUMBER = 16;
 
@@ -22,14 +22,14 @@ final class Leases {
     private static final int EMPTY_HEAP_BYTES = 288;
     private static final int HEAP_BYTES_PER_LEASE = 240;
 
-    private static final Comparator<Lease> BY_EXPIRY = Comparator.comparingLong(Lease::expiry)
-            .thenComparingLong(Lease::number)
-            .thenComparingLong(Lease::waiter);
+    private static final Comparator<LeaseEntry> BY_EXPIRY = Comparator.comparingLong(LeaseEntry::expiry)
+            .thenComparingLong(LeaseEntry::number)
+            .thenComparingLong(LeaseEntry::waiter);
 
-    private final Map<UUID, Lease> byKey = new HashMap<>();
-    private final NavigableMap<Long, Lease> granted = new TreeMap<>();
-    private final NavigableMap<Long, Lease> waiting = new TreeMap<>();
-    private final NavigableSet<Lease> byExpiry = new TreeSet<>(BY_EXPIRY);
+    private final Map<UUID, LeaseEntry> byKey = new HashMap<>();
+    private final NavigableMap<Long, LeaseEntry> granted = new TreeMap<>();
+    private final NavigableMap<Long, LeaseEntry> waiting = new TreeMap<>();
+    private final NavigableSet<LeaseEntry> byExpiry = new TreeSet<>(BY_EXPIRY);
     private long lastNumber;
 
     int size() {
@@ -49,46 +49,46 @@ final class Leases {
     }
 
     @Nullable
-    Lease withKey(UUID key) {
+    LeaseEntry withKey(UUID key) {
         return byKey.get(key);
     }
 
     @Nullable
-    Lease withNumber(long number) {
+    LeaseEntry withNumber(long number) {
         return granted.get(number);
     }
 
     @Nullable
-    Lease ofWaiter(long waiter) {
+    LeaseEntry ofWaiter(long waiter) {
         return waiting.get(waiter);
     }
 
     @Nullable
-    Lease firstInLine() {
+    LeaseEntry firstInLine() {
         return waiting.isEmpty() ? null : waiting.firstEntry().getValue();
     }
 
-    List<Lease> line() {
+    List<LeaseEntry> line() {
         return List.copyOf(waiting.values());
     }
 
-    /** {@link Lease#NEVER} if none will expire. */
+    /** {@link LeaseEntry#NEVER} if none will expire. */
     long nextExpiry() {
-        return byExpiry.isEmpty() ? Lease.NEVER : byExpiry.first().expiry();
+        return byExpiry.isEmpty() ? LeaseEntry.NEVER : byExpiry.first().expiry();
     }
 
-    Lease nextToExpire() {
+    LeaseEntry nextToExpire() {
         return byExpiry.first();
     }
 
     /** Adds a lease with the next number. */
-    Lease grant(@Nullable UUID key, long amount, long expiry) {
-        Lease lease = new Lease(key, 0, ++lastNumber, amount, expiry, false);
+    LeaseEntry grant(@Nullable UUID key, long amount, long expiry) {
+        LeaseEntry lease = new LeaseEntry(key, 0, ++lastNumber, amount, expiry, false);
         add(lease);
         return lease;
     }
 
-    void add(Lease lease) {
+    void add(LeaseEntry lease) {
         if (lease.key() != null) {
             byKey.put(lease.key(), lease);
         }
@@ -100,7 +100,7 @@ final class Leases {
         byExpiry.add(lease);
     }
 
-    void remove(Lease lease) {
+    void remove(LeaseEntry lease) {
         byKey.remove(lease.key());
         if (lease.isGranted()) {
             granted.remove(lease.number());
@@ -110,21 +110,21 @@ final class Leases {
         byExpiry.remove(lease);
     }
 
-    void setExpiry(Lease lease, long expiry, boolean isChosen) {
+    void setExpiry(LeaseEntry lease, long expiry, boolean isChosen) {
         remove(lease);
         add(lease.until(expiry, isChosen));
     }
 
     void shiftTimes(long millis) {
-        for (Lease lease : List.copyOf(byExpiry)) {
-            if (lease.expiry() != Lease.NEVER) {
+        for (LeaseEntry lease : List.copyOf(byExpiry)) {
+            if (lease.expiry() != LeaseEntry.NEVER) {
                 setExpiry(lease, Math.max(0, lease.expiry() + millis), lease.hasTerm());
             }
         }
     }
 
     RecordRuns save() {
-        Lease[] all = byExpiry.toArray(Lease[]::new);
+        LeaseEntry[] all = byExpiry.toArray(LeaseEntry[]::new);
         return new RecordRuns()
                 .add(LAST_NUMBER, new long[] {lastNumber})
                 .add(LEASE, all.length, (out, index) -> all[index].write(out));

@@ -7,7 +7,7 @@ import io.muster.server.client.RelayHost;
 import java.util.concurrent.Future;
 
 /** Sends a {@link Receipt}, through a session of its own that outlives the connection's. */
-final class Withdrawal implements Connection {
+final class ReceiptSession implements Connection {
     /** Long enough for any failover. */
     private static final long PATIENCE_MILLIS = 30_000;
 
@@ -15,15 +15,14 @@ final class Withdrawal implements Connection {
     private final Session session;
     private final Future<?> deadline;
 
-    private Withdrawal(RelayHost host, Role role) {
+    private ReceiptSession(RelayHost host, Role role) {
         this.host = host;
         session = host.relay().openTrusted(this, role);
         deadline = host.thread().after(PATIENCE_MILLIS, this::close);
     }
 
-    /** The frame is a call with the flag that withdraws it. */
     static void send(RelayHost host, Role role, byte[] frame) {
-        new Withdrawal(host, role).session.take(frame);
+        new ReceiptSession(host, role).session.take(frame);
     }
 
     @Override

@@ -1,0 +1,105 @@
+package io.muster.server.redis;
+
+import io.muster.objects.core.Arguments;
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a Redis client's {@code take}, {@code poll}, {@code receive} or {@code acquire} asks for, and the calls that it takes.
+ *
+ * @param client null unless it is named
+ * @param termMillis how long a grant that goes to the client is to last
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record LeaseOrder(
+        long namespace,
+        byte @Nullable [] client,
+        long sequence,
+        String type,
+        byte[] name,
+        String method,
+        long permits,
+        long termMillis) {
+    /** Throws {@link Refusal} if the client may not ask that. */
+    static LeaseOrder of(long namespace, byte @Nullable [] client, long sequence, ByteReader operation) {
+        CallView call = new CallView().wrapOperation(operation.array(), operation.position(), operation.remaining());
+        String method = call.method().toString();
+        Arguments arguments =
+                new Arguments(method, new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
+        boolean acquires = method.equals("acquire");
+        if (client != null && acquires) {
+            throw new Refusal(Status.BAD_ARGUMENT, LeaseCalls.NAMED_ACQUIRE);
+        } else if (client != null && !confirms(method)) {
+            throw arguments.bad("a lease is never replayed: call take, or leave out CLIENT and SEQ");
+        }
+        long permits = acquires ? arguments.integer("N", 1, Long.MAX_VALUE) : 0;
+        long term = !confirms(method) && arguments.hasMore()
+                ? arguments.integer("TTL_MILLIS", 1, LeaseCalls.MAX_TERM_MILLIS)
+                : LeaseCalls.TERM_MILLIS;
+        arguments.end();
+        return new LeaseOrder(
+                namespace, client, sequence, call.type().toString(), call.name().toArray(), method, permits, term);
+    }
+
+    /** Whether the client gets an item for good, and never sees its lease. */
+    boolean confirms() {
+        return confirms(method);
+    }
+
+    private static boolean confirms(String method) {
+        return method.equals("take") || method.equals("poll");
+    }
+
+    boolean isPoll() {
+        return method.equals("poll");
+    }
+
+    SideCall.Content request(byte[] key, LongSupplier waitLimitMillis) {
+        return (caller, out) -> {
+            caller.writeHeader(out, false, namespace, waitLimitMillis.getAsLong());
+            if (permits > 0) {
+                writeOperation(out, "acquire", key, permits);
+            } else {
+                writeOperation(out, isPoll() ? "try-receive" : "receive", key);
+            }
+        };
+    }
+
+    SideCall.Content call(String itsMethod, Object... arguments) {
+        return (caller, out) -> {
+            caller.writeHeader(out, false, namespace, CallHeader.NO_WAIT_LIMIT);
+            writeOperation(out, itsMethod, arguments);
+        };
+    }
+
+    SideCall.Content put(ByteReader item) {
+        return (caller, out) -> {
+            call("put").write(caller, out);
+            out.raw(item.array(), item.position(), item.remaining());
+        };
+    }
+
+    /** With a lease's number, or with none to record that no item came. */
+    SideCall.Content namedConfirm(Object... number) {
+        return (_, out) -> {
+            CallHeader.named(out, 0, namespace, CallHeader.NO_WAIT_LIMIT, Objects.requireNonNull(client), sequence, 0);
+            writeOperation(out, "confirm-" + method, number);
+        };
+    }
+
+    private void writeOperation(ByteWriter out, String itsMethod, Object... arguments) {
+        out.text(type).blob(name).text(itsMethod);
+        for (Object argument : arguments) {
+            Values.write(out, argument);
+        }
+    }
+}
