@@ -1,0 +1,170 @@
+package io.muster.state.apply;
+
+import static io.muster.protocol.LeaseCalls.TERM_MILLIS;
+import static io.muster.state.Inbox.WAITING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import io.muster.state.Caller;
+import io.muster.state.LeaseHolder;
+import io.muster.state.Replica;
+import io.muster.state.core.Room;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a group records of leases, and what room they need. */
+class GroupLeasesTest {
+    private static final int MIB = 1 << 20;
+    private static final Room OVERFULL =
+            new Room(0, -47 * MIB, -40 * MIB, false).withCapacity(110 * MIB).withExcess(42 * MIB);
+
+    private final Replica group = new Replica();
+    private final LeaseHolder producer = taker(1000);
+
+    @Test
+    void aCopyOfARequestGetsItsGrantOnlyWhileTheLeaseLasts() {
+        CallView waited = taker(1).receive();
+        group.send(waited);
+        put("first");
+        put("second");
+        CallView atOnce = taker(2).receive();
+        group.send(atOnce);
+        group.reload();
+
+        assertThat(group.call(waited)).isEqualTo(List.of(1L, "first"));
+        assertThat(group.answer(group.retry(atOnce))).isEqualTo(List.of(2L, "second"));
+        group.pass(TERM_MILLIS);
+        assertThat(group.call(waited)).isEqualTo(Status.LEASE_LOST);
+        assertThat(group.answer(group.retry(atOnce))).isEqualTo(Status.LEASE_LOST);
+    }
+
+    @Test
+    void aLeaseIsNotTakenForOneOfAnObjectThatWasMadeAgain() {
+        put("old");
+        CallView old = taker(1).receive();
+        group.send(old);
+        group.send(producer.call("delete"));
+        assertThat(group.call(producer.call("renew", 1))).isEqualTo(Status.LEASE_LOST);
+        assertThat(group.state.view().objectCount()).isZero();
+
+        put("new");
+        assertThat(group.call(taker(2).receive())).isEqualTo(List.of(2L, "new"));
+        assertThat(group.call(old)).isEqualTo(Status.LEASE_LOST);
+    }
+
+    @Test
+    void aRequestThatItsReleaseOvertookExpiresByItself() {
+        LeaseHolder late = taker(1);
+        CallView request = late.receive();
+        put("job");
+        assertThat(group.call(late.onLease("release"))).isEqualTo(Status.LEASE_LOST);
+        group.send(request);
+        group.pass(TERM_MILLIS - 1);
+
+        long next = group.send(taker(2).receive());
+        assertThat(group.answer(next)).isEqualTo(WAITING);
+        group.pass(1);
+        assertThat(group.answer(next)).isEqualTo(List.of(2L, "job"));
+    }
+
+    @Test
+    void anItemThatPassesThroughManyDeadWaitersIsKeptOnce() {
+        for (int id = 1; id <= 50; id++) {
+            group.send(taker(id).receive());
+            group.pass(1);
+        }
+        put(new byte[MIB]);
+        group.pass(TERM_MILLIS - 51);
+        IntStream.range(0, 50).forEach(_ -> group.pass(1));
+
+        assertThat(((List<?>) group.call(taker(51).receive())).getFirst()).isEqualTo(51L);
+        assertThat(group.state.view().bytes()).isLessThan(2 * MIB);
+    }
+
+    @Test
+    void onlyANamedConfirmThatFindsItsLeaseIsRecordedAndEveryRunGetsThatItem() {
+        Caller step = Caller.step("ada", "job");
+        put("first");
+        put("second");
+        group.send(taker(1).receive());
+        group.send(taker(2).receive());
+        long digest = group.digest();
+        assertThat(group.call(step.call("queue", "jobs", "confirm-take", 0))).isEqualTo(Status.LEASE_LOST);
+        assertThat(group.digest()).isEqualTo(digest);
+
+        for (long number : new long[] {2, 1, 0}) {
+            assertThat(group.call(step.call("queue", "jobs", "confirm-take", number)))
+                    .isEqualTo(List.of(2L, "second"));
+        }
+        assertThat(group.call(step.call("queue", "jobs", "confirm-poll", 1))).isEqualTo(Status.CONFLICT);
+        assertThat(group.call(producer.call("size"))).isEqualTo(1L);
+    }
+
+    @Test
+    void anEmptyNamedPollStaysEmpty() {
+        Caller step = Caller.step("ada", "job");
+        assertThat(group.call(step.call("queue", "jobs", "confirm-poll"))).isNull();
+        put("late");
+        group.send(taker(1).receive());
+
+        assertThat(group.call(step.call("queue", "jobs", "confirm-poll", 1))).isNull();
+        assertThat(group.call(producer.call("size"))).isEqualTo(1L);
+    }
+
+    @Test
+    void anOverfullNodeDrainsItemsOfAnySizeOneAtATime() {
+        List<Object> items = List.of("x".repeat(20 * MIB), "y".repeat(20 * MIB), "small");
+        items.forEach(this::put);
+        put("last");
+        for (int id = 1; id <= items.size(); id++) {
+            allow(OVERFULL.withCeiling(group.state.view().charges().total()));
+            LeaseHolder taker = taker(id);
+            assertThat(group.call(taker.receive()).equals(List.of((long) id, items.get(id - 1))))
+                    .isTrue();
+            assertThat(group.call(taker(9).receive())).isEqualTo(Status.LATER);
+            assertThat(group.call(taker.onLease("renew"))).isEqualTo(true);
+            assertThat(group.call(taker.onLease("confirm"))).isEqualTo(true);
+        }
+        assertThat(group.state.view().bytes()).isLessThan(MIB);
+    }
+
+    @Test
+    void anUnnamedClientDrainsANamespaceThatIsOverItsQuota() {
+        LeaseHolder taker = taker(1).in(7);
+        group.send(taker.call("put", "job"));
+        group.send(Caller.logged().call("$range", "0", "over-quota", new long[] {7, 7, 7}));
+        assertThat(group.call(taker.call("put", "more"))).isEqualTo(Status.FULL);
+
+        assertThat(group.call(taker.receive())).isEqualTo(List.of(1L, "job"));
+        assertThat(group.call(taker.onLease("confirm"))).isEqualTo(true);
+    }
+
+    @Test
+    void aReceiptFreesAResultOnAFullNodeAndMakesNoObject() {
+        group.send(Caller.generated(1, 1).call("map", "m", "set", "k", new byte[MIB]));
+        group.send(Caller.generated(1, 2).call("map", "m", "remove", "k"));
+        group.send(Caller.generated(1, 3).call("map", "m", "delete"));
+        allow(OVERFULL);
+        assertThat(group.state.view().bytes()).isGreaterThan(MIB);
+
+        assertThat(group.call(Caller.generated(1, 4).floor(4).call("map", "m", "$receipt")))
+                .isNull();
+        assertThat(group.state.view().bytes()).isLessThan(MIB);
+        assertThat(group.state.view().objectCount()).isZero();
+    }
+
+    private static LeaseHolder taker(long id) {
+        return LeaseHolder.ofQueue("jobs", id);
+    }
+
+    private void put(Object item) {
+        assertThat(group.call(producer.call("put", item))).isInstanceOf(Long.class);
+    }
+
+    private void allow(Room room) {
+        group.state.allow(room);
+        group.full = room.isFull();
+    }
+}
