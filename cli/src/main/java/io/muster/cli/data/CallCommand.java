@@ -5,9 +5,11 @@ import io.muster.cli.common.CommandFailure;
 import io.muster.cli.common.Json;
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
+import io.muster.client.OutcomeUnknownException;
 import io.muster.objects.BuiltInTypes;
 import io.muster.objects.core.ObjectType;
 import io.muster.protocol.BuiltInMethods;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Limits;
 import io.muster.server.text.ValueText;
 import java.io.IOException;
@@ -42,7 +44,7 @@ import picocli.CommandLine.Parameters;
             "  latch      init, count-down, count, await",
             "  barrier    await, arrive, await-round, status, abort",
             "  value      get, set, compare-and-set, await",
-            "  queue      put, take, poll, peek, size",
+            "  queue      put, take, poll, peek, size, receive, confirm, renew, release",
             "  semaphore  init, acquire, release, renew, available",
             "  allreduce  reduce, contribute, allgather, broadcast, total, keep-from,",
             "             status, abort",
@@ -52,6 +54,7 @@ import picocli.CommandLine.Parameters;
             "  muster call counter trees add 1",
             "  muster call map stats merge root 1,2,3",
             "  muster call map stats merge-all '{\"left\": [1,2], \"right\": [3,4]}'",
+            "  muster call semaphore gpus acquire 1 TTL_MILLIS",
             "  muster call barrier step await --parties 3",
             "  muster call allreduce gradient reduce --parties 3 PARTY ROUND sum 0.5,1.5",
             "  muster call allreduce step allgather --parties 3 PARTY ROUND VALUE",
@@ -141,8 +144,11 @@ public final class CallCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try {
-            print(callWith(arguments()));
+            callWith(arguments());
             return 0;
+        } catch (OutcomeUnknownException e) {
+            reportItems(e);
+            throw e;
         } catch (IllegalArgumentException e) {
             throw CommandFailure.wrongUsage(String.valueOf(e.getMessage()));
         } finally {
@@ -150,20 +156,34 @@ public final class CallCommand implements Callable<Integer> {
         }
     }
 
-    private void print(@Nullable Object result) {
+    private void print(@Nullable Object result, Muster client) {
         String text = json
                 ? Json.line(Collections.singletonMap("result", ValueText.toJson(result)))
                 : ValueText.format(result);
         System.out.println(text);
-        if (System.out.checkError()) {
-            System.err.println("muster: the result was " + text); // It may be the only copy of an item.
+        if (!System.out.checkError()) {
+            return;
         }
+        if (identity == null && Handout.of(type, method).giveBack(client, type, name, result)) {
+            throw CommandFailure.refused("the result could not be written, so it was given back to the " + type);
+        }
+        System.err.println("muster: the result was " + text); // It may be the only copy.
     }
 
-    /** Closing withdraws a take, an acquire or a deployed wait. If its result comes first, that is still printed. */
+    private static void reportItems(OutcomeUnknownException failure) {
+        failure.items()
+                .forEach(item ->
+                        System.err.println("muster: this item may have left the queue: " + ValueText.format(item)));
+    }
+
+    /** Closing releases a lease that waits. If its result comes first, that is still printed. */
     private void closeOnInterrupt(Muster client) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            client.close();
+            try {
+                client.close();
+            } catch (OutcomeUnknownException e) {
+                reportItems(e);
+            }
             ended.completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
         }));
     }
@@ -178,7 +198,7 @@ public final class CallCommand implements Callable<Integer> {
         }
     }
 
-    private @Nullable Object callWith(@Nullable Object[] arguments) {
+    private void callWith(@Nullable Object[] arguments) {
         Muster.Builder builder = cluster.client().deadline(Objects.requireNonNullElse(timeout, DEFAULT_TIMEOUT));
         if (namespace != null) {
             builder.namespace(
@@ -196,11 +216,12 @@ public final class CallCommand implements Callable<Integer> {
             view = waitLimit == null ? view : view.withWaitLimit(waitLimit);
             view = timeout == null ? view : view.withDeadline(timeout);
             if (endless) {
-                return view.await(type, name, method, arguments);
+                print(view.await(type, name, method, arguments), client);
+            } else if (identity == null && onlyReads()) {
+                print(view.read(type, name, method, arguments), client);
+            } else {
+                print(view.call(type, name, method, arguments), client);
             }
-            return identity == null && onlyReads()
-                    ? view.read(type, name, method, arguments)
-                    : view.call(type, name, method, arguments);
         }
     }
 
@@ -238,6 +259,25 @@ public final class CallCommand implements Callable<Integer> {
                 arguments.add(bytes);
             }
         }
+        if (Handout.of(type, method) == Handout.LEASE) {
+            giveTerm(arguments);
+        }
         return arguments.toArray();
+    }
+
+    /** A lease without a term would be released as this command ends. */
+    private void giveTerm(List<@Nullable Object> arguments) {
+        boolean acquires = method.equals("acquire");
+        CommandFailure.requireUsage(
+                acquires || identity == null, "a lease is never replayed: call take, or leave out --client and --seq");
+        int place = acquires ? 1 : 0;
+        if (arguments.size() == place + 1 && arguments.getLast() == null) {
+            arguments.removeLast();
+        }
+        if (arguments.size() == place) {
+            arguments.add(LeaseCalls.TERM_MILLIS);
+            System.err.println(
+                    "muster: the lease will last ten seconds unless it is renewed; add TTL_MILLIS for another term");
+        }
     }
 }

@@ -25,12 +25,12 @@ class RedisStopIT {
                 taker.getOutputStream().write("PING\r\nMUSTER.CALL queue jobs take\r\n".getBytes(UTF_8));
                 assertThat(taker.getInputStream().readNBytes(7)).asString(UTF_8).isEqualTo("+PONG\r\n");
                 cluster.stop();
-                
             }
             cluster.startAll();
             cluster.awaitHealthy();
             try (Muster muster = cluster.client().connect()) {
-                assertThat(muster.call("queue", "jobs", "put", "job")).isEqualTo(1L); assertThat(muster.queue("jobs").take()).isEqualTo("job");
+                assertThat(muster.call("queue", "jobs", "put", "job")).isEqualTo(1L);
+                assertThat(muster.queue("jobs").take()).isEqualTo("job");
             }
         } finally {
             cluster.delete();

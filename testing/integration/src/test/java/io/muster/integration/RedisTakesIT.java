@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Redis client that has gone keeps nothing from the others. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -146,39 +145,59 @@ class RedisTakesIT {
         }
     }
 
-/** To the node, a client that neither reads nor writes is just what a frozen one is. */
-@Test void aFrozenClientKeepsWhatItTakesButNotWhatItReceives() throws Exception {
-try (Socket taker = send("MUSTER.CALL queue frozen take"); Socket receiver = send("MUSTER.CALL queue lent receive 2000")) {
-muster.call("queue", "frozen", "put", "job"); muster.call("queue", "lent", "put", "job");
-assertThat(taker.getInputStream().read()).isEqualTo('$'); assertThat(receiver.getInputStream().read()).isEqualTo('*');
+    /** To the node, a client that neither reads nor writes is just what a frozen one is. */
+    @Test
+    void aFrozenClientKeepsWhatItTakesButNotWhatItReceives() throws Exception {
+        try (Socket taker = send("MUSTER.CALL queue frozen take");
+                Socket receiver = send("MUSTER.CALL queue lent receive 2000")) {
+            muster.call("queue", "frozen", "put", "job");
+            muster.call("queue", "lent", "put", "job");
+            assertThat(taker.getInputStream().read()).isEqualTo('$');
+            assertThat(receiver.getInputStream().read()).isEqualTo('*');
 
-assertThat(replyTo("MUSTER.CALL queue lent take")).isEqualTo("$3 job");
-assertThat(muster.call("queue", "frozen", "size")).isEqualTo(0L); } }
+            assertThat(replyTo("MUSTER.CALL queue lent take")).isEqualTo("$3 job");
+            assertThat(muster.call("queue", "frozen", "size")).isEqualTo(0L);
+        }
+    }
 
-@Test void aReceivedItemIsConfirmedByItsNumberFromAnyConnection() throws IOException {
-muster.call("queue", "received", "put", "job");
-String[] grant = replyTo("MUSTER.CALL queue received receive 60000").split(" ", -1);
-assertThat(grant).startsWith("*2").endsWith("job");
-assertThat(replyTo("MUSTER.CALL queue received poll")).isEqualTo("$-1");
+    @Test
+    void aReceivedItemIsConfirmedByItsNumberFromAnyConnection() throws IOException {
+        muster.call("queue", "received", "put", "job");
+        String[] grant = replyTo("MUSTER.CALL queue received receive 60000").split(" ", -1);
+        assertThat(grant).startsWith("*2").endsWith("job");
+        assertThat(replyTo("MUSTER.CALL queue received poll")).isEqualTo("$-1");
 
-String confirm = "MUSTER.CALL queue received confirm " + grant[1].substring(1);
-assertThat(replyTo(confirm)).isEqualTo(":1"); assertThat(replyTo(confirm)).startsWith("-LEASE_LOST");
-assertThat(muster.call("queue", "received", "size")).isEqualTo(0L); }
+        String confirm = "MUSTER.CALL queue received confirm " + grant[1].substring(1);
+        assertThat(replyTo(confirm)).isEqualTo(":1");
+        assertThat(replyTo(confirm)).startsWith("-LEASE_LOST");
+        assertThat(muster.call("queue", "received", "size")).isEqualTo(0L);
+    }
 
-@Test void aNamedCallRepeatsItsItemOrTheLackOfOneAndHoldsNoLease() throws IOException {
-muster.call("queue", "repeated", "put", "first");
-for (int run = 0; run < 2; run++) {
-assertThat(replyTo("MUSTER.CALL CLIENT bob SEQ 1 queue repeated take")).isEqualTo("$5 first");
-assertThat(replyTo("MUSTER.CALL CLIENT bob SEQ 2 queue repeated poll")).isEqualTo("$-1");
-assertThat(replyTo("MUSTER.CALL CLIENT bob SEQ 3 WAITLIMIT 1 queue repeated take")).startsWith("-WAIT_LIMIT");
-assertThat(muster.call("queue", "repeated", "put", "later")).isEqualTo(run + 1L); }
-assertThat(replyTo("MUSTER.CALL CLIENT bob SEQ 4 semaphore s acquire 1")).contains("a named client cannot");
-assertThat(replyTo("MUSTER.CALL CLIENT bob SEQ 4 queue repeated receive")).contains("leave out CLIENT");
-assertThat(replyTo("MUSTER.CALL queue repeated take 5")).contains("too many arguments"); }
+    @Test
+    void aNamedCallRepeatsItsItemOrTheLackOfOneAndHoldsNoLease() throws IOException {
+        muster.call("queue", "repeated", "put", "first");
+        for (int run = 0; run < 2; run++) {
+            assertThat(replyTo("MUSTER.CALL CLIENT bob SEQ 1 queue repeated take"))
+                    .isEqualTo("$5 first");
+            assertThat(replyTo("MUSTER.CALL CLIENT bob SEQ 2 queue repeated poll"))
+                    .isEqualTo("$-1");
+            assertThat(replyTo("MUSTER.CALL CLIENT bob SEQ 3 WAITLIMIT 1 queue repeated take"))
+                    .startsWith("-WAIT_LIMIT");
+            assertThat(muster.call("queue", "repeated", "put", "later")).isEqualTo(run + 1L);
+        }
+        assertThat(replyTo("MUSTER.CALL CLIENT bob SEQ 4 semaphore s acquire 1"))
+                .contains("a named client cannot");
+        assertThat(replyTo("MUSTER.CALL CLIENT bob SEQ 4 queue repeated receive"))
+                .contains("leave out CLIENT");
+        assertThat(replyTo("MUSTER.CALL queue repeated take 5")).contains("too many arguments");
+    }
 
-/** Its lines, joined by spaces. */
-private static String replyTo(String command) throws IOException { try (Socket socket = send(command + "\r\nQUIT")) {
-return rest(socket).replace("\r\n+OK\r\n", "").replace("\r\n", " "); } }
+    /** Its lines, joined by spaces. */
+    private static String replyTo(String command) throws IOException {
+        try (Socket socket = send(command + "\r\nQUIT")) {
+            return rest(socket).replace("\r\n+OK\r\n", "").replace("\r\n", " ");
+        }
+    }
 
     private static String set(int bytes) {
         return "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$" + bytes + "\r\n" + "x".repeat(bytes) + "\r\n";

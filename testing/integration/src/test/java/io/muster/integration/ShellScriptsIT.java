@@ -8,6 +8,7 @@ import io.muster.client.Muster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -87,11 +88,31 @@ class ShellScriptsIT {
     }
 
     @Test
-    void anItemThatCannotBePrintedGoesToStderr() throws Exception {
+    void anItemOrALeaseThatCannotBePrintedIsGivenBack() throws Exception {
         muster.call("queue", "items", "put", "tree-7");
-        assertThat(underCron("muster call queue items take >/dev/full; echo $?"))
+        for (String method : List.of("take", "receive 600000")) {
+            assertThat(underCron("muster call queue items " + method + " >/dev/full; echo $?"))
+                    .contains("given back")
+                    .endsWith("1");
+            assertThat(muster.queue("items").peek()).isEqualTo("tree-7");
+        }
+    }
+
+    @Test
+    void anyOtherResultThatCannotBePrintedGoesToStderr() throws Exception {
+        muster.call("map", "kept", "put", "k", "tree-7");
+        assertThat(underCron("muster call map kept remove k >/dev/full; echo $?"))
                 .contains("tree-7")
                 .endsWith("3");
+    }
+
+    @Test
+    void aLeaseOutlastsTheCommandThatGotIt() throws Exception {
+        muster.call("semaphore", "gpu", "init", 1);
+        String release = "muster call semaphore gpu release $lease; ";
+        assertThat(underCron("lease=$(muster call semaphore gpu acquire 1 600000); " + release + release + "echo $?"))
+                .containsSubsequence("true", "(lease lost)")
+                .endsWith("1");
     }
 
     @Test
