@@ -75,6 +75,7 @@ class BurstsTest {
             List.of("large", 1),
             List.of("large", 1, 2),
             List.of(1, 1, 1000),
+            List.of(1, 1, new byte[0], "large"),
             List.of(new byte[LeaseCalls.KEY_BYTES]),
             List.of(new byte[LeaseCalls.KEY_BYTES], 1),
             List.of("sparse", SPARSE),

@@ -49,8 +49,9 @@ class GroupLeasesTest {
         assertThat(group.call(producer.call("renew", 1))).isEqualTo(Status.LEASE_LOST);
         assertThat(group.state.view().objectCount()).isZero();
 
+        long next = group.send(taker(2).receive());
         put("new");
-        assertThat(group.call(taker(2).receive())).isEqualTo(List.of(2L, "new"));
+        assertThat(group.answer(next)).isEqualTo(List.of(2L, "new"));
         assertThat(group.call(old)).isEqualTo(Status.LEASE_LOST);
     }
 
