@@ -52,8 +52,13 @@ def methods(client):
     yield "semaphore init", lambda: semaphore.init(3), True, [semaphore.delete]
     yield "semaphore available", semaphore.available, 3, three
     yield "semaphore acquire", semaphore.acquire, ANYTHING, three
-    yield "semaphore release", lambda: semaphore.release(0), False, three
-    yield "semaphore renew", lambda: semaphore.renew(0, 60), False, three
+    leases = []
+
+    async def acquire():
+        leases.append(await finish(semaphore.acquire()))
+
+    yield "semaphore release", lambda: semaphore.release(leases.pop()), True, [*three, acquire]
+    yield "semaphore renew", lambda: semaphore.renew(leases.pop(), 60), True, [*three, acquire]
 
 
 def methods_with(client, value):

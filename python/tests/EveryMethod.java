@@ -12,6 +12,9 @@ final class EveryMethod {
         try (Muster client = builder.clientName("replayed").connect()) {
             useEveryMethod(client);
             client.step("once").counter("steps").incrementAndGet();
+            client.tasks("tasks", 1).run(task -> task.counter("steps").add(1));
+            client.queue("queue").confirm(client.queue("queue").receive().lease());
+            client.counter("steps").incrementAndGet();
         }
         try (Muster client = builder.clientName("checkpointed").connect()) {
             client.counter("resumed").incrementAndGet();
@@ -83,13 +86,10 @@ final class EveryMethod {
         queue.take();
         queue.poll();
         queue.poll(Duration.ZERO);
+        queue.put("c");
 
         var permits = client.semaphore("semaphore");
         permits.init(2);
-        long lease = permits.acquire(2, Duration.ofMillis(600_290));
-        permits.tryAcquire(1, Duration.ZERO);
-        permits.renew(lease, Duration.ofSeconds(600));
-        permits.release(lease);
         permits.availablePermits();
     }
 }

@@ -27,6 +27,7 @@ from collections import Counter  # noqa: E402
 from typing import Any, Callable  # noqa: E402
 
 import muster  # noqa: E402
+from muster._errors import MisuseError  # noqa: E402
 from muster._net import turns  # noqa: E402
 
 FOLDERS = tuple(os.path.join(os.path.dirname(muster.__file__), folder) for folder in ("_net", "_engine"))
@@ -146,8 +147,8 @@ class Trial:
             return [self.outcome(call)]
         except KeyboardInterrupt:
             return []
-        except muster.MusterError as error:
-            if step == "give up" or (COMPANY == "named" and "interrupt" in error.message):
+        except muster.MusterError:
+            if step == "give up":
                 return []
             raise
         finally:
@@ -190,7 +191,7 @@ class Trial:
         assert self.observer.semaphore(slots).available() == 1
 
     def arrive_and_delete(self) -> None:
-        """Its arrival counts once, and none outlives its delete."""
+        """Its repeated arrival is refused or counts once, and neither it nor the refusal outlives its delete."""
         barrier, jobs = self.client.barrier(self.tag + "barrier", 2), self.tag + "jobs"
         others, hasty = (
             self.observer.barrier(barrier.name, 2),
@@ -199,30 +200,31 @@ class Trial:
         self.attempt("connect", self.client.ready)
         self.attempt("give up", hasty.wait)
         others.arrive()
-        assert (self.attempt("arrive", barrier.wait) or [self.outcome(barrier.wait)]) == [0]
-        with contextlib.suppress(muster.MusterError):
+        with contextlib.suppress(MisuseError):
+            assert (self.attempt("arrive", barrier.wait) or [self.outcome(barrier.wait)]) == [0]
+        assert others.status()["round"] + others.status()["waiting"] <= 1
+        with contextlib.suppress(muster.MusterError, MisuseError):
             self.outcome(hasty.wait)
         self.attempt("delete", barrier.delete)
         self.outcome(barrier.delete)
         assert others.status()["waiting"] == 0
+        assert self.outcome(self.client.barrier(barrier.name, 1).wait) == 0
         self.observer.queue(jobs).put("a")
         taken = self.attempt("poll", self.client.queue(jobs).poll)
         self.outcome(self.client.aclose if DRIVER == "asyncio" else self.client.close)
         assert [*taken, *iter(self.observer.queue(jobs).poll, None)] == ["a"]
 
     def rerun_by_name(self) -> None:
-        """After each interrupt it repeats the call. If it has lost its place, it goes back to the beginning."""
+        """After each interrupt it repeats the call. It then goes back to the beginning."""
         count, jobs = self.client.counter(self.tag + "count"), self.client.queue(self.tag + "jobs")
         for item in ITEMS:
             self.observer.queue(jobs.name).put(item)
         program = [("add", count.add, 1), ("take", jobs.take, "a"), ("add again", count.add, 2)]
         self.outcome(self.client.resume)
-        try:
-            for step, call, expected in program:
-                assert (self.attempt(step, call) or [self.outcome(call)]) == [expected]
-        except muster.OutcomeUnknownError:
-            self.outcome(self.client.resume)
-            assert [self.outcome(call) for _, call, _ in program] == [expected for _, _, expected in program]
+        for step, call, expected in program:
+            assert (self.attempt(step, call) or [self.outcome(call)]) == [expected]
+        self.attempt("resume", self.client.resume) or self.outcome(self.client.resume)
+        assert [self.outcome(call) for _, call, _ in program] == [expected for _, _, expected in program]
         self.close()
         assert self.observer.counter(count.name).get() == 2
         assert self.observer.queue(jobs.name).size() == 2

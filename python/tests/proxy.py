@@ -9,6 +9,8 @@ class Proxy:
     def __init__(self, *nodes, tls=None):
         """With several nodes it is a load balancer, which takes them in turn."""
         self.lose_replies = False
+        #: Replies are lost from when a client has sent these bytes.
+        self.lose_replies_from = None
         self.piece_bytes = 1 << 16
         self.sent = bytearray()
         self.connections = 0
@@ -34,8 +36,8 @@ class Proxy:
         async def abort_all():
             while self._writers:
                 self._writers.pop().transport.abort()
+            self.lose_replies, self.lose_replies_from = False, None
             await asyncio.sleep(0.01)
-            self.lose_replies = False
 
         self._run(abort_all())
 
@@ -57,6 +59,8 @@ class Proxy:
             while data := await reader.read(self.piece_bytes):
                 if not replies:
                     self.sent += data
+                    if self.lose_replies_from is not None and self.lose_replies_from in data:
+                        self.lose_replies = True
                 if not (replies and self.lose_replies):
                     writer.write(data)
                     await writer.drain()

@@ -83,5 +83,5 @@ def scripted(monkeypatch: Any, addresses: str = "a:1", **settings: Any) -> tuple
     """A client whose methods return their requests, and its node."""
     monkeypatch.setattr("muster._session.Session.driver", lambda session: session._driver)
     monkeypatch.setattr(BaseClient, "_driver_class", staticmethod(lambda: Node))
-    client = BaseClient(addresses, nodes="only-given", **settings)
+    client = BaseClient(f"c1@{addresses}", nodes="only-given", **settings)
     return client, client._session.driver()

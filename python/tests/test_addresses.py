@@ -44,7 +44,7 @@ def test_an_address_in_a_silent_cluster_is_refused(cluster, other):
 def test_a_balancer_needs_the_id_that_the_refusal_prints(cluster, other):
     name = uuid.uuid4().hex
     with Proxy(*cluster.nodes) as balancer:
-        with muster.Client(balancer.address, name=name) as client, pytest.raises(muster.DidNotHappenError) as refusal:
+        with muster.Client(balancer.address, name=name) as client, pytest.raises(muster.MusterError) as refusal:
             client.counter(name).add()
         advised = str(refusal.value).split()[-1]
         with muster.Client(advised, nodes="only-given") as client:

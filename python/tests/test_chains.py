@@ -52,14 +52,14 @@ def test_a_chain_breaks_at_the_same_call_in_every_run(run):
         with muster.Client(namespace=run, name="bob") as bob:
             with pytest.raises(ChainBrokenError) as caught, bob.with_wait_limit(0.01).chain() as chain:  # noqa: PT012
                 claim = chain.counter("sum").claim(2, 10)
-                job = chain.queue("jobs").take()
+                job = chain.barrier("jobs", 2).wait()
                 chain.counter("sum").add(100)
             broken = pickle.loads(pickle.dumps(caught.value))
             assert (broken.status, broken.calls_done) == (Status.WAIT_LIMIT, 1)
             assert claim.result() == range(2)
             with fails_with(ChainBrokenError, Status.WAIT_LIMIT):
                 job.result()
-            assert bob.queue("jobs").put("job") == 1
+            assert bob.barrier("jobs", 2).arrive() == 0
             assert bob.counter("sum").add() == 3
 
 
@@ -74,9 +74,9 @@ def test_after_a_deadline_only_the_whole_chain_goes_on(ada, client):
     ada.ready()
     with fails_with(OutcomeUnknownError, Status.NO_ANSWER):
         play(ada.with_deadline(0.3))
-    with fails_with(DidNotHappenError, Status.CONFLICT):
-        ada.barrier("step", 2).wait()
     until_waiting(client)
+    with fails_with(DidNotHappenError, Status.DIVERGED):
+        ada.barrier("step", 2).wait()
     release(client)
     assert play(ada) == [5, 0, 105]
 
@@ -144,7 +144,9 @@ def test_a_chain_whose_caller_is_cancelled_just_as_it_ends_can_be_repeated(run):
         (lambda chain: chain.counter("sum").get().result(), RuntimeError),
         (lambda chain: chain.object("counter", "sum").read("add", 1), RuntimeError),
         (lambda chain: chain.object("$namespaces", "all").call("drop", "night"), RuntimeError),
-        (lambda chain: chain.queue("jobs").take(limit=1), RuntimeError),
+        (lambda chain: chain.value("model").wait(limit=1), RuntimeError),
+        (lambda chain: chain.queue("jobs").take(), RuntimeError),
+        (lambda chain: chain.semaphore("lock").release(1), RuntimeError),
         (lambda chain: chain.value("odd").set(object()), DidNotHappenError),
         (lambda chain: [chain.counter("sum").add() for _ in range(1024)], DidNotHappenError),
         (lambda chain: [chain.value(name).set(bytes(33 << 20)) for name in "ab"], DidNotHappenError),
@@ -159,7 +161,8 @@ def test_a_chain_that_is_misused_or_too_large_is_not_sent_and_takes_no_numbers(r
     with pytest.raises(RuntimeError, match="has ended"):
         chain.counter("sum").add()
     assert ada.counter("sum").add() == 1
-    assert ada.with_sequence(1).counter("sum").add() == 1
+    with muster.Client(namespace=run, name="ada") as rerun:
+        assert rerun.counter("sum").add() == 1
 
 
 def test_the_longest_chain_gets_through_with_a_large_value(ada):
@@ -201,6 +204,6 @@ def test_a_party_whose_chain_reached_its_wait_limit_goes_on_from_that_wait(run, 
                 whole(bob.with_wait_limit(0.01))
             client.barrier("step", 2).wait_as(1, 0)
             assert rest(bob) == 6
-    with muster.Client(namespace=run, name="bob") as bob:
-        assert whole(bob) == 6  # With no limit, it goes on as the other runs did.
+    with muster.Client(namespace=run, name="bob") as bob, fails_with(ChainBrokenError, Status.WAIT_LIMIT):
+        whole(bob)  # Even with no limit, it breaks as the other runs did.
     assert client.counter("sum").get() == 6

@@ -36,7 +36,8 @@ def test_closing_wakes_every_waiting_thread(client):
         barrier.status()
 
 
-def test_a_wait_limit_withdraws_but_a_deadline_leaves_the_arrival_to_resume(client, run):
+def test_a_wait_limit_withdraws_but_a_deadline_leaves_a_named_clients_arrival_to_resume(run):
+    client = muster.Client(namespace=run, name="ada").unrecorded()
     barrier = client.barrier("b", 2)
     with fails_with(DidNotHappenError, Status.WAIT_LIMIT):
         barrier.wait(limit=0.02)
@@ -48,6 +49,7 @@ def test_a_wait_limit_withdraws_but_a_deadline_leaves_the_arrival_to_resume(clie
     with muster.Client(namespace=run) as other:
         assert other.barrier("b", 2).wait() == 0
     assert barrier.wait() == 0
+    client.close()
 
 
 def interrupt_after(seconds, action):
@@ -62,7 +64,7 @@ def interrupt_after(seconds, action):
         signal.signal(signal.SIGALRM, previous)
 
 
-def test_an_interrupted_wait_is_resumed(client):
+def test_an_interrupted_take_keeps_no_item_from_the_next(client):
     client.ready()
     interrupt_after(0.1, client.queue("q").take)
     client.queue("q").put("item")
@@ -165,7 +167,9 @@ def test_a_take_cancelled_at_any_moment_loses_no_item(client, run, name):
         await asyncio.wait([task])
         return task.cancelled()
 
-    assert asyncio.run(take_all()) == list(range(100))
+    taken = asyncio.run(take_all())
+    assert (taken if name else sorted(taken)) == list(range(100))  # What is put back goes to the end.
+    assert client.queue("q").size() == 0
 
 
 def test_a_named_worker_survives_being_killed_rerun_and_duplicated(client, run):

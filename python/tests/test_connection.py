@@ -81,7 +81,7 @@ def test_a_result_that_memory_cannot_hold_fails_only_its_own_call(monkeypatch, p
 def test_a_client_that_only_receives_still_shows_that_it_is_there(monkeypatch):
     client, node = scripted(monkeypatch)
     for _ in range(100):
-        client.queue("jobs").take()
+        client.value("job").wait()
     for request_id, _ in node.calls[:90]:
         node.pass_time(0.05)
         node.send(reply_to(request_id, "job"))

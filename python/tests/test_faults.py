@@ -40,6 +40,8 @@ def test_losing_the_primary_under_load_doubles_no_increment(doomed_cluster, faul
 
     clients = [muster.Client(node, nodes="prefer-given") for node in doomed_cluster.nodes]
     clients.append(muster.Client(primary, nodes="prefer-given", name="named"))
+    other_job = muster.Client(primary, nodes="prefer-given", name="named")  # No numbered call queues behind a wait.
+    other_job.ready()
     at_primary = clients[doomed_cluster.nodes.index(primary)]
     with ThreadPoolExecutor(16) as pool:
         try:
@@ -52,7 +54,7 @@ def test_losing_the_primary_under_load_doubles_no_increment(doomed_cluster, faul
             before = len(results)
             eventually(lambda: len(results) > before + 3000)
             assert at_primary.barrier("{c}b", 2).status()["waiting"] == 1
-            assert clients[-1].step("arrive").barrier("{c}b", 2).wait() == waiting.result() == 0
+            assert other_job.step("arrive").barrier("{c}b", 2).wait() == waiting.result() == 0
         finally:
             stop.set()
             if fault == signal.SIGSTOP:
@@ -60,7 +62,7 @@ def test_losing_the_primary_under_load_doubles_no_increment(doomed_cluster, faul
     for worker in workers:
         worker.result()
     assert sorted(results) == list(range(1, at_primary.counter("c").get() + 1))
-    for client in clients:
+    for client in [*clients, other_job]:
         client.close()
 
 
@@ -106,14 +108,15 @@ def test_a_client_told_to_move_on_that_knows_no_other_node_asks_the_same_one_aga
             eventually(lambda: first.sendall(pong) or select.select([node], [], [], 0)[0])
 
 
-def test_a_named_client_must_repeat_a_call_whose_outcome_is_unknown(proxy, run):
+def test_a_named_client_must_repeat_a_call_whose_outcome_is_unknown(client, proxy, run):
     with through(proxy, run, name="worker") as worker:
-        worker.ready()
+        worker.counter("c").get()
         proxy.lose_replies = True
         with fails_with(OutcomeUnknownError, Status.NO_ANSWER):
             worker.with_deadline(0.1).counter("c").add(5)
+        eventually(lambda: client.counter("c").get() == 5)
         proxy.cut()
-        with fails_with(DidNotHappenError, Status.CONFLICT):
+        with fails_with(DidNotHappenError, Status.DIVERGED):
             worker.counter("c").add(6)
         assert (worker.counter("c").add(5), worker.counter("c").add(6)) == (5, 11)
 
@@ -121,9 +124,9 @@ def test_a_named_client_must_repeat_a_call_whose_outcome_is_unknown(proxy, run):
 def test_a_rerun_that_differs_is_refused(run):
     with muster.Client(namespace=run, name="worker") as first, muster.Client(namespace=run, name="worker") as second:
         first.counter("c").add(1)
-        with fails_with(DidNotHappenError, Status.CONFLICT):
+        with fails_with(DidNotHappenError, Status.DIVERGED):
             second.counter("c").add(2)
-        assert second.with_sequence(1).counter("c").add(1) == 1
+        assert second.counter("c").add(1) == 1
 
 
 def test_frames_may_arrive_in_any_pieces(proxy, run):

@@ -1,6 +1,7 @@
 """Anonymous parties of one client wait, give up, `arrive` and start afresh, while calls and replies take any time."""
 
 import random
+from collections import Counter
 from functools import partial
 
 import pytest
@@ -11,10 +12,6 @@ from muster import Status
 from muster._wire.primitives import Reader
 
 PARTIES = 3
-
-
-class Caller:
-    pass
 
 
 class Party:
@@ -36,9 +33,7 @@ class Barrier:
         _namespace, limit = header.varint(), header.varint() - 1
         identity, _, _, method, *arguments = describe(Reader(call))[0].replace("*", "").split()
         reply = partial(self.reply, identity, request_id)
-        if method == "status":
-            reply({"round": self.round})
-        elif identity in self.records:
+        if identity in self.records:
             reply(self.records[identity])
         elif method == "delete":
             for _, counts, answer in self.waiting.values():
@@ -72,18 +67,16 @@ class Barrier:
 
 
 class Schedule:
-    def __init__(self, monkeypatch, use, seed):
+    def __init__(self, monkeypatch, seed):
         client, self.node = scripted(monkeypatch)
         self.node.run = lambda request: request
-        self.step, self.use, self.draw = client.barrier("step", PARTIES), use, random.Random(seed)
+        self.step, self.draw = client.barrier("step", PARTIES), random.Random(seed)
         self.in_transit = []
         self.barrier = Barrier(self.node, self.in_transit)
-        self.callers, self.parties = [Caller() for _ in range(PARTIES)], [Party() for _ in range(PARTIES)]
-        self.was_refused, self.passes_after_giving_up = False, 0
+        self.parties = [Party() for _ in range(PARTIES)]
+        self.was_refused, self.tally = False, Counter()
 
     def run(self):
-        if self.use == "one for all":  # Until two are there at once, the caller looks like one party.
-            self.act_all()
         for _ in range(150):
             action = self.draw.randrange(100)
             if action < 40:
@@ -95,11 +88,9 @@ class Schedule:
             else:
                 self.carry_one()
         goal = self.barrier.round + 2
-        for second in range(20):
+        for _ in range(20):
             self.act_all()
             self.carry_all()
-            for overdue in self.node.engine.calls.review(second):
-                self.node.engine.tracker.expire(overdue, "the deadline passed")
             if self.was_refused or self.barrier.round >= goal:
                 return
         pytest.fail("the parties neither went on nor were refused")
@@ -114,19 +105,18 @@ class Schedule:
             party.is_arriving, party.has_come = not party.has_come and self.draw.randrange(5) == 0, True
             method = self.step.arrive if party.is_arriving else self.step.wait
             party.request = self.step.wait_for(party.round) if party.only_watches else method()
-            moves = self.use == "now and then a new one" and self.draw.randrange(4) == 0
-            self.callers[index] = Caller() if moves else self.callers[index]
-            party.request.caller = self.callers[0 if self.use == "one for all" else index]
             self.submit(party.request)
         elif party.request.error is not None:
-            assert "name the parties" in str(party.request.error)
+            assert "Name the party" in str(party.request.error)
+            assert any(other.gave_up for other in self.parties)
+            self.tally["refusals"] += 1
             self.was_refused, party.request = True, None
         elif party.request.done:
             assert party.request.value == party.round
             party.has_come = party.only_watches = party.is_arriving
             party.round += not party.is_arriving
-            self.passes_after_giving_up += party.gave_up
-            party.request, party.gave_up = None, False
+            self.tally["passes after a refusal"] += bool(self.tally["refusals"])
+            party.request = None
 
     def submit(self, request):
         self.node.engine.submit(request, 0)
@@ -138,7 +128,7 @@ class Schedule:
         if party.request is not None and party.request.error is None and not party.is_arriving:
             self.node.engine.tracker.give_up(party.request)
             self.node.turn()
-            party.request, party.gave_up = None, not party.only_watches
+            party.request, party.gave_up = None, party.gave_up or not party.only_watches
 
     def start_afresh(self):
         for party in self.parties:
@@ -169,12 +159,11 @@ class Schedule:
         barrier.open_if_full()
 
 
-@pytest.mark.parametrize("callers", ["one each", "one for all", "now and then a new one"])
-def test_each_party_counts_once_in_each_round_and_passes_it_or_is_refused(monkeypatch, callers):
-    passes_after_giving_up = 0
-    for seed in range(300):
+def test_each_party_counts_once_in_each_round_and_passes_it_or_is_refused(monkeypatch):
+    tally = Counter()
+    for seed in range(900):
         print("seed", seed)
-        schedule = Schedule(monkeypatch, callers, seed)
+        schedule = Schedule(monkeypatch, seed)
         schedule.run()
-        passes_after_giving_up += schedule.passes_after_giving_up
-    assert passes_after_giving_up > 100
+        tally += schedule.tally
+    assert min(tally["refusals"], tally["passes after a refusal"]) > 100

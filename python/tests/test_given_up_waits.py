@@ -1,4 +1,4 @@
-"""Who gets a wait that its caller gave up, and under which limit."""
+"""What becomes of a wait that its caller gave up, and of the next one."""
 
 import asyncio
 import contextlib
@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import eventually, fails_with
+from test_closing import has_waiter
 
 import muster
 from muster import DidNotHappenError, OutcomeUnknownError, Status
@@ -25,45 +26,60 @@ def on_new_thread(call):
         return pool.submit(call).result()
 
 
-def test_a_release_goes_to_the_thread_whose_arrival_earned_it(run, client):
-    barrier, hasty = client.barrier("b", 3), client.with_deadline(0.3).barrier("b", 3)
-    with muster.Client(namespace=run) as other, ThreadPoolExecutor(1) as bob:
-        bobs_rounds = bob.submit(lambda: [barrier.wait(), barrier.wait()])
-        eventually(lambda: barrier.status()["waiting"] == 1)
-        give_up(hasty.wait)
-        assert other.barrier("b", 3).wait() == 0
-        eventually(lambda: barrier.status()["waiting"] == 1)
-        assert barrier.wait() == 0
-        other.barrier("b", 3).arrive()
-        assert barrier.wait() == 1
-        assert bobs_rounds.result() == [0, 1]
+def is_refused():
+    return pytest.raises(RuntimeError, match=r"could count a party twice.*wait_as\(party, round\)")
 
 
-def test_a_release_goes_to_the_task_whose_arrival_earned_it(run, client):
-    async def two_parties():
-        async with muster.AsyncClient(namespace=run) as shared:
-            barrier = shared.barrier("b", 3)
+def test_a_barrier_where_an_arrival_was_given_up_takes_no_anonymous_wait_from_any_thread(run, client):
+    barrier = client.barrier("b", 4)
+    client.ready()
+    give_up(client.with_deadline(0.1).barrier("b", 4).wait)
+    for wait in (barrier.wait, lambda: on_new_thread(barrier.wait)):
+        with is_refused():
+            wait()
+    assert client.barrier("another", 1).wait() == 0
+    assert (barrier.arrive(), barrier.arrive_as("ada", 0), barrier.wait_as("bob", 0), barrier.wait_for(0)) == (0,) * 4
+    with is_refused():  # Its party has not heard that it was released.
+        barrier.wait()
 
-            async def arrivals(count):
-                while (await barrier.status())["waiting"] != count:
-                    await asyncio.sleep(0.002)
 
-            async def bob():
-                return [await barrier.wait(), await barrier.wait()]
+def test_the_refusal_ends_when_the_arrival_is_known_to_be_withdrawn(client):
+    barrier = client.barrier("b", 2)
+    client.ready()
+    give_up(lambda: client.with_deadline(0.05).barrier("b", 2).wait(limit=0.5))
 
-            bobs_rounds = asyncio.ensure_future(bob())
-            await arrivals(1)
-            mine = asyncio.ensure_future(barrier.wait())
-            await arrivals(2)
-            mine.cancel()
-            client.barrier("b", 3).arrive()
-            await asyncio.wait_for(arrivals(1), 20)
-            assert await asyncio.wait_for(barrier.wait(), 20) == 0
-            client.barrier("b", 3).arrive()
-            assert await barrier.wait() == 1
-            assert await bobs_rounds == [0, 1]
+    def reaches_its_limit():
+        with contextlib.suppress(RuntimeError):
+            with fails_with(DidNotHappenError, Status.WAIT_LIMIT):
+                barrier.wait(limit=0)
+            return True
 
-    asyncio.run(two_parties())
+    eventually(reaches_its_limit)
+    assert barrier.status()["waiting"] == 0
+
+
+def test_the_refusal_ends_when_the_client_deletes_the_barrier(client):
+    client.ready()
+    give_up(client.with_deadline(0.05).barrier("b", 2).wait)
+    client.barrier("b", 2).delete()
+    with fails_with(DidNotHappenError, Status.WAIT_LIMIT):
+        client.barrier("b", 2).wait(limit=0.01)
+
+
+def test_parties_that_poll_by_name_on_one_thread_all_pass(client):
+    barrier, waiting = client.barrier("b", 3), ["ada", "bob", "cyd"]
+    while waiting:
+        waiting.append(waiting.pop(0))
+        with contextlib.suppress(muster.MusterError):
+            assert barrier.wait_as(waiting[0], 0, deadline=0.05) == 0
+            del waiting[0]
+    assert (barrier.status()["round"], barrier.status()["waiting"]) == (1, 0)
+
+
+def test_a_watch_that_was_given_up_leaves_its_object(client):
+    client.ready()
+    give_up(client.with_deadline(0.1).value("unwatched").wait)
+    eventually(lambda: not has_waiter(client, "unwatched"))
 
 
 def test_a_task_that_cancels_its_wait_and_repeats_it_at_once_arrives_once(run, client):
@@ -74,47 +90,27 @@ def test_a_task_that_cancels_its_wait_and_repeats_it_at_once_arrives_once(run, c
             while (await barrier.status())["waiting"] != 1:
                 await asyncio.sleep(0.002)
             first.cancel()
-            with fails_with(DidNotHappenError, Status.WAIT_LIMIT):
+            with is_refused():
                 await barrier.wait(limit=0.01)
+            assert (await barrier.status())["waiting"] == 1
 
     asyncio.run(lone_party())
 
 
-def test_a_pools_next_job_is_not_taken_for_the_party_that_gave_up_on_its_thread(client):
-    barrier, hasty = client.barrier("b", 2), client.with_deadline(0.1).barrier("b", 2)
-    client.ready()
-    with ThreadPoolExecutor(1) as pool:
-        pool.submit(give_up, hasty.wait).result()
-        with pytest.raises(RuntimeError, match="name the parties"):
-            pool.submit(hasty.wait).result()
-    eventually(lambda: barrier.status()["waiting"] == 1)
-
-
-def test_a_wait_that_could_be_either_partys_is_refused(run, client):
-    barrier, hasty = client.barrier("b", 3), client.with_deadline(0.3).barrier("b", 3)
-    with ThreadPoolExecutor(1) as bob:
-        first = bob.submit(barrier.wait)
-        eventually(lambda: barrier.status()["waiting"] == 1)
-        give_up(hasty.wait)
-        on_new_thread(barrier.arrive)
-        assert first.result() == 0
-    with pytest.raises(RuntimeError, match="cannot tell whose"):
-        on_new_thread(hasty.wait)
-    assert barrier.wait() == 0
-
-
 @pytest.mark.parametrize("name", [None, "ada"])
-def test_a_resumed_wait_ends_at_its_own_limit(run, client, name):
+def test_a_repeated_wait_ends_at_its_own_limit(run, client, name):
     with muster.Client(namespace=run, name=name, deadline=20) as worker:
         worker.ready()
         hasty = worker.with_deadline(0.1)
         give_up(hasty.queue("jobs").take)
         assert worker.queue("jobs").take(limit=0.01) is None
-        give_up(hasty.semaphore("slots").acquire)
-        assert worker.semaphore("slots").try_acquire() is None
-        give_up(hasty.barrier("b", 2).wait)
-        with fails_with(DidNotHappenError, Status.WAIT_LIMIT):
-            worker.barrier("b", 2).wait(limit=0.01)
+        if name is None:
+            give_up(hasty.semaphore("slots").acquire)
+            assert worker.semaphore("slots").try_acquire() is None
+        else:
+            give_up(hasty.barrier("b", 2).wait)
+            with fails_with(DidNotHappenError, Status.WAIT_LIMIT):
+                worker.barrier("b", 2).wait(limit=0.01)
     assert client.barrier("b", 2).status()["waiting"] == 0
 
 
@@ -157,20 +153,23 @@ def test_random_waits_give_ups_and_deletes_lose_no_item_or_permit(run, client, p
                     deleted.update(put)
             if loses_replies:
                 proxy.cut()
-    found = [item for item in taken if item is not None] + list(iter(client.queue("jobs").poll, None))
+    found = [item for item in taken if item is not None]
+    found += [client.queue("jobs").take(limit=60) for _ in range(client.queue("jobs").size())]
+    assert None not in found
     assert len(found) == len(set(found))
     assert set(put) - deleted <= set(found)
-    assert client.semaphore("slots").available() == 2
+    assert client.semaphore("slots").try_acquire(2, limit=60)
 
 
-def test_a_taker_between_two_tries_holds_up_no_put(run, client):
-    with muster.Client(namespace=run) as poller:
-        poller.queue("polled").poll()
-        with contextlib.suppress(muster.OutcomeUnknownError):
-            poller.with_deadline(0.5).queue("polled").take()
-        time.sleep(5.5)  # The middle of the time for which its wait is in doubt.
-        client.with_deadline(1).queue("polled").put("job")
-        assert poller.queue("polled").take() == "job"
+def test_an_idle_client_does_not_keep_its_given_up_take(run, client):
+    with muster.Client(namespace=run) as idle:
+        idle.queue("polled").poll()
+        give_up(idle.with_deadline(0.5).queue("polled").take)
+        eventually(lambda: not idle._session.driver().engine.procedures.live)
+        client.with_deadline(1).queue("polled").put("first")
+        assert client.queue("polled").poll() == "first"
+        client.queue("polled").put("second")
+        assert idle.queue("polled").take() == "second"
 
 
 @pytest.mark.filterwarnings("ignore::ResourceWarning", "ignore::pytest.PytestUnraisableExceptionWarning")
@@ -193,15 +192,13 @@ def test_a_client_that_is_dropped_does_not_keep_its_given_up_take(run, client):
     assert client.queue("left").poll() == "job"
 
 
-@pytest.mark.parametrize("kind", ["unnamed", "named", "step"])
-def test_a_take_that_is_resumed_with_a_longer_limit_keeps_its_place(run, client, kind):
-    name = None if kind == "unnamed" else "ada"
-    with muster.Client(namespace=run, name=name) as early, ThreadPoolExecutor(1) as pool:
-        early.queue("jobs").size()
-        view = early.step("job") if kind == "step" else early
-        give_up(lambda: view.with_deadline(0.5).queue("jobs").take(limit=3))
-        resumed = pool.submit(view.queue("jobs").take, limit=60)
-        give_up(client.with_deadline(3).queue("jobs").take)
-        for job in ("first", "second"):
-            client.queue("jobs").put(job)
-        assert [resumed.result(), client.queue("jobs").take()] == ["first", "second"]
+@pytest.mark.parametrize("is_step", [False, True])
+def test_a_named_wait_that_is_repeated_with_a_longer_limit_outlasts_its_first(run, client, is_step):
+    with muster.Client(namespace=run, name="ada") as ada, ThreadPoolExecutor(1) as pool:
+        ada.counter("begun").get()
+        view = ada.step("model") if is_step else ada
+        give_up(lambda: view.with_deadline(0.2).value("model").wait(limit=2))
+        repeated = pool.submit(view.value("model").wait, limit=60)
+        assert client.value("model").wait(limit=2.5) is None
+        client.value("model").set("oak")
+        assert repeated.result() == "oak"

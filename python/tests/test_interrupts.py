@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import faulthandler
+import itertools
 import os
 import signal
 import sys
@@ -93,24 +94,6 @@ def test_closing_takes_an_item_back_from_a_task_whose_loop_has_stopped(run, clie
             loop.run_until_complete(take)
 
 
-def test_two_interrupts_do_not_lock_a_lone_party_out_of_its_barrier(client):
-    barrier = client.with_deadline(30).barrier("alone", 1)
-    for number, function in enumerate(["begin", "released"]):
-
-        def interrupt(frame, event, _result, function=function):
-            code = frame.f_code
-            if event == "return" and code.co_name == function and code.co_filename.endswith("barrier_history.py"):
-                raise KeyboardInterrupt
-
-        try:
-            sys.setprofile(interrupt)
-            with pytest.raises(KeyboardInterrupt):
-                barrier.wait()
-        finally:
-            sys.setprofile(None)
-        assert barrier.wait() == number
-
-
 @contextlib.contextmanager
 def handled_while_waiting(handler, has_begun):
     """Runs the handler as a signal's, when this thread is about to poll for a wait that has begun."""
@@ -179,3 +162,36 @@ def test_a_signal_handlers_os_error_is_not_taken_for_the_connections(client, wor
         sys.setprofile(None)
         signal.signal(signal.SIGUSR1, previous)
     assert worker.with_deadline(30).queue("handled").take() == "job"
+
+
+@pytest.mark.parametrize("kind", [muster.Client, muster.AsyncClient])
+def test_a_signal_handlers_refusal_is_not_taken_for_that_of_the_call_which_it_interrupts(run, client, kind):
+    async def add(worker, name):
+        result = worker.counter(name).add()
+        return await result if kind is muster.AsyncClient else result
+
+    async def add_with_signal_after(worker, calls, name):
+        def interrupt(frame, event, _):
+            if event == "call" and "muster" in frame.f_globals["__name__"] and next(countdown) == 0:
+                raise muster.DidNotHappenError(muster.Status.FULL, "a call that the handler made")
+
+        countdown = itertools.count(calls, -1)
+        await add(worker, "connected")
+        try:
+            sys.setprofile(interrupt)
+            await add(worker, name)
+        except muster.MusterError as error:
+            told[name] = type(error)
+        finally:
+            sys.setprofile(None)
+        return next(countdown) < 0
+
+    async def main():
+        with contextlib.closing(kind(namespace=run)) as worker:
+            for calls in itertools.count():
+                if not await add_with_signal_after(worker, calls, f"c{calls}"):
+                    return
+
+    told = {}
+    asyncio.run(main())
+    assert {error for name, error in told.items() if client.counter(name).get()} == {muster.OutcomeUnknownError}

@@ -77,15 +77,15 @@ def live(cluster):
 
 
 @pytest.fixture(params=["blocking", "asyncio"])
-def add(request):
+def add(request, run):
     """Makes one call with a new client."""
 
-    def blocking(addresses, deadline=DEADLINE):
-        with muster.Client(addresses, nodes="only-given", deadline=deadline) as client:
+    def blocking(addresses, deadline=DEADLINE, namespace=run):
+        with muster.Client(addresses, nodes="only-given", deadline=deadline, namespace=namespace) as client:
             return client.counter(uuid.uuid4().hex).add()
 
-    async def evented(addresses, deadline=DEADLINE):
-        async with muster.AsyncClient(addresses, nodes="only-given", deadline=deadline) as client:
+    async def evented(addresses, deadline=DEADLINE, namespace=run):
+        async with muster.AsyncClient(addresses, nodes="only-given", deadline=deadline, namespace=namespace) as client:
             return await client.counter(uuid.uuid4().hex).add()
 
     return blocking if request.param == "blocking" else lambda *arguments: asyncio.run(evented(*arguments))
@@ -115,11 +115,12 @@ def test_a_client_that_knows_its_cluster_passes_over_anothers_nodes(dns, live, r
 @pytest.mark.parametrize("by_name", [True, False])
 def test_addresses_that_lead_to_two_clusters_are_refused(dns, live, add, by_name):
     welcome = frames.frame(frames.WELCOME, bytes([frames.VERSION, 7]) + b"another" + bytes(18))
-    places = live, dns.refusing(), dns.answering(welcome), dns.answering(welcome)
+    answers = welcome + frames.frame(frames.ADDRESSES, bytes([1, 3]) + b"a:1")
+    places = live, dns.refusing(), dns.answering(answers), dns.answering(answers)
     addresses = dns.name(*places) if by_name else [f"{host}:{port}" for host, port in places]
     for _ in range(8):
-        with pytest.raises(muster.DidNotHappenError, match="two clusters"):
-            add(addresses)
+        with pytest.raises(muster.DidNotHappenError, match="not the address of a member"):
+            add(addresses, DEADLINE, None)
 
 
 def test_a_refusal_is_reported_though_another_address_is_silent(dns, add):

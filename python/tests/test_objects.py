@@ -51,13 +51,10 @@ def use_every_method(client):
 
     queue = client.queue("queue")
     assert (queue.put("a"), queue.put("b"), queue.peek(), queue.size()) == (1, 2, "a", 2)
-    assert (queue.take(), queue.poll(), queue.take(limit=0)) == ("a", "b", None)
+    assert (queue.take(), queue.poll(), queue.take(limit=0), queue.put("c")) == ("a", "b", None, 1)
 
     permits = client.semaphore("semaphore")
-    assert permits.init(2)
-    lease = permits.acquire(2, ttl=600.29)  # Its number depends on what other tests have acquired in its group.
-    assert (lease > 0, permits.try_acquire()) == (True, None)
-    assert (permits.renew(lease, 600), permits.release(lease), permits.available()) == (True, True, 2)
+    assert (permits.init(2), permits.available()) == (True, 2)
 
 
 def test_every_method(client):
@@ -69,6 +66,10 @@ def test_a_java_worker_rerun_in_python_makes_the_same_calls(cluster, run):
     with muster.Client(namespace=run, name="replayed") as client:
         use_every_method(client)
         assert client.step("once").counter("steps").add() == 1
+        client.tasks("tasks", 1).run(lambda task: task.counter("steps").add())
+        with client.queue("queue").receive() as item:
+            assert item == "c"
+        assert client.counter("steps").add() == 3
     with muster.Client(namespace=run, name="checkpointed") as client:
         assert client.resume() == b"\7"
         assert client.counter("resumed").add() == 2

@@ -76,26 +76,3 @@ def test_what_a_copy_could_not_do_is_refused(run):
         chain.counter("c").add()
         with pytest.raises(TypeError, match="chain"):
             pickle.dumps(chain.counter("c"))
-
-
-@pytest.mark.parametrize("how", ["pickled", "forked"])
-def test_the_copies_of_one_rerun_keep_each_other_out_of_a_lock(run, client, how):
-    def copy_of(worker):
-        if how == "pickled":
-            return pickle.loads(pickle.dumps(worker))
-        copy = muster.Client(namespace=run, name="ada")
-        copy._session._driver = worker._session.driver().for_child()
-        return copy
-
-    client.semaphore("lock").init(1)
-    leases = {}
-    with muster.Client(namespace=run, name="ada") as first:
-        for key in "ab":
-            leases[key] = first.step(key).semaphore("lock").acquire()
-            first.step(f"{key} done").semaphore("lock").release(leases[key])
-    with muster.Client(namespace=run, name="ada") as rerun, copy_of(rerun) as a, copy_of(rerun) as b:
-        assert b.step("b").semaphore("lock").acquire() == leases["b"]
-        with pytest.raises(muster.OutcomeUnknownError):
-            a.step("a").semaphore("lock").try_acquire(limit=0.01)
-        b.step("b done").semaphore("lock").release(leases["b"])
-        assert a.step("a").semaphore("lock").acquire() == leases["a"]

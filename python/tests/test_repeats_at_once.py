@@ -1,4 +1,4 @@
-"""A call that is given up and made again with no pause is one call."""
+"""A call that is given up and made again with no pause loses nothing, and counts once."""
 
 import asyncio
 import threading
@@ -16,7 +16,7 @@ async def cancel_and_repeat(call, meanwhile):
     return await call()
 
 
-def test_a_cancelled_take_is_resumed_in_the_same_step_of_the_loop(run, client):
+def test_a_take_that_is_cancelled_and_repeated_in_one_step_of_the_loop_gets_the_first_item(run, client):
     def put_two():
         client.queue("q").put("first")
         client.queue("q").put("second")
@@ -29,7 +29,7 @@ def test_a_cancelled_take_is_resumed_in_the_same_step_of_the_loop(run, client):
     assert asyncio.run(main()) == "first"
 
 
-def test_so_is_a_named_workers_change(run, client):
+def test_a_named_workers_change_is_resumed_in_the_same_step_of_the_loop(run, client):
     async def main():
         async with muster.AsyncClient(namespace=run, name="worker") as worker:
             await worker.resume()

@@ -3,6 +3,7 @@ import contextlib
 import gc
 import itertools
 import sys
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -17,18 +18,22 @@ def worker(run):
     return muster.Client(namespace=run, name="worker")
 
 
+def diverges():
+    return fails_with(muster.DidNotHappenError, Status.DIVERGED)
+
+
 @pytest.mark.parametrize("first_reads", [0, 1, 3])
 @pytest.mark.parametrize("rerun_reads", [0, 1, 3])
-def test_a_rerun_may_skip_or_add_reads_of_what_it_changes(run, client, first_reads, rerun_reads):
+def test_a_rerun_may_skip_or_add_unrecorded_reads_of_what_it_changes(run, client, first_reads, rerun_reads):
     def work(extra_reads, rounds):
         totals = []
         with worker(run) as me:
             for _ in range(rounds):
                 for _ in range(extra_reads):
-                    me.value("settings").wait()
+                    me.unrecorded().value("settings").wait()
                 me.counter("claims").add()
                 for _ in range(extra_reads):
-                    me.counter("total").get()
+                    me.unrecorded().counter("total").get()
                 me.counter("total").set(me.counter("total").get() + 10)
                 totals.append(me.counter("total").get())
         return totals
@@ -39,33 +44,34 @@ def test_a_rerun_may_skip_or_add_reads_of_what_it_changes(run, client, first_rea
     assert client.counter("claims").get() == 3
 
 
-def test_a_rerun_waits_for_the_permit_that_it_is_told_it_holds(run, client):
-    lock = client.semaphore("lock")
-    lock.init(1)
+def test_a_rerun_that_adds_a_read_is_refused_and_told_what_to_write(run, client):
     with worker(run) as first:
-        lease = first.semaphore("lock").acquire(ttl=30)
-        assert first.semaphore("lock").release(lease)
-    others = lock.acquire()
+        assert first.value("data").get() is None
+    client.value("data").set(7)
+    client.value("ready").set(True)
     with worker(run) as rerun:
-        with fails_with(OutcomeUnknownError, Status.NO_ANSWER):
-            rerun.with_deadline(0.2).semaphore("lock").acquire(ttl=30)
-        lock.release(others)
-        assert rerun.semaphore("lock").acquire(ttl=30) == lease
-        assert lock.available() == 0
-        assert rerun.semaphore("lock").release(lease)
-    assert lock.available() == 1
+        with pytest.raises(muster.DidNotHappenError, match=r"DIVERGED: call 1 .* value ready get, .*unrecorded\(\)"):
+            rerun.value("ready").get()
+        assert (rerun.unrecorded().value("data").get(), rerun.value("data").get()) == (7, None)
 
 
-def test_a_resumed_acquire_does_not_return_a_lapsed_lease(run, client):
-    with muster.Client(namespace=run) as other:
-        with fails_with(OutcomeUnknownError, Status.NO_ANSWER):
-            client.with_deadline(0.1).semaphore("lock").acquire(ttl=0.3)
-        other.semaphore("lock").init(1)
-        others = other.semaphore("lock").acquire()
-        with fails_with(OutcomeUnknownError, Status.NO_ANSWER):
-            client.with_deadline(0.2).semaphore("lock").acquire(ttl=0.3)
-        other.semaphore("lock").release(others)
-    assert client.semaphore("lock").acquire(ttl=0.3) > others
+def test_a_rerun_that_skips_the_first_of_two_equal_reads_gets_the_firsts_result(run, client):
+    """This is not promised against: such a rerun sends just what a faithful one does."""
+    with worker(run) as first:
+        assert [first.counter("c").get(), client.counter("c").add(), first.counter("c").get()] == [0, 1, 1]
+    with worker(run) as rerun:
+        assert rerun.counter("c").get() == 0
+
+
+def test_a_twin_that_falls_behind_a_checkpoint_resumes_from_it(run):
+    with worker(run) as fast, worker(run) as slow:
+        assert fast.counter("c").add() == 1
+        fast.checkpoint(b"1")
+        assert fast.counter("c").add() == 2
+        for behind in (slow.counter("c").add, lambda: slow.checkpoint(b"0")):
+            with fails_with(OutcomeUnknownError, Status.SUPERSEDED):
+                behind()
+        assert [slow.resume(), slow.counter("c").add(), slow.counter("c").add()] == [b"1", 2, 3]
 
 
 def test_a_resend_into_a_dropped_namespace_has_an_unknown_outcome(run, client, proxy):
@@ -97,44 +103,14 @@ def test_a_call_whose_result_a_signal_hid_can_be_repeated(run):
         assert [me.counter("c").add(), me.counter("c").add()] == [1, 2]
 
 
-def test_a_call_that_is_repeated_after_a_signal_closed_its_client_is_not_denied(run, client):
+def test_so_can_one_whose_reply_a_signal_cut_short(run, client):
     with worker(run) as me:
         add_until_interrupted_in("replied", me)
-        with pytest.raises(OutcomeUnknownError):
-            me.counter("c").add()
+        assert me.counter("c").add() == 1
     assert client.counter("c").get() == 1
 
 
-def test_a_lease_of_a_deleted_semaphore_is_not_taken_for_one_of_its_successor(run, client):
-    lock = client.semaphore("lock")
-    lock.init(1)
-    with worker(run) as first:
-        lease = first.semaphore("lock").acquire()
-    lock.delete()
-    lock.init(1)
-    others = lock.acquire()
-    assert not lock.release(lease)
-    with worker(run) as rerun:
-        with fails_with(OutcomeUnknownError, Status.NO_ANSWER):
-            rerun.with_deadline(0.2).semaphore("lock").acquire()
-        assert lock.release(others)
-        assert rerun.semaphore("lock").acquire() == lease
-    assert lock.available() == 0
-
-
-def test_a_release_by_a_deleted_barrier_is_not_taken_for_one_by_its_successor(run, client):
-    with fails_with(OutcomeUnknownError, Status.NO_ANSWER):
-        client.with_deadline(0.1).barrier("step", 2).wait()
-    with muster.Client(namespace=run) as other:
-        other.barrier("step", 2).wait()
-        client.counter("c").add()  # By now the client has the release.
-        other.barrier("step", 2).delete()
-        assert other.barrier("step", 1).wait() == 0
-    with fails_with(OutcomeUnknownError, Status.DELETED):
-        client.barrier("step", 2).wait()
-
-
-def test_a_wait_with_no_limit_goes_on_where_an_earlier_runs_limit_passed(run, client):
+def test_a_wait_that_reached_its_limit_does_so_in_every_run(run, client):
     def work(limit):
         with worker(run) as me:
             opened = me.latch("gate").wait(limit=limit)
@@ -145,9 +121,9 @@ def test_a_wait_with_no_limit_goes_on_where_an_earlier_runs_limit_passed(run, cl
     assert work(0.01) == (False, 0)
     client.counter("total").add(5)
     client.latch("gate").count_down()
-    assert work(None) == (True, 5)
-    client.counter("total").add(5)
-    assert [work(0.01), work(None)] == [(False, 0), (True, 5)]
+    assert work(60) == (False, 0)
+    with fails_with(muster.DidNotHappenError, Status.WAIT_LIMIT):
+        work(None)
     assert client.counter("finished").get() == 1
 
 
@@ -162,7 +138,9 @@ def test_a_run_that_finishes_a_set_of_tasks_does_not_get_the_reads_of_one_that_l
             me.counter("finished").add()
             return me.counter("total").get()
 
-    assert [work(True), work(False)] == [1, 3]
+    assert work(True) == 1
+    with diverges():
+        work(False)
 
 
 def test_a_chain_can_be_repeated_wherever_a_signal_lands(run, client, request):
@@ -193,26 +171,9 @@ def test_a_chain_can_be_repeated_wherever_a_signal_lands(run, client, request):
                 add_twice(me, f"c{place}", place)
                 break
             except KeyboardInterrupt:
-                with contextlib.suppress(OutcomeUnknownError):  # The signal may have closed the client.
-                    assert add_twice(me, f"c{place}", -1) == 2
+                assert add_twice(me, f"c{place}", -1) == 2
         assert client.counter(f"c{place}").get() == 2
     assert place > 3
-
-
-@pytest.mark.parametrize("adds_first", [True, False])
-def test_a_twin_that_has_been_superseded_can_release_its_lease(run, client, adds_first):
-    client.semaphore("lock").init(1)
-    with worker(run) as fast, worker(run) as slow:
-        fast.semaphore("lock").release(fast.semaphore("lock").acquire())
-        lease = slow.semaphore("lock").acquire()
-        fast.checkpoint(b"1")
-        fast.counter("c").add()
-        assert fast.semaphore("lock").available() == 0
-        if adds_first:
-            with fails_with(OutcomeUnknownError, Status.SUPERSEDED):
-                slow.counter("c").add()
-        assert slow.semaphore("lock").release(lease)
-    assert client.semaphore("lock").available() == 1
 
 
 def test_a_rerun_that_skips_a_read_is_not_answered_from_before_its_own_step(run):
@@ -223,7 +184,9 @@ def test_a_rerun_that_skips_a_read_is_not_answered_from_before_its_own_step(run)
             me.step("add").counter("c").add(5)
             return me.counter("c").get()
 
-    assert [work(True), work(False)] == [5, 5]
+    assert work(True) == 5
+    with diverges():
+        work(False)
 
 
 @pytest.mark.parametrize("waits", [False, True])
@@ -240,25 +203,6 @@ def test_a_step_that_every_run_makes_at_its_start_moves_no_read(run, client, wai
 
     client.value("config").set(1)
     assert work() == work()
-
-
-def test_a_rerun_is_not_told_that_an_acquire_which_succeeded_came_to_nothing(run, client):
-    client.semaphore("lock").init(1)
-    with worker(run) as first:
-        first.semaphore("lock").release(first.semaphore("lock").try_acquire())
-    client.semaphore("lock").acquire()
-    with worker(run) as rerun, fails_with(OutcomeUnknownError, Status.WAIT_LIMIT):
-        rerun.semaphore("lock").try_acquire()
-
-
-def test_a_rerun_does_not_take_back_a_permit_that_another_client_released(run, client):
-    client.semaphore("slots").init(1)
-    with worker(run) as first:
-        lease = first.semaphore("slots").acquire()
-    client.semaphore("slots").release(lease)
-    with worker(run) as rerun:
-        assert rerun.semaphore("slots").acquire() == lease
-    assert client.semaphore("slots").available() == 1
 
 
 def test_a_chain_that_found_no_room_halfway_goes_on_from_there_after_a_checkpoint(client):
@@ -292,114 +236,56 @@ def test_a_chain_that_found_no_room_halfway_goes_on_from_there_after_a_checkpoin
         assert [driver.counter("{one}count").get(), driver.queue("{one}items").size()] == [1, 1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=muster.OutcomeUnknownError, reason="a semaphore does not hear of a rerun that waits at another"
-)
-def test_reruns_get_past_each_others_later_leases_in_two_semaphores(run, client):
-    def work(locks):
-        with muster.Client(namespace=run, name=locks) as worker:
-            first, second = map(worker.semaphore, locks)
-            first.release(first.try_acquire(limit=1))
-            worker.barrier("swap", 2).wait()
-            return second.acquire()
-
-    for lock in "ab":
-        client.semaphore(lock).init(1)
-    with ThreadPoolExecutor(2) as pool:
-        leases = list(pool.map(work, ["ab", "ba"]))
-        assert list(pool.map(work, ["ab", "ba"])) == leases
-
-
-def test_an_arrival_keeps_its_place_whether_or_not_another_call_is_under_way(run, client):
-    async def work(config_is_set):
-        async with muster.AsyncClient(namespace=run, name="worker") as me:
-            config = asyncio.ensure_future(me.value("config").wait())
-            await (config if config_is_set else asyncio.sleep(0))
-            await asyncio.gather(me.barrier("ready", 1).wait(), me.counter("started").add())
-            seen = await me.counter("done").get()
-            await me.counter("done").add()
-            client.value("config").set(1)
-            await config
-            return seen
-
-    assert [asyncio.run(work(False)), asyncio.run(work(True))] == [0, 0]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rerun begins like one that repeats both reads")
-def test_a_rerun_that_skips_a_read_during_its_step_reads_from_after_that_step(run, client):
-    async def work(looks_meanwhile):
-        async with muster.AsyncClient(namespace=run, name="worker") as me:
-            config = asyncio.ensure_future(me.step("config").value("config").wait())
-            await asyncio.sleep(0)
-            if looks_meanwhile:
-                await me.value("config").get()
-            client.value("config").set(1)
-            await config
-            return await me.value("config").get()
-
-    assert [asyncio.run(work(True)), asyncio.run(work(False))] == [1, 1]
-
-
-def test_a_rerun_keeps_its_reads_although_a_step_missed_its_deadline_in_the_first_run_only(run, client):
-    def work(deadline):
-        with worker(run) as me:
-            me.counter("begun").add()
-            with contextlib.suppress(OutcomeUnknownError):
-                me.with_deadline(deadline).step("hint").value("hint").wait()
-            me.counter("loaded").add()
-            me.counter("refined" if me.counter("built").get() else "built").add()
-
-    work(0.5)
-    client.value("hint").set(1)
-    work(30)
-    assert [client.counter(name).get() for name in ("built", "refined")] == [1, 0]
-
-
-def test_a_rerun_keeps_its_reads_although_a_step_from_before_its_checkpoint_was_given_up(run, client):
+def test_calls_queue_in_the_order_of_their_asking_but_not_behind_a_wait(run, client):
     async def work():
         async with muster.AsyncClient(namespace=run, name="worker") as me:
-            if await me.resume() is None:
-                hint = asyncio.ensure_future(me.step("hint").value("hint").wait())
+            counter = me.counter("c")
+            assert await asyncio.gather(counter.add(), counter.get(), counter.add(5), counter.get()) == [1, 1, 6, 6]
+            for view in (me, me.step("config")):
+                waited, read = await asyncio.gather(view.value("config").wait(), counter.get(), return_exceptions=True)
+                assert waited == "oak"
+                assert "counter c get cannot queue behind value config await" in str(read)
+            return await counter.add()
+
+    client.value("config").set("oak")
+    assert asyncio.run(work()) == asyncio.run(work()) == 7
+
+
+@pytest.mark.parametrize("steps_of_loop", range(1, 12, 2))
+def test_queued_calls_that_are_cancelled_together_count_once(run, client, steps_of_loop):
+    async def work():
+        async with muster.AsyncClient(namespace=run, name="worker") as me:
+            await me.counter("begun").get()
+            calls = [asyncio.ensure_future(me.counter("c").add(10**power)) for power in range(4)]
+            for _ in range(steps_of_loop):
                 await asyncio.sleep(0)
-                await me.counter("loaded").add()
-                await me.checkpoint(b"loaded")
-                hint.cancel()
-                await asyncio.wait([hint])
-            await me.counter("refined" if await me.counter("built").get() else "built").add()
+                time.sleep(0.01)
+            cancelled = [call.cancel() for call in calls]
+            return [await (me.counter("c").add(10**at) if cancelled[at] else calls[at]) for at in range(4)]
 
-    asyncio.run(work())
-    asyncio.run(work())
-    assert [client.counter(name).get() for name in ("built", "refined")] == [1, 0]
+    assert asyncio.run(work()) == [1, 11, 111, 1111]
 
 
-@pytest.mark.parametrize("early", [(False, True), (True, False)])
-@pytest.mark.parametrize("waits", [False, True])
-def test_a_rerun_keeps_its_reads_wherever_another_job_makes_its_step(run, client, early, waits):
+def test_no_numbered_call_passes_a_step_that_was_given_up(run, client):
+    with worker(run) as me:
+        with fails_with(OutcomeUnknownError, Status.NO_ANSWER):
+            me.with_deadline(0.05).step("hint").value("hint").wait()
+        with pytest.raises(RuntimeError, match="cannot follow step 'hint'"):
+            me.counter("c").get()
+        client.value("hint").set(1)
+        assert (me.step("hint").value("hint").wait(), me.counter("c").get()) == (1, 0)
+
+
+@pytest.mark.parametrize("is_early", [False, True])
+def test_a_rerun_whose_other_job_makes_its_step_on_the_other_side_of_a_read_is_refused(run, is_early):
     def work(is_early):
         with worker(run) as me, ThreadPoolExecutor(1) as pool:
-            step = me.step("other").value("ready").wait if waits else me.step("other").counter("c").add
-            jobs = [pool.submit(job) for job in [step, me.counter("c").get][:: 1 if is_early else -1]]
-            seen = [job.result() for job in jobs][is_early]
-        client.counter("c").add(10)
-        return seen
+            jobs = [me.step("other").counter("c").add, me.counter("c").get][:: 1 if is_early else -1]
+            return [pool.submit(job).result() for job in jobs]
 
-    client.value("ready").set(1)
-    assert work(early[0]) == work(early[1])
-
-
-def test_a_rerun_keeps_both_reads_that_another_task_stepped_between(run):
-    async def work(is_early):
-        async def report():
-            await me.step("report").counter("c").add()
-
-        async with muster.AsyncClient(namespace=run, name="worker") as me:
-            seen = [] if is_early else [await me.counter("c").get()]
-            await asyncio.ensure_future(report())
-            while len(seen) < 2:
-                seen.append(await me.counter("c").get())
-            return seen
-
-    assert [asyncio.run(work(False)), asyncio.run(work(True))] == [[0, 1], [0, 1]]
+    assert work(is_early) == work(is_early)
+    with diverges():
+        work(not is_early)
 
 
 def test_a_chain_is_not_answered_from_before_its_callers_step(run):
@@ -407,46 +293,16 @@ def test_a_chain_is_not_answered_from_before_its_callers_step(run):
         first.counter("c").get()
     with worker(run) as rerun:
         rerun.step("add").counter("c").add(5)
-        with rerun.chain() as chain:
-            seen = chain.counter("c").get()
-    assert seen.result() == 5
+        with diverges(), rerun.chain() as chain:
+            chain.counter("c").get()
 
 
-def test_a_step_still_counts_as_begun_after_its_run_has_resumed_again(run, client):
-    def work(resumes_again):
-        with worker(run) as me:
-            me.resume()
-            me.step("start").value("config").wait()
-            if resumes_again:
-                me.resume()
-            seen = me.counter("c").get()
-        client.counter("c").add(10)
-        return seen
-
-    client.value("config").set(1)
-    assert work(True) == work(False)
-
-
-@pytest.mark.parametrize("trouble", ["overlaps", "resumes"])
-def test_a_slow_step_counts_as_begun_whatever_its_run_does_meanwhile(run, client, trouble):
-    async def work(meanwhile):
-        async def ask():
-            asked = asyncio.ensure_future(me.step("start").value("config").wait())
-            await me.counter("other").get()  # By its end the step has been sent.
-            return asked
-
-        async with muster.AsyncClient(namespace=run, name="worker") as me:
-            await me.resume()
-            config = await ask()
-            if meanwhile == "overlaps":
-                first, config = config, await ask()
-                first.cancel()
-                await asyncio.wait([first])
-            elif meanwhile == "resumes":
-                await me.resume()
-            client.value("config").set(1)
-            await config
-            client.counter("c").add(10)
-            return await me.counter("c").get()
-
-    assert asyncio.run(work(trouble)) == asyncio.run(work(None))
+def test_a_clone_of_a_snapshot_does_not_use_the_turn_that_it_inherited(run, monkeypatch):
+    with worker(run) as original, worker(run) as clone:
+        assert original.counter("c").add() == clone.counter("c").add() == 1
+        clone._session.driver().engine.tracker.program.turn = 1
+        original.counter("one way").add()
+        monkeypatch.setattr(time, "time", lambda now=time.time: now() + 60)
+        for other in range(8):  # So that some are in other groups.
+            with diverges():
+                clone.counter(f"another way {other}").add()

@@ -40,16 +40,14 @@ def test_a_read_and_a_change_of_one_object_keep_their_order(run):
     assert [pending.result() for pending in calls] == [0, 1, 1, 1]
 
 
-def test_only_those_that_did_not_succeed_are_sent_again():
+def test_only_those_that_have_no_recorded_answer_are_sent_again():
     progress = ChainProgress([True, True, False, False])
     assert progress.restart() == [(0, True), (1, True), (2, False), (3, False)]
     assert progress.on_part(2, Result(Status.NOT_SENT, "busy")) is None
     assert progress.on_part(0, Result(Status.OVERFLOW, "no")) is None
     assert progress.on_part(1, Result(Status.OK, 20)).status is Status.NOT_SENT
-    assert progress.restart() == [(0, True), (2, False), (3, False)]
-
-    progress.on_part(1, Result(Status.OK, 30))
-    assert progress.on_part(0, Result(Status.LATER, "again")).status is Status.LATER
-    assert progress.restart() == [(0, False), (3, False)]
-    assert progress.advance(10)
-    assert (progress.current, progress.results) == (3, {0: 10, 1: 20, 2: 30})
+    assert progress.restart() == [(2, False)]  # The chain is broken, so only its stage is finished.
+    assert progress.on_reply(Result(Status.LATER, "again")).status is Status.LATER
+    assert progress.restart() == [(2, False)]
+    assert progress.on_reply(Result(Status.OK, 30)).status is Status.OVERFLOW
+    assert (progress.current, progress.calls_done()) == (0, 2)

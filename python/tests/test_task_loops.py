@@ -158,7 +158,7 @@ def test_a_named_client_refuses_a_change_that_may_or_may_not_be_in_the_loop(run)
         with muster.Client(namespace=run, name="ada") as ada:
             kept = iter(ada.tasks("t", 3))
             count_in_block(next(kept))
-            with pytest.raises(RuntimeError, match="between two tasks"):
+            with pytest.raises(RuntimeError, match="during a loop over tasks"):
                 ada.counter("once").add()
             kept.close()
             assert ada.counter("once").add() == 1

@@ -70,7 +70,7 @@ def test_a_named_workers_rerun_never_reads_what_an_earlier_task_or_level_read(ru
     def work(levels, peeks):
         with muster.Client(namespace=run, name="ada") as ada:
             if peeks:
-                ada.counter("sum").get()
+                ada.unrecorded().counter("sum").get()
             for level in range(levels):
                 client.value("weights").set(10**level)
                 for task in ada.tasks(f"level-{level}", 2):
@@ -79,10 +79,12 @@ def test_a_named_workers_rerun_never_reads_what_an_earlier_task_or_level_read(ru
             return ada.counter("sum").get(), ada.counter("runs").add()
 
     assert work(1, peeks=True) == work(1, peeks=False) == (2, 1)
-    assert work(2, peeks=False) == (22, 1)
+    with fails_with(DidNotHappenError, Status.DIVERGED):
+        work(2, peeks=False)
+    assert client.counter("sum").get() == 22
 
 
-def test_another_threads_changes_still_count_once_during_a_loop_and_its_reads_are_fresh(run, client):
+def test_during_a_loop_every_threads_reads_are_fresh_and_its_changes_need_keys(run, client):
     for level in range(2):
         client.value("weights").set(level)
         with muster.Client(namespace=run, name="ada") as ada, ThreadPoolExecutor(1) as other:
@@ -90,8 +92,8 @@ def test_another_threads_changes_still_count_once_during_a_loop_and_its_reads_ar
             for task in ada.tasks(f"level-{level}", 1):
                 with task:
                     assert other.submit(ada.value("weights").get).result() == level
-                    assert other.submit(ada.counter("once").add).result() == 1
-                    assert ada.counter("each attempt").add() == level + 1
+                    assert other.submit(ada.step("once").counter("once").add).result() == 1
+                    assert "give the call a step key" in str(other.submit(ada.counter("once").add).exception())
 
 
 def test_a_commit_outlasts_the_default_deadline(run, client):

@@ -1,7 +1,10 @@
 """Runs the traces that the Java client runs too. The file explains its own form."""
 
+import contextlib
 import json
-from collections import deque
+import re
+from array import array
+from collections import deque, namedtuple
 
 import pytest
 from conftest import ROOT
@@ -10,11 +13,12 @@ from muster import ChainBrokenError, OutcomeUnknownError, Status
 from muster._chain import Chain, Links
 from muster._client import BaseClient
 from muster._wire import frames, values
-from muster._wire.primitives import MalformedError, Reader, varint
+from muster._wire.primitives import Reader, varint
 
 TRACES = [part.strip().splitlines() for part in (ROOT / "docs/protocol-traces.txt").read_text().split("\ntrace ")[1:]]
 WELCOME = json.loads((ROOT / "docs/protocol-vectors.json").read_text(encoding="utf-8"))["welcome"]
 NO_TIME = 1 << 62
+Sent = namedtuple("Sent", "channel request_id words stamp limit")
 
 
 class ScriptedNode:
@@ -44,11 +48,24 @@ class ScriptedNode:
         for channel in self.connections:
             while channel.output:
                 for frame in sections(channel.take_output()):
-                    reader = Reader(frame)
-                    kind, request_id = reader.byte(), reader.varint()
-                    body = frame[1 + len(varint(request_id)) :]
-                    calls = sections(body) if kind == frames.CHAIN else [body]
-                    self.calls += [(channel, request_id, *describe(Reader(call))) for call in calls]
+                    self._read(channel, frame)
+                self.engine.advance(self.now)
+
+    def pass_time(self, millis):
+        for _ in range(millis // 10):
+            self.now = round(self.now + 0.01, 2)
+            self.turn()
+
+    def _read(self, channel, frame):
+        if frame[0] == frames.PING:
+            channel.received(frames.frame(frames.PONG, bytes(2)), self.now)
+        elif frame[0] == frames.ADDRESSES:
+            channel.received(frames.frame(frames.ADDRESSES, bytes(1)), self.now)
+        elif frame[0] in (frames.CALL, frames.CHAIN):
+            reader = Reader(frame, 1)
+            request_id, body = reader.varint(), frame[reader.position :]
+            calls = sections(body) if frame[0] == frames.CHAIN else [body]
+            self.calls += [Sent(channel, request_id, *describe(Reader(call))) for call in calls]
 
 
 class ScriptedClient(BaseClient):
@@ -59,59 +76,45 @@ class ScriptedClient(BaseClient):
 
 def sections(data):
     while data:
-        end = 4 + int.from_bytes(data[:4], "little")
+        end = 4 + int.from_bytes(data[:4], "little") % (1 << 31)
         yield data[4:end]
         data = data[end:]
 
 
-def describe_repeat(call):
-    repeat = call.varint()
-    return f" {repeat} {int.from_bytes(call.raw(8)[:2], 'little'):04x}" if repeat else ""
-
-
 def describe(call):
-    flags, _namespace, _limit = call.byte(), call.varint(), call.varint()
-    identity, stamp = "unrecorded", None
-    if flags & frames.POSITIONAL == frames.POSITIONAL:
-        name = call.text()
-        sequence, above_floor, count = (call.varint() for _ in range(3))
-        read = describe_repeat(call)
-        if flags & frames.AFTER_STEPS == frames.AFTER_STEPS:
-            read += f" after {call.varint()} {call.varint()}{' shared' * call.byte()}{describe_repeat(call)}"
-        identity = f"{name}[{sequence - above_floor} {sequence} {count}{read}]"
-    elif flags & frames.STEP == frames.STEP:
+    flags, _namespace, limit = call.byte(), call.varint(), call.varint()
+    kind, stamp = flags & ~(frames.RETRY | frames.EXTEND | frames.NONCE), None
+    if kind == frames.NUMBERED:
+        name, number, above_floor, turn = call.text(), call.varint(), call.varint(), call.varint()
+        context = f" {int.from_bytes(call.raw(8)[:2], 'little'):04x}" if turn & 2 else ""
+        identity = f"{name}[{number - above_floor} {number} {turn >> 2}{context}]{'+' * (turn & 1)}"
+    elif kind == frames.STEP:
         identity = f"{call.text()}/{call.text()}"
-        if flags & frames.PLACE:
-            identity += f"@{int.from_bytes(call.raw(8)[:2], 'little'):04x}"
-    elif flags & frames.GENERATED:
+    elif kind == frames.GENERATED:
         identity = f"id{call.raw(16)[0]}#{call.varint()}"
-        _above_floor, stamp = call.varint(), call.varint()
-    if flags & frames.NONCE:
-        call.raw(4)
+        _above_floor, stamp, _nonce = call.varint(), call.varint(), call.raw(4)
+    else:
+        identity = "logged" if flags & frames.LOGGED else "unrecorded"
     words = [identity + ("*" if flags & frames.RETRY else ""), call.text(), call.text(), call.text()]
-    try:
-        while True:
-            words.append(spell(values.read(call, None)))
-    except MalformedError:
-        if words[3] == "reacquire":
-            words[5] = "ATTEMPT"
-        return " ".join(words), stamp
+    while call.has_more():
+        words.append(spell(values.read(call, None)))
+    return " ".join(words), stamp, f"{limit - 1 if limit else 'none'}{' extend' if flags & frames.EXTEND else ''}"
 
 
 def spell(value):
     if isinstance(value, list):
         return f"[{' '.join(map(spell, value))}]"
-    if isinstance(value, bytes) and len(value) == 32:
-        return "DIGEST"
-    return value.decode() if isinstance(value, bytes) else str(value).lower()
+    if isinstance(value, bytes):
+        return {16: "KEY", 0: "0keys", 8: "1keys"}.get(len(value)) or value.decode()
+    return "null" if value is None else str(value).lower()
 
 
 def value_of(word):
     if "," in word:
         return list(map(value_of, word.split(",")))
-    key, _, number = word.partition("=")
-    if number:
-        return {"round": int(number)} if key == "round" else [int(number), b"state"]
+    key, _, numbers = word.partition("=")
+    if numbers:
+        return array("q", map(int, numbers.split("/"))) if key == "turn" else [int(numbers), 1, b"", b"state"]
     return int(word) if word.isdigit() else {"true": True, "false": False, "null": None}.get(word, word)
 
 
@@ -120,12 +123,16 @@ def request(client, verb, words):
         return client.checkpoint(b"state") if verb == "checkpoint" else client.resume()
     if verb == "step":
         return request(client.step(words[0]), "call", words[1:])
+    if verb == "unrecorded":
+        return request(client.unrecorded(), "call", words)
     if words[0].isdigit():
         return request(client.with_wait_limit(int(words[0]) / 1000), verb, words[1:])
     if verb == "chain":
         links = Links(client._options)
-        for link in " ".join(words).split(" ; "):
-            request(Chain(links, client._options), "call", link.split())
+        for stage in " ".join(words).split(" ; "):
+            with links.side_by_side() if "&" in stage else contextlib.nullcontext():
+                for link in stage.split(" & "):
+                    request(Chain(links, client._options), "call", link.split())
         return client._session.run(links.as_request())
     return getattr(client.object(*words[:2]), verb)(words[2], *map(value_of, words[3:]))
 
@@ -137,14 +144,15 @@ def outcome_of(made):
         return "misused"
     if isinstance(made.error, ChainBrokenError):
         return f"broken {made.error.calls_done} {made.error.status.name}"
-    return f"{'unknown' if isinstance(made.error, OutcomeUnknownError) else 'refused'} {made.error.status.name}"
+    if isinstance(made.error, OutcomeUnknownError):
+        return " ".join(["unknown", made.error.status.name, *map(spell, made.error.items)])
+    return f"refused {made.error.status.name}"
 
 
-def reply(channel, request_id, status, word, now=0):
-    body = word.encode() if status else values.encode([value_of(part) for part in word.split("@")])
-    body += bytes([frames.OLD_MARK] if status and word == "old" else [])
-    time = NO_TIME if word == "timeless" else 0
-    channel.received(frames.frame(frames.REPLY, varint(request_id) + varint(time) + bytes([status]) + body), now)
+def answer(call, now, status, word="why", place=None):
+    result = bytes([Status[status]]) + (word.encode() if Status[status] else values.encode([value_of(word)]))
+    kind, field = (frames.REPLY, NO_TIME if word == "timeless" else 0) if place is None else (frames.PART, place)
+    call.channel.received(frames.frame(kind, varint(call.request_id) + varint(field) + result), now)
 
 
 @pytest.mark.parametrize("trace", TRACES, ids=lambda trace: trace[0])
@@ -152,6 +160,7 @@ def test_the_client_follows(trace, monkeypatch):
     monkeypatch.setattr("muster._session.Session.driver", lambda session: session._driver)
     named = {}
     for line in trace[1:]:
+        print(line)
         first, second, *rest = [*line.replace(":", "").split(), None][: max(2, len(line.split()))]
         if first == "client":
             client = ScriptedClient("a:1", name=second, nodes="only-given")
@@ -161,51 +170,30 @@ def test_the_client_follows(trace, monkeypatch):
         elif first == "break":
             node.engine.home.failed(node.connections[-1], "connection reset", node.now)
         elif first == "pass":
-            node.now += int(second) / 1000
+            node.pass_time(int(second))
         elif first == "close":
             node.engine.begin_closing(node.now)
         elif first == "closed":
             assert node.engine.refusal is not None
             assert ("owing" if node.engine.left_over else "clean") == second
         elif first == "stamp":
-            assert ("none" if named[second][3] == NO_TIME else "known") == rest[0], line
+            assert ("none" if named[second].stamp == NO_TIME else "known") == rest[0]
+        elif first == "limit":
+            assert named[second].limit == " ".join(rest)
         elif first == "quiet":
             assert not node.calls
+        elif first == "begun":
+            assert re.fullmatch(r"logged \$turns \w+ begin", node.calls[0].words)
+            answer(node.calls.popleft(), node.now, "OK", second)
         elif first == "sent":
             named[second] = node.calls.popleft()
-            assert named[second][2] == " ".join(rest)
+            assert named[second].words == " ".join(rest)
         elif first == "reply":
-            reply(*named[second][:2], Status[rest[0]], rest[-1], node.now)
+            answer(named[second], node.now, *rest)
+        elif first == "part":
+            answer(named[second], node.now, *rest[1:], place=int(rest[0]))
         elif second == "is":
-            assert outcome_of(named[first]) == " ".join(rest), line
+            assert outcome_of(named[first]) == " ".join(rest)
         else:
             named[first] = request(client, second, rest)
         node.turn()
-
-
-@pytest.mark.parametrize("type_name", ["queue", "purse"])
-def test_a_wait_that_can_lapse_is_ended_by_its_client_after_its_limit(type_name, monkeypatch):
-    """No time passes in a trace while a call is unanswered."""
-    monkeypatch.setattr("muster._session.Session.driver", lambda session: session._driver)
-    client = ScriptedClient("a:1", nodes="only-given")
-    node = client._session.driver()
-    request = client.with_wait_limit(0.05).object(type_name, "jobs").wait("take")
-    node.turn()
-    node.engine.calls.review(0.3)
-    node.turn()
-    assert [call[2] for call in node.calls] == [f"id1#1 {type_name} jobs take", f"id1#1* {type_name} jobs take"]
-    assert request.call.is_ending
-
-
-def test_a_named_clients_repeated_generic_call_has_its_own_limit(monkeypatch):
-    monkeypatch.setattr("muster._session.Session.driver", lambda session: session._driver)
-    client = ScriptedClient("a:1", name="ada", nodes="only-given")
-    node = client._session.driver()
-    first = client.with_wait_limit(0.01).object("purse", "p").call("draw", 10)
-    node.turn()
-    node.engine.tracker.give_up(first)
-    repeat = client.with_wait_limit(0.05).object("purse", "p").call("draw", 10)
-    node.turn()
-    assert repeat.call.extends_limit
-    node.engine.calls.review(0.3)
-    assert repeat.call.is_ending

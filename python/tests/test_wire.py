@@ -1,6 +1,7 @@
 import json
 from array import array
 from collections import Counter
+from operator import itemgetter
 
 import numpy
 import pytest
@@ -9,7 +10,6 @@ from conftest import ROOT, fails_with
 from muster import DidNotHappenError, Sparse, Status
 from muster._engine.addresses import Addresses
 from muster._engine.calls import Call, GeneratedId
-from muster._engine.request import Options, Request
 from muster._engine.settings import Settings
 from muster._wire import frames, primitives, values
 from muster._wire.primitives import MalformedError, Reader
@@ -61,24 +61,23 @@ def operation(case):
 
 
 def call_frame(case):
-    step = primitives.name("a step", case["step"]) if "step" in case else None
-    client = primitives.text(case.get("client", ""))
-    identity = {"unrecorded": "none", "generated": "generated", "positional": "program order"}
-    request = Request("change", Options(None, None, step, case.get("sequence")))
-    request.operation = operation(case)
-    call = Call(identity.get(case["kind"], "explicit"), request)
+    client, kind = primitives.text(case.get("client", "")), case["kind"]
+    if kind == "step":
+        call = Call(operation(case), frames.STEP, client + primitives.text(case["step"]))
+    elif kind == "named":
+        call = Call(operation(case), frames.CHOSEN, frames.sequenced(client, case["sequence"], 0))
+    else:
+        call = Call(operation(case), getattr(frames, kind.upper()))
     call.request_id, call.retry = case["request_id"], case["retry"]
     if case["wait_limit"] >= 0:
         call.wait_limit_at = case["wait_limit"] / 1000
     if "id" in case:
         call.id, call.stamp = GeneratedId(bytes.fromhex(case["id"])), case["stamp"]
-        call.id.floor, call.nonce = case["floor"], bytes.fromhex(case["nonce"])
-    if "position" in case:
-        call.positions = (frames.position(*case["position"][:5], frames.PriorSteps(*case["position"][5:])),)
-    return b"".join(call.frame(case["namespace"], client, 0))
+        call.sequence, call.id.floor, call.nonce = case["sequence"], case["floor"], bytes.fromhex(case["nonce"])
+    return b"".join(call.frame(case["namespace"], 0))
 
 
-@pytest.mark.parametrize("case", VECTORS["calls"], ids=lambda case: case["kind"])
+@pytest.mark.parametrize("case", [case for case in VECTORS["calls"] if "position" not in case], ids=itemgetter("kind"))
 def test_call_vectors(case):
     assert call_frame(case).hex() == case["hex"]
 
@@ -86,8 +85,8 @@ def test_call_vectors(case):
 def test_chain_vector():
     case, calls = VECTORS["chain"], []
     for place, link in enumerate(case["operations"]):
-        identity = frames.numbered(primitives.text(case["client"]), case["sequence"] + place, case["floor"])
-        header = frames.header(frames.NAMED | frames.RETRY, case["namespace"], case["wait_limit"], identity)
+        identity = frames.sequenced(primitives.text(case["client"]), case["sequence"] + place, case["floor"])
+        header = frames.header(frames.CHOSEN | frames.RETRY, case["namespace"], case["wait_limit"], identity)
         calls.append((header, operation(link), False))
     assert b"".join(frames.chain(case["request_id"], calls)).hex() == case["hex"]
 

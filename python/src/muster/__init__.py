@@ -10,6 +10,7 @@ from ._chain import Chain
 from ._client import AsyncClient, Client
 from ._errors import ChainBrokenError, DidNotHappenError, MusterError, OutcomeUnknownError, Status
 from ._handle import Asyncio, Blocking, Chained, Pending
+from ._leased import Delivery
 from ._namespaces import Namespace, NamespaceLimits, Namespaces
 from ._objects import Allreduce, Barrier, Counter, Latch, Map, Object, Page, Queue, Semaphore, Value
 from ._task import Task
@@ -27,6 +28,7 @@ __all__ = [
     "Chained",
     "Client",
     "Counter",
+    "Delivery",
     "DidNotHappenError",
     "Latch",
     "Map",

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 
-from ._engine.positions import READS
+from ._engine.effect import READS
 from ._engine.request import WAITS, Options, Request
 from ._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status
 from ._handle import Chained, Pending, Runner
@@ -46,7 +46,7 @@ class Links:
     def run(self, request: Request[T]) -> Pending[T]:
         if self._ended:
             raise RuntimeError("the chain has ended: its handles are of no further use")
-        if request.system or request.kind == "unrecorded":
+        if request.system or request.kind == "unrecorded" or not request.options.records_reads:
             raise RuntimeError("only recorded calls to objects can be in a chain")
         if request.options != self._options:
             raise RuntimeError("a chain's calls share the deadline and wait limit that are set on the chain")
@@ -75,7 +75,7 @@ class Links:
         return self._whole
 
     def _keep_reads_apart_from_changes(self) -> None:
-        """A read that its own client's later change overtook would be answered as a rerun's, from the past."""
+        """An object's reads stay in order with its changes."""
         is_changed: dict[str, bool] = {}
         for place, link in enumerate(self._links):
             changes = link.effect not in READS
@@ -97,14 +97,15 @@ class Links:
         if whole is None:
             raise self._failure or DidNotHappenError(Status.NOT_SENT, "the chain was not sent")
         link, progress = self._links[place], whole.progress
-        if progress is not None and place in progress.results:
-            link.finish(progress.results[place], None)
-        elif whole.done and whole.error is None:
-            link.finish(whole.value, None)
+        answer = None if progress is None else progress.answers.get(place)
+        if answer is not None and not answer.status:
+            link.finish(answer.value, None)
         elif isinstance(whole.error, MusterError):
             raise whole.error
+        elif whole.error is not None:
+            raise DidNotHappenError(Status.NOT_SENT, f"the chain was not sent: {whole.error}")
         else:
-            raise OutcomeUnknownError(Status.NO_ANSWER, f"the chain has no outcome: {whole.error or 'it was given up'}")
+            raise OutcomeUnknownError(Status.NO_ANSWER, "the chain has no outcome: it was given up")
         return link.outcome()
 
 

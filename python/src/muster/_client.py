@@ -8,7 +8,6 @@ from contextlib import AbstractAsyncContextManager, AbstractContextManager
 
 from . import _run_token
 from ._chain import AsyncChainBlock, BlockingChainBlock, Chain
-from ._engine.carried import parts_of
 from ._engine.engine import Engine
 from ._engine.request import Options, Request
 from ._engine.settings import Nodes, Settings, cluster_and_addresses, numpy_finder
@@ -149,9 +148,11 @@ class BaseClient(Objects[Form]):
     def checkpoint(self, state: bytes) -> Request[None]:
         """Saves a named client's small state with its place in the program, which frees its earlier results.
 
-        All earlier calls must have finished, and a rerun that gets here must save the same bytes.
+        It may come anywhere, and runs need not save the same ones.
         """
-        return Request("checkpoint", self._options._replace(step=None, sequence=0), memoryview(state).tobytes())
+        request: Request[None] = Request("checkpoint", self._options)
+        request.arguments = (memoryview(state).tobytes(),)
+        return request
 
     @remote
     def resume(self) -> Request[bytes | None]:
@@ -159,18 +160,22 @@ class BaseClient(Objects[Form]):
 
         The program must carry on from just after the `checkpoint` call that saved it, or after None from its beginning.
         """
-        request: Request[bytes | None] = Request("resume", self._options)
-        return request.then(lambda saved: saved and parts_of(saved[1])[0])
+        return Request("resume", self._options)
+
+    def unrecorded(self) -> Self:
+        """A view of this named client whose reads see the present in every run, so a rerun may skip or add them."""
+        return self._view(self._options._replace(records_reads=False))
 
     def step(self, key: str) -> Self:
         """A view of this named client for one call, which is known by `key` and not by its place in the program."""
-        return self._view(self._options._replace(step=primitives.name("a step key", key), sequence=0))
+        primitives.name("a step key", key)
+        return self._view(self._options._replace(step=key, sequence=0, records_reads=True))
 
     def with_sequence(self, sequence: int) -> Self:
-        """A view of this named client for one call, which has this number and leaves its own numbering alone."""
+        """A view of this named client for one call, which has this number. Its name can have no calls in order."""
         if not isinstance(sequence, int) or not 0 < sequence < 1 << 63:
             raise ValueError(f"a sequence number is an int from 1 that fits in 63 bits, not {sequence!r}")
-        return self._view(self._options._replace(step=None, sequence=sequence))
+        return self._view(self._options._replace(step=None, sequence=sequence, records_reads=True))
 
     def with_deadline(self, seconds: float) -> Self:
         """A view of this client whose calls, waits too, stop waiting for an answer after this long."""
@@ -183,8 +188,8 @@ class BaseClient(Objects[Form]):
     def close(self) -> None:
         """Closes the client and all its views. Calls without an answer fail; arrivals that were made still count.
 
-        Takes and acquires are withdrawn, and what came for callers that had given up is given back. If that fails,
-        this raises OutcomeUnknownError. Inside an event loop, use `AsyncClient.aclose`, which can wait.
+        Leases without a time to live are released, and items that were taken for callers who had given up are put back.
+        If that fails, this raises OutcomeUnknownError. Inside an event loop, use `AsyncClient.aclose`, which can wait.
         """
         self._session.driver().close()
 
@@ -238,7 +243,7 @@ class AsyncClient(BaseClient[Asyncio]):
             _raise_unless_it_hides(error, failure)
 
     async def aclose(self) -> None:
-        """As `close`, and waits until the cluster has withdrawn the client's takes and acquires."""
+        """As `close`, and waits until the cluster has the client's leases and items back."""
         await cast("AsyncioDriver", self._session.driver()).close_and_wait()
 
     def chain(self) -> AbstractAsyncContextManager[Chain, None]:

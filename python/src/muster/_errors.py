@@ -24,6 +24,8 @@ class Status(IntEnum):
     NO_NAMESPACE = 13
     MALFORMED = 14
     WITHDRAWN = 15
+    LEASE_LOST = 16
+    DIVERGED = 17
     EXPIRED = 32
     SUPERSEDED = 33
     NO_ROOM = 34
@@ -31,6 +33,7 @@ class Status(IntEnum):
     DROPPED = 36
     CONFIRM = 37
     ELSEWHERE = 38
+    NOT_YOURS = 39
     NOT_SENT = 64
     LATER = 65
     WRONG_GROUP = 66
@@ -42,6 +45,8 @@ class Status(IntEnum):
     FENCED = 72
 
 
+#: A named client's rerun gets the statuses up to this one again.
+LAST_RECORDED = 10
 FIRST_UNKNOWN = 32
 FIRST_SEND_AGAIN = 64
 
@@ -81,8 +86,8 @@ class ChainBrokenError(MusterError):
 class OutcomeUnknownError(MusterError):
     """The call may have taken effect, or may still.
 
-    A named client finds out by making the same call again, and so does any client whose call was a wait.
+    A named client finds out by making the same call again.
     """
 
-    #: From `close`: the queue items in its hands that it may have failed to put back.
+    #: From `take`, `poll` or `close`: the items that may be gone from their queues, though no caller got them.
     items: tuple[object, ...] = ()

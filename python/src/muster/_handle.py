@@ -78,7 +78,8 @@ class Target(Handle[Form]):
         options = self._options if limit is None else with_wait_limit(self._options, limit)
         request: Request[Any] = Request(kind, options, frames.operation(self._target, method, arguments), self._system)
         request.object_name = self.name
-        request.effect = effect_of(self.type, method, arguments, kind == "read")
+        request.effect = effect_of(self.type, method, arguments, kind)
+        request.arguments = arguments
         return request
 
 

@@ -4,10 +4,12 @@ from __future__ import annotations
 
 from collections.abc import Mapping
 
-from ._engine.effect import is_deployed_type, is_wait
+from ._engine.effect import is_wait
 from ._engine.request import Kind, Request
 from ._errors import DidNotHappenError
 from ._handle import Form, Handle, Target, checked_deadline, given, millis, remote
+from ._leased import Delivery, leased
+from ._net.interrupts import is_from_handler
 from ._typing import Any, Literal, NamedTuple
 
 Merge = Literal["sum", "min", "max"]
@@ -33,13 +35,8 @@ class Object(SharedObject[Form]):
     @remote
     def call(self, method: str, *arguments: object) -> Request[Any]:
         """Calls any method, exactly once and within the client's deadline."""
-        is_guess = is_deployed_type(self.type) and method != "delete"
-        waits = method in ("await", "take", "acquire") if is_guess else is_wait(self.type, method)
-        kind: Kind = "bounded wait" if waits else "change"
-        request = self._request("unrecorded" if self.type == "$node" else kind, method, *arguments)
-        if is_guess:
-            request.guessed_for = self.type, method
-        return request
+        kind: Kind = "bounded wait" if is_wait(self.type, method) else "change"
+        return self._request("unrecorded" if self.type == "$node" else kind, method, *arguments)
 
     @remote
     def read(self, method: str, *arguments: object) -> Request[Any]:
@@ -48,7 +45,7 @@ class Object(SharedObject[Form]):
 
     @remote
     def wait(self, method: str, *arguments: object, limit: float | None = None) -> Request[Any]:
-        """Calls a method that may wait. It has no deadline by default, and can be resumed like any wait."""
+        """Calls a method that may wait. It has no deadline by default."""
         return self._request("wait", method, *arguments, limit=limit)
 
 
@@ -244,6 +241,8 @@ class Allreduce(SharedObject[Form]):
         try:
             return self._request(kind, method, self.parties, party, round, *rest)
         except DidNotHappenError as error:
+            if is_from_handler(error):
+                raise
             return self._request("change", "fail", self.parties, party, round, error.message)
 
     @remote
@@ -311,7 +310,24 @@ class Value(SharedObject[Form]):
         return self._request("wait", "await", limit=limit).or_at_wait_limit(None)
 
 
-class Queue(SharedObject[Form]):
+class Leaser(SharedObject[Form]):
+    """An object that hands things out under leases. Their numbers always rise, and any client may use one.
+
+    The client renews a lease by itself, unless it is given a `ttl`. Once it has expired, calls on it raise LEASE_LOST.
+    """
+
+    @remote
+    def release(self, lease: int) -> Request[bool]:
+        """Gives back what the lease holds."""
+        return self._request("change", "release", lease)
+
+    @remote
+    def renew(self, lease: int, ttl: float | None = None) -> Request[bool]:
+        """Makes sure that the lease is held. With `ttl`, it ends after that long and is no longer renewed by itself."""
+        return self._request("change", "renew", lease, *given(millis(ttl)))
+
+
+class Queue(Leaser[Form]):
     """A first-in, first-out queue."""
 
     @remote
@@ -329,19 +345,33 @@ class Queue(SharedObject[Form]):
         """Removes the oldest item, or returns None."""
         return self._request("change", "poll")
 
+    @leased
+    def receive(self, *, limit: float | None = None, ttl: float | None = None) -> Request[Delivery]:
+        """Leases the oldest free item, for `with queue.receive() as item:`. The item is None after `limit`.
+
+        A block that ends normally confirms the item. If it raises or its worker dies, the item returns to its place.
+        """
+        request = self._request("wait", "receive", *given(millis(ttl)), limit=limit)
+        return request.then(lambda grant: Delivery(self, *grant)).or_at_wait_limit(Delivery(self, None, None))
+
+    @remote
+    def confirm(self, lease: int) -> Request[bool]:
+        """Removes the item that was received under this lease."""
+        return self._request("change", "confirm", lease)
+
     @remote
     def peek(self) -> Request[Any]:
-        """Returns the oldest item without removing it, or None."""
+        """Returns the oldest free item without removing it, or None."""
         return self._request("read", "peek")
 
     @remote
     def size(self) -> Request[int]:
-        """Returns the number of items."""
+        """Returns the number of items, with those that are leased."""
         return self._request("read", "size")
 
 
-class Semaphore(SharedObject[Form]):
-    """A fair semaphore. Permits are held under a numbered lease, which may be given a time to live."""
+class Semaphore(Leaser[Form]):
+    """A fair semaphore."""
 
     @remote
     def init(self, permits: int) -> Request[bool]:
@@ -355,7 +385,7 @@ class Semaphore(SharedObject[Form]):
 
     @remote
     def acquire(self, permits: int = 1, *, ttl: float | None = None) -> Request[int]:
-        """Waits for the permits and returns their lease, which lapses after `ttl` unless it is renewed."""
+        """Waits for the permits and returns their lease."""
         return self._request("wait", "acquire", permits, *given(millis(ttl)))
 
     @remote
@@ -363,15 +393,11 @@ class Semaphore(SharedObject[Form]):
         """Returns a lease, or None if the permits were not free within `limit`."""
         return self._request("wait", "acquire", permits, *given(millis(ttl)), limit=limit).or_at_wait_limit(None)
 
-    @remote
-    def release(self, lease: int) -> Request[bool]:
-        """Gives back a lease's permits, and says whether it was still held."""
-        return self._request("change", "release", lease)
-
-    @remote
-    def renew(self, lease: int, ttl: float) -> Request[bool]:
-        """Gives a lease a new time to live, and says whether it was still held."""
-        return self._request("change", "renew", lease, millis(ttl))
+    @leased
+    def hold(self, permits: int = 1, *, ttl: float | None = None) -> Request[Delivery]:
+        """Acquires for `with semaphore.hold() as lease:`, whose end releases, or raises LEASE_LOST."""
+        request = self._request("wait", "acquire", permits, *given(millis(ttl)))
+        return request.then(lambda lease: Delivery(self, lease, lease))
 
 
 class Objects(Handle[Form]):

@@ -1,19 +1,26 @@
-"""Keeps the leases of one client's workers."""
+"""Renews a client's leases from threads of their own, since a caller that computes gives its client no turn."""
 
 from __future__ import annotations
 
+import _thread  # Its names and time's are looked up late, since eventlet and gevent may replace them after this import.
 import os
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from time import monotonic
 
+from ._engine.leases import RENEW_EVERY, RENEWAL_TICK, LeaseName
+from ._engine.request import Options, Request
 from ._errors import MusterError, Status
 from ._typing import TYPE_CHECKING, Any, Callable, Protocol
 
 if TYPE_CHECKING:
-    from ._engine.request import Request
     from ._net.driver import Driver
+
+    Spare = Callable[[Driver], AbstractContextManager[Driver]]
+
+_LEASE_IS_GONE = (Status.LEASE_LOST, Status.NO_NAMESPACE, Status.WRONG_TYPE)
 
 
 class Holder(Protocol):
@@ -32,19 +39,73 @@ class _Round:
         return self.ended
 
 
-class Renewals:
-    """Has a thread of its own, since a body that computes gives an event loop no turn.
+class _Courier(ExitStack):
+    """Uses a blocking client's own connection, and changes to a spare one, or back, when a renewal is late."""
 
-    The thread outlives a worker by one period, so that a run's short rounds do not each start one. It uses a blocking
-    client's own connection, and changes to a spare one, or back, when a renewal is late, as behind a large call.
-    """
-
-    def __init__(
-        self, own: Callable[[], Driver], spare: Callable[[], AbstractContextManager[Driver]], blocking: bool
-    ) -> None:
+    def __init__(self, own: Driver, spare_for: Spare) -> None:
+        super().__init__()
         self._own = own
-        self._spare = spare
-        self._blocking = blocking
+        self._spare_for = spare_for
+        self._spare: Driver | None = None
+        self._is_apart = not own.blocks
+
+    def send(self, renewals: list[Request[Any]]) -> None:
+        if renewals and self._own.engine.refusal is None:
+            if self._is_apart and self._spare is None:
+                self._spare = self.enter_context(self._spare_for(self._own))
+            late = _send(renewals, self._spare if self._is_apart and self._spare else self._own)
+            self._is_apart ^= late and self._own.blocks
+
+
+class LeaseKeeper:
+    """Renews the items and permits that callers hold. It takes no lock, which a signal's exception could leave held."""
+
+    def __init__(self, own: Driver, spare_for: Spare) -> None:
+        self._own = own
+        self._spare_for = spare_for
+        self._held = own.engine.tracker.held
+        #: The thread that does the work, under None.
+        self._claim: dict[None, object] = {}
+
+    def keeping(self, grant: Any) -> Any:
+        """Passes on a grant, whose lease is held by now."""
+        if self._held and not self._claim:
+            _thread.start_new_thread(self._run, ())  # Unlike a `Thread`, it starts in one step.
+        return grant
+
+    def _run(self) -> None:
+        own_claim = object()
+        while self._is_needed() and self._claim.setdefault(None, own_claim) is own_claim:
+            with _reporting_errors(), _Courier(self._own, self._spare_for) as courier:
+                time.sleep(RENEWAL_TICK)
+                while self._is_needed():
+                    self._renew_those_due(courier)
+                    time.sleep(RENEWAL_TICK)
+            self._claim.clear()
+
+    def _is_needed(self) -> bool:
+        return bool(self._held) and self._own.pid == os.getpid()  # A green thread lives on in a forked child.
+
+    def _renew_those_due(self, courier: _Courier) -> None:
+        now = monotonic()
+        renewals: dict[LeaseName, Request[Any]] = {}
+        for name, lease in self._held.copy().items():
+            if now >= lease.renews_at:
+                lease.plan_renewal(now)
+                renewals[name] = Request("change", Options(deadline=RENEW_EVERY), lease.operation("renew"))
+                renewals[name].is_clients_own = True
+        courier.send(list(renewals.values()))
+        for name, renewal in renewals.items():
+            if isinstance(renewal.error, MusterError) and renewal.error.status in _LEASE_IS_GONE:
+                self._held.pop(name, None)
+
+
+class Renewals:
+    """Renews tasks' leases. Its thread outlives a worker by one period, so short rounds do not each start one."""
+
+    def __init__(self, own: Driver, spare_for: Spare) -> None:
+        self._own = own
+        self._spare_for = spare_for
         self._changed = threading.Condition()
         self._due: dict[Holder, float] = {}
         #: None while there is no thread.
@@ -65,17 +126,10 @@ class Renewals:
 
     def _run(self) -> None:
         pid = os.getpid()  # As a green thread, it would live on in a forked child.
-        with ExitStack() as opened:
-            spare = None
-            apart = not self._blocking
+        with _Courier(self._own, self._spare_for) as courier:
             while (holders := self._await_due()) is not None and pid == os.getpid():
                 with _reporting_errors():
-                    renewals = _renewals_of(holders)
-                    if renewals and self._own().engine.refusal is None:
-                        if apart and spare is None:
-                            spare = opened.enter_context(self._spare())
-                        late = _send(renewals, spare if apart and spare else self._own())
-                        apart ^= late and self._blocking
+                    courier.send(_renewals_of(holders))
 
     def _await_due(self) -> list[Holder] | None:
         with self._changed:

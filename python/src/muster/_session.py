@@ -7,6 +7,7 @@ from _thread import allocate_lock, get_ident
 from contextlib import AbstractContextManager, closing
 from weakref import ref
 
+from ._engine.effect import HANDS_OUT_LEASE
 from ._engine.engine import Engine
 from ._typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -16,7 +17,7 @@ if TYPE_CHECKING:
     from ._engine.request import Request
     from ._engine.settings import Settings
     from ._net.driver import Driver
-    from ._renewals import Renewals
+    from ._renewals import LeaseKeeper, Renewals
     from ._task_history import Trail
     from ._wire.frames import Result
 
@@ -35,6 +36,7 @@ class Session:
         self._driver = driver
         self._origin = origin or os.urandom(16)
         self._renewals_by_process: dict[int, Renewals] = {}
+        self._keepers_by_process: dict[int, LeaseKeeper] = {}
         self.task_history: dict[int, list[Trail]] = {}
 
     def __reduce__(self) -> tuple[object, ...]:
@@ -47,6 +49,8 @@ class Session:
 
     def run(self, request: Request[Any]) -> Any:
         driver = self.driver()
+        if request.effect in HANDS_OUT_LEASE:
+            request.then(self._lease_keeper().keeping)
         try:
             return driver.run(request)
         except BaseException:
@@ -55,19 +59,29 @@ class Session:
 
     def spare_driver(self) -> AbstractContextManager[Driver]:
         """A blocking driver with a connection of its own, which needs no event loop and outlives the client."""
-        from ._net.blocking import BlockingDriver
+        return _spare_for(self.driver())
 
-        driver = self.driver()
-        engine = driver.engine.successor()
-        engine.refusal = None
-        return closing(BlockingDriver(engine, driver.tls))
-
-    def renewals(self, blocking: bool) -> Renewals:
+    def renewals(self) -> Renewals:
         if os.getpid() not in self._renewals_by_process:
             from ._renewals import Renewals
 
-            self._renewals_by_process.setdefault(os.getpid(), Renewals(self.driver, self.spare_driver, blocking))
+            self._renewals_by_process.setdefault(os.getpid(), Renewals(self.driver(), _spare_for))
         return self._renewals_by_process[os.getpid()]
+
+    def _lease_keeper(self) -> LeaseKeeper:
+        if os.getpid() not in self._keepers_by_process:
+            from ._renewals import LeaseKeeper
+
+            self._keepers_by_process.setdefault(os.getpid(), LeaseKeeper(self.driver(), _spare_for))
+        return self._keepers_by_process[os.getpid()]
+
+
+def _spare_for(driver: Driver) -> AbstractContextManager[Driver]:
+    from ._net.blocking import BlockingDriver
+
+    engine = driver.engine.successor()
+    engine.refusal = None
+    return closing(BlockingDriver(engine, driver.tls))
 
 
 class Blueprint(NamedTuple):
@@ -77,8 +91,6 @@ class Blueprint(NamedTuple):
     settings: Settings
     tls: ssl.SSLContext | None
     refusal: Result | None
-    first_attempt: int
-    attempts: int
 
 
 def blueprint_of(origin: bytes, driver: Driver) -> Blueprint:
@@ -88,7 +100,7 @@ def blueprint_of(origin: bytes, driver: Driver) -> Blueprint:
         if not can_be_pickled(driver.tls):
             raise TypeError("a client with an SSLContext cannot be pickled: give it `credentials`, or a file as `tls`")
     engine, settings = driver.engine, driver.engine.successor().settings
-    return Blueprint(origin, type(driver), settings, driver.tls, engine.refusal, engine.first_attempt, engine.attempts)
+    return Blueprint(origin, type(driver), settings, driver.tls, engine.refusal)
 
 
 class _Copy(NamedTuple):
@@ -104,7 +116,7 @@ def copy_from(blueprint: Blueprint) -> Session:
     """A client of its own, which closes no other. It may get the connection of an earlier copy that has gone."""
     settings = blueprint.settings
     credentials = settings.token(), getattr(blueprint.tls, "certificates", None)
-    scope = settings.cluster_id, settings.namespace, blueprint.refusal, blueprint.first_attempt
+    scope = settings.cluster_id, settings.namespace, blueprint.refusal
     key = blueprint.origin, credentials, scope, os.getpid(), get_ident()  # Another thread may have another event loop.
     settings.numpy()  # If it must be imported, then not in the middle of a turn.
     with _lock:
@@ -113,7 +125,6 @@ def copy_from(blueprint: Blueprint) -> Session:
         if unused is None or unused.driver.engine.is_closing():
             engine = Engine(settings).successor()
             engine.refusal = blueprint.refusal
-            engine.first_attempt, engine.attempts = blueprint.first_attempt, blueprint.attempts
             session = Session(blueprint.driver_class(engine, blueprint.tls), blueprint.origin)
         else:
             session = Session(unused.driver, blueprint.origin)

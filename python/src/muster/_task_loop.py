@@ -7,6 +7,7 @@ import threading
 from collections.abc import Generator
 from contextlib import suppress
 
+from ._engine.program import TASKS_DONE, TASKS_FAILED
 from ._engine.request import Request
 from ._errors import DidNotHappenError, MisuseError, MusterError, Status
 from ._task import FORM, Task
@@ -34,8 +35,9 @@ class Loop:
         self._session = session
         self._pid = os.getpid()
         self._program = session.driver().engine.tracker.program
-        self._scope = self._program.begin_tasks()
-        self._renewals = session.renewals(blocking)
+        if self._program is not None:
+            self._program.scopes[worker] = None
+        self._renewals = session.renewals()
         self._renewals.add(worker)
         self._lock = threading.Lock()
         self._current: Task | None = None
@@ -53,7 +55,6 @@ class Loop:
         if index is None:
             return None
         self._current = Task(index, self)
-        self._scope.has_task = True
         return self._current
 
     def enter(self, task: Task) -> None:
@@ -87,7 +88,6 @@ class Loop:
                 yield from self.worker.fail(_describe(error) if isinstance(error, Exception) else None)
         finally:
             task._state = "finished" if error is None else "failed"
-            self._scope.has_task = False
         if task._is_last:
             yield from self.close()
 
@@ -108,7 +108,9 @@ class Loop:
 
     def resume_program(self) -> None:
         """Puts a named client's calls in program order again."""
-        self._program.end_tasks(self._scope, self.worker.wait_operation, self.worker.all_done)
+        if self._program is not None:
+            ending = TASKS_DONE if self.worker.all_done else TASKS_FAILED if self.worker.has_failed else None
+            self._program.end_loop(self.worker, self.worker.name, ending)
 
     def lost_write(self, reason: str) -> None:
         """The task counts without that write, and an error in a pool's thread or a child is easily overlooked."""

@@ -7,6 +7,7 @@ from array import array
 from collections.abc import Generator
 from contextlib import suppress
 
+from ._engine.effect import effect_of
 from ._engine.request import Kind, Options, Request
 from ._errors import MusterError, OutcomeUnknownError, Status
 from ._task_history import Trail
@@ -40,15 +41,15 @@ class Worker:
 
     def __init__(self, name: str, terms: Terms, options: Options, trail: Trail) -> None:
         self.all_done = False
+        #: Whether its set has been aborted or deleted.
+        self.has_failed = False
         #: Seconds between renewals.
         self.period = terms.lease_millis / 3000
-        #: What a driver sends to wait for the whole set.
-        self.wait_operation = operation("tasks", name, "await", (terms.count_of_tasks,))
         self.trail = trail
         #: The map and key that it asks to be sent when all tasks are done, and their value in a list if it came.
         self.final_read: tuple[str, ...] = ()
         self.final_value: list[Any] | None = None
-        self._name = name
+        self.name = name
         self._terms = terms
         self._options = options._replace(step=None, sequence=0)
         self._number = int.from_bytes(os.urandom(8), "little", signed=True)
@@ -65,7 +66,11 @@ class Worker:
     def next_index(self) -> Generator[Request[Any], Any, int | None]:
         """Returns the first task that it holds, after claiming if need be, or None if all are done."""
         while not self.all_done and (self._beaten or not self._held):
-            self._take((yield self._wait("claim", *self._claim())))
+            try:
+                self._take((yield self._wait("claim", *self._claim())))
+            except MusterError as error:
+                self._note(error)
+                raise
         return None if self.all_done else self._held[0]
 
     def begin_ending(self) -> None:
@@ -87,6 +92,7 @@ class Worker:
                 given = writes if len(parts) == 1 else (yield from self._stage(parts))
                 result = yield self._wait("finish", index, given, *(self._claim() if claims else ()))
         except MusterError as error:
+            self._note(error)
             yield from self.fail(None)
             if error.status is Status.NO_ROOM:  # A node says so in place of FULL if an earlier copy may count.
                 raise OutcomeUnknownError(Status.FULL, error.message) from None
@@ -125,6 +131,9 @@ class Worker:
     def abort(self, reason: str) -> Request[Any]:
         """Even if all tasks are done."""
         return self._request("change", "abort", _short(reason), True)
+
+    def _note(self, error: MusterError) -> None:
+        self.has_failed |= error.status in (Status.ABORTED, Status.DELETED)
 
     def _claim(self) -> tuple[object, ...]:
         terms = self._terms
@@ -168,9 +177,9 @@ class Worker:
         return request
 
     def _request(self, kind: Kind, method: str, *arguments: object) -> Request[Any]:
-        """Under a generated id even from a named client, whose rerun must not be told the same."""
-        request: Request[Any] = Request(kind, self._options, operation("tasks", self._name, method, arguments))
-        request.identity = "generated"
+        request: Request[Any] = Request(kind, self._options, operation("tasks", self.name, method, arguments))
+        request.object_name, request.effect = self.name, effect_of("tasks", method, arguments, kind)
+        request.is_clients_own = True
         return request
 
 

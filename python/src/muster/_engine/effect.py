@@ -1,19 +1,34 @@
-"""What a method does, as far as numbering and resuming its calls depend on that."""
+"""What a method does, as far as a client's handling of its calls depends on that."""
 
 from __future__ import annotations
 
 from .._typing import Literal
-from .._wire.primitives import Reader
 
-#: A "watch" waits, and changes nothing. An "arrive" does not wait. A "named arrival" counts once however often made.
+#: A "watch" waits, and changes nothing. An "arrival" is anonymous and waits, and an "arrive" is one that does not wait.
+#: A "named arrival" counts once however often it is made. What a deployed type's method does is "unknown".
 MethodEffect = Literal[
-    "change", "read", "watch", "arrive", "arrival", "named arrival", "poll", "acquire", "renew", "release", "delete"
+    "change",
+    "read",
+    "watch",
+    "unknown",
+    "delete",
+    "arrive",
+    "arrival",
+    "named arrival",
+    "take",
+    "poll",
+    "receive",
+    "acquire",
+    "confirm",
+    "renew",
+    "release",
 ]
 
-#: These must be possible wherever a client stands in its program.
-ON_LEASE = ("renew", "release")
-#: For these it matters who is calling.
-BY_PARTY = ("arrive", "arrival")
+READS = frozenset(("read", "watch"))
+#: These leave their caller holding a lease.
+HANDS_OUT_LEASE = frozenset(("receive", "acquire"))
+BEGINS_LEASE = HANDS_OUT_LEASE | {"take", "poll"}
+ON_LEASE = frozenset(("confirm", "renew", "release"))
 
 _READS = {
     "counter": ["get"],
@@ -25,18 +40,17 @@ _READS = {
     "value": ["get"],
     "queue": ["size", "peek"],
     "semaphore": ["available"],
-    "checkpoint": ["get"],
+    "checkpoint": ["load"],
 }
 _WAITS = {
     "value": ("await",),
     "latch": ("await",),
     "barrier": ("await", "await-round"),
-    "queue": ("take",),
+    "queue": ("take", "receive"),
     "semaphore": ("acquire",),
     "allreduce": ("reduce", "total", "allgather", "broadcast"),
     "tasks": ("await",),
 }
-_CLIENTS_OWN_WAITS = {"semaphore": ("reacquire",), "tasks": ("claim", "finish")}
 _EFFECTS: dict[tuple[str, str], MethodEffect] = {
     ("value", "await"): "watch",
     ("latch", "await"): "watch",
@@ -51,7 +65,12 @@ _EFFECTS: dict[tuple[str, str], MethodEffect] = {
     ("allreduce", "reduce"): "named arrival",
     ("allreduce", "allgather"): "named arrival",
     ("allreduce", "broadcast"): "named arrival",
+    ("queue", "take"): "take",
     ("queue", "poll"): "poll",
+    ("queue", "receive"): "receive",
+    ("queue", "confirm"): "confirm",
+    ("queue", "renew"): "renew",
+    ("queue", "release"): "release",
     ("semaphore", "acquire"): "acquire",
     ("semaphore", "renew"): "renew",
     ("semaphore", "release"): "release",
@@ -59,12 +78,18 @@ _EFFECTS: dict[tuple[str, str], MethodEffect] = {
 }
 
 
-def effect_of(type_name: str, method: str, arguments: tuple[object, ...], reads: bool) -> MethodEffect:
-    """A method that is not listed counts as a change, unless its caller knows that it only reads."""
+def effect_of(type_name: str, method: str, arguments: tuple[object, ...], kind: str) -> MethodEffect:
+    """A method that is not listed is judged by the kind of request that its caller made."""
     effect = _EFFECTS.get((type_name, method))
     if effect is None:
-        return "read" if reads else "delete" if method == "delete" else "change"
-    return "named arrival" if effect == "arrival" and len(arguments) > 1 and arguments[1] is not None else effect
+        if kind in ("read", "unrecorded"):
+            return "read"
+        if method == "delete":
+            return "delete"
+        return "change" if type_name in _READS or type_name.startswith("$") else "unknown"
+    if effect in ("arrival", "arrive") and len(arguments) > 1 and arguments[1] is not None:
+        return "named arrival" if effect == "arrival" else "change"
+    return effect
 
 
 def is_wait(type_name: str, method: str) -> bool:
@@ -74,22 +99,4 @@ def is_wait(type_name: str, method: str) -> bool:
 
 def may_wait(type_name: str, method: str) -> bool:
     """The same, or one that a client makes for itself."""
-    return is_wait(type_name, method) or method in _CLIENTS_OWN_WAITS.get(type_name, ())
-
-
-def is_deployed_type(type_name: str) -> bool:
-    return type_name not in _READS and not type_name.startswith("$")
-
-
-def is_deployed(operation: bytes) -> bool:
-    """Whether it calls a type whose methods the client does not know."""
-    return is_deployed_type(Reader(operation).text())
-
-
-def takes(operation: bytes) -> bool:
-    """Whether it may wait for something that it would then take from other clients."""
-    if not operation:
-        return False
-    reader = Reader(operation)
-    type_name, _, method = (bytes(reader.raw(reader.varint())) for _ in range(3))
-    return (type_name, method) in ((b"queue", b"take"), (b"semaphore", b"acquire"), (b"semaphore", b"reacquire"))
+    return is_wait(type_name, method) or (type_name == "tasks" and method in ("claim", "finish"))

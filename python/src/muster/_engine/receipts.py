@@ -1,14 +1,13 @@
 """Tells groups that an unnamed client has its results.
 
 A group frees a result when a later call brings it a higher floor, and a worker may never make one. A receipt is such a
-call, withdrawn from the start so that it does nothing else.
+call, and does nothing else.
 """
 
 from __future__ import annotations
 
 from .._wire import frames
 from .calls import Call, Calls, GeneratedId
-from .request import Options, Request
 from .timing import nonce
 
 #: A smaller result takes little more than the floor that must stay.
@@ -31,21 +30,15 @@ class Receipts:
         #: Oldest first.
         self.owed: list[_Receipt] = []
 
-    def takes_answer(self, call: Call) -> bool:
-        """Whether the call was a receipt, and so has been dealt with."""
-        for receipt in self.owed:
-            if receipt.call is call:
-                self.owed.remove(receipt)
-                self._calls.remove(call)
-                return True
-        return False
+    def answered(self, call: Call) -> None:
+        self.owed = [receipt for receipt in self.owed if receipt.call is not call]
 
     def note(self, call: Call, result_bytes: int) -> None:
         """One receipt serves for an object's earlier results too."""
-        if call.id is None or call.system:
+        if call.id is None or call.system or call.result_use == "not kept":
             return
         # All who waited share one copy of these, which is not worth a call from each in every round.
-        urgent = result_bytes >= _URGENT_BYTES and not call.is_repeatable()
+        urgent = result_bytes >= _URGENT_BYTES and call.result_use != "shared"
         added = _Receipt(frames.target_of(call.operation), call.id, call.sequence, urgent)
         unsent = [receipt for receipt in self.owed if receipt.call is None]
         for older in unsent:
@@ -56,13 +49,11 @@ class Receipts:
         if len(self.owed) > _MOST_KEPT:
             self.owed.remove(next(receipt for receipt in self.owed if receipt.call is None))
 
-    def send(self, cluster_time: int, closing: bool, now: float) -> None:
+    def send(self, closing: bool, now: float) -> None:
         """Sends those that are due, once the floor has passed their results."""
         for receipt in self.owed:
-            under_way = receipt.call is not None and receipt.call.stage != "over"
-            if (receipt.urgent or closing) and not under_way and receipt.id.floor > receipt.sequence:
-                operation = frames.operation(receipt.target, "receipt", ())
-                call = receipt.call = Call("generated", Request("change", Options(), operation))
-                call.id, call.sequence, call.nonce, call.stamp = receipt.id, receipt.id.take(), nonce(now), cluster_time
-                call.retry = call.withdrawing = True
+            if (receipt.urgent or closing) and receipt.call is None and receipt.id.floor > receipt.sequence:
+                call = receipt.call = Call(frames.operation(receipt.target, "$receipt", ()))
+                call.id, call.sequence, call.nonce = receipt.id, receipt.id.take(), nonce(now)
+                call.may_change_number = False
                 self._calls.add(call)

@@ -2,10 +2,9 @@
 
 from __future__ import annotations
 
-from contextvars import ContextVar
-
 from .._errors import DidNotHappenError, Status
 from .._typing import TYPE_CHECKING, Any, Callable, Generic, Literal, NamedTuple, TypeVar, cast
+from .._wire import frames
 from .effect import MethodEffect
 from .timing import NEVER
 
@@ -14,16 +13,10 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-#: How a request is recorded, timed and resumed. A "read" is recorded only for a named client. A "wait" has no deadline
-#: by default, and an equal request resumes it after its caller gave up; a "bounded wait" keeps the default deadline.
-#: "ready" sends nothing, and succeeds when it could have been sent. "closed" succeeds when closing is over.
+#: A "read" is recorded only for a named client. A "wait" has no deadline by default, while a "bounded wait" keeps the
+#: default one. "ready" sends nothing, and succeeds when it could have been sent. "closed" succeeds after closing.
 Kind = Literal["change", "read", "unrecorded", "wait", "bounded wait", "checkpoint", "resume", "ready", "closed"]
 WAITS = ("wait", "bounded wait")
-#: Who the cluster is told is calling.
-Identity = Literal["none", "generated", "program order", "explicit"]
-
-#: The loops over tasks that this thread or coroutine has entered. Some may have ended.
-ENTERED_LOOPS: ContextVar[frozenset[object]] = ContextVar("muster_task_loops", default=frozenset())
 
 
 class Options(NamedTuple):
@@ -31,43 +24,33 @@ class Options(NamedTuple):
 
     deadline: float | None = None
     wait_limit: float | None = None
-    step: bytes | None = None
+    step: str | None = None
     sequence: int = 0
-
-
-class Part(NamedTuple):
-    """What a position depends on, of a call or of one of a chain's."""
-
-    object_name: str
-    effect: MethodEffect
-    operation: bytes
-    caller: object
+    records_reads: bool = True
 
 
 class Request(Generic[T]):
     """One use of a method, and in the end its outcome."""
 
-    #: The call that it began or resumed, which only the tracker looks at.
-    call: object = None
+    #: What carries it out, which only the tracker looks at.
+    procedure: Any = None
     #: The only cluster to which it may be sent.
     cluster_id: str | None = None
     object_name = ""
     effect: MethodEffect = "change"
-    #: Set if its kind is a guess: the deployed type and the method.
-    guessed_for: tuple[str, str] | None = None
-    asked_kind_at = 0.0
+    #: Whether the client makes it for itself. A rerun must not be told the same, so it never has a name.
+    is_clients_own = False
+    arguments: tuple[Any, ...] = ()
     #: A chain's calls, in place of the one operation.
     links: tuple[Request[Any], ...] = ()
     #: In a chain: whether it runs side by side with the next.
     beside_next = False
-    #: Of a chain that has been begun. The result that it lacks at the end is the value.
+    #: Of a chain that has been begun.
     progress: ChainProgress | None = None
-    #: Set if it does not follow from the client and the options.
-    identity: Identity | None = None
-    #: Of an arrival, or a named client's request: the thread or task that made it.
-    caller: object = None
     deadline = NEVER
     wait_limit_at = NEVER
+    #: From then on, the grant that is its value may have expired.
+    good_until = NEVER
     done = False
     value: Any = None
     error: Exception | None = None
@@ -77,13 +60,13 @@ class Request(Generic[T]):
     def __init__(self, kind: Kind, options: Options, operation: bytes = b"", system: bool = False) -> None:
         self.kind = kind
         self.options = options
-        #: For a checkpoint, only its state: the rest depends on the number that it gets.
         self.operation = operation
         self.system = system
-        self.loops = ENTERED_LOOPS.get()
 
     def then(self, convert: Callable[[Any], T]) -> Request[T]:
-        self._convert = convert
+        """The caller runs this on the value, as it takes the outcome."""
+        earlier = self._convert
+        self._convert = convert if earlier is None else lambda value: convert(earlier(value))
         return self
 
     def or_at_wait_limit(self, result: T) -> Request[T]:
@@ -92,13 +75,17 @@ class Request(Generic[T]):
         return self
 
     def may_wait(self) -> bool:
-        """Whether its wait limit can matter. A named client never asks which deployed methods wait."""
-        if self.links:
-            return any(link.may_wait() for link in self.links)
-        return self.kind in WAITS or self.guessed_for is not None
+        return any(link.kind in WAITS for link in self.links) if self.links else self.kind in WAITS
 
-    def as_part(self) -> Part:
-        return Part(self.object_name, self.effect, self.operation, self.caller)
+    def current(self) -> Request[Any]:
+        """Of a chain, the call that is under way or has failed."""
+        return self.links[0 if self.progress is None else self.progress.current] if self.links else self
+
+    def describe(self) -> str:
+        operation = self.current().operation
+        if not operation:
+            return "connecting" if self.kind == "ready" else self.kind
+        return ("a chain at " if self.links else "") + frames.describe(operation)
 
     def finish(self, value: Any, error: Exception | None) -> None:
         self.value = value

@@ -12,9 +12,10 @@ from .._engine.request import Options, Request
 from .._engine.timing import NEVER
 from .._typing import TYPE_CHECKING, Any
 from .driver import Driver
+from .interrupts import forbid_as_outcome
 from .link import Link
 from .polling import POLLIN, Watched
-from .stand_in import PATIENCE, StandIn
+from .stand_in import StandIn
 from .turns import REENTERED, Visit, wake
 
 if TYPE_CHECKING:
@@ -51,6 +52,8 @@ class BlockingDriver(Driver):
     A turn neither waits nor lets another green thread run.
     """
 
+    blocks = True
+
     def __init__(self, engine: Engine, tls: ssl.SSLContext | None) -> None:
         super().__init__(engine, tls)
         self._by_thread: dict[int, _Waiter] = {}
@@ -66,8 +69,6 @@ class BlockingDriver(Driver):
     def run(self, request: Request[Any]) -> Any:
         if self._interrupted_waiter() is not None:
             raise RuntimeError(REENTERED)
-        if self._needs_caller(request):
-            request.caller = self._threads.current()
         return self._run(request)
 
     def close(self) -> None:
@@ -77,7 +78,7 @@ class BlockingDriver(Driver):
         self._raise_left_over()
 
     def keep_in_touch(self) -> None:
-        if self._stand_in is None and self.engine.has_given_up_wait_that_lapses():
+        if self._stand_in is None and self.engine.is_winding_up():
             StandIn(self._turn_of_stand_in).start()
 
     def watch(self, link: Link) -> None:
@@ -94,7 +95,8 @@ class BlockingDriver(Driver):
     def _begin_closing(self) -> None:
         waiter = self._interrupted_waiter()
         if waiter is not None and not waiter.request.done:  # The handler may never return to it.
-            self.engine.tracker.fail(waiter.request, "the client was closed")
+            self.engine.tracker.take_back(waiter.request)
+            self.engine.tracker.fail(waiter.request)
         super()._begin_closing()
 
     def _run(self, request: Request[Any]) -> Any:
@@ -107,6 +109,7 @@ class BlockingDriver(Driver):
             if error is not request.error:
                 self._callers[request] = waiter
                 self._turn(self._give_up_for_the_departed)
+                forbid_as_outcome(error)
             raise
 
     def _see_through(self, waiter: _Waiter) -> None:
@@ -170,18 +173,14 @@ class BlockingDriver(Driver):
         if self._stand_in not in (None, stand_in):
             return
         self._stand_in = None  # So another can start, if an exception ends this one.
-        if not self.engine.has_given_up_wait_that_lapses():
+        if not self.engine.is_winding_up():
             return
-        if stand_in.watched_at != self._last_turn_at or self._callers:
-            stand_in.alone_since = monotonic()
         watched, stand_in.watched = stand_in.watched, None
         if self._leader is None or self._leader.is_over():
             if watched is not None and stand_in.watched_at == self._last_turn_at:
                 self._act(watched.serve, (stand_in.events,))
             else:
                 self._act(self._catch_up, ())
-            if monotonic() - stand_in.alone_since > PATIENCE:
-                self._act(self.engine.end_given_up_waits, ())
             stand_in.watched, stand_in.watched_at = Watched(self._links), self._last_turn_at
         self._stand_in = stand_in
 

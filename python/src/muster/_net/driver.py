@@ -8,12 +8,10 @@ from abc import ABC, abstractmethod
 from time import monotonic, time
 from weakref import WeakSet
 
-from .._engine.effect import BY_PARTY
 from .._engine.engine import STAMP_LIFE
 from .._errors import MusterError
 from .._typing import TYPE_CHECKING, Any, Callable, Protocol
 from . import names
-from .callers import ThreadCallers
 from .link import Link
 from .turns import Turns
 
@@ -42,6 +40,9 @@ class Driver(ABC):
     bytes may have been sent or received without being counted.
     """
 
+    #: Whether any thread may run a request, and wait for it.
+    blocks = False
+
     def __init__(self, engine: Engine, tls: ssl.SSLContext | None) -> None:
         self.engine = engine
         self.tls = tls
@@ -52,7 +53,6 @@ class Driver(ABC):
         #: Each request, until it has been given up or its caller has taken the outcome. Only the latter needs no turn.
         self._callers: dict[Request[Any], Caller] = {}
         self._callers_to_check = 0
-        self._threads = ThreadCallers()
         self._links: dict[Channel, Link] = {}
         #: For channels to names, until each has its link.
         self._races: dict[Channel, Race] = {}
@@ -80,7 +80,7 @@ class Driver(ABC):
         """Ends a turn. A request may be named more than once, and its caller may have gone."""
 
     def keep_in_touch(self) -> None:  # noqa: B027
-        """A caller has left, and its wait may go on. An event loop gives that its turns anyway."""
+        """A caller has left, perhaps with something to give back. An event loop gives that its turns anyway."""
 
     def send_ahead(self, requests: list[Request[Any]], caller: Caller) -> None:
         """Sends them all at once. `run` then waits for each, and those that are left when the caller is over end."""
@@ -106,16 +106,13 @@ class Driver(ABC):
         self._races.pop(channel).close()
 
     def has_loose_ends(self) -> bool:
-        """Whether `close` may have something to withdraw, give back or report for a caller that is no longer there."""
+        """Whether `close` may have something to release, put back or report for a caller that has left."""
         deserted = any(map(self._is_deserted, self._callers.copy().values()))
         return deserted or self._turns.was_cut_short() or self.engine.has_loose_ends()
 
     def for_child(self) -> Driver:
         """Touches no lock, event loop or socket: after a fork, those are the parent's."""
         return self._successors.setdefault(os.getpid(), type(self)(self.engine.successor(), self.tls))
-
-    def _needs_caller(self, request: Request[Any]) -> bool:
-        return request.effect in BY_PARTY or self.engine.tracker.program.name is not None
 
     def _turn(self, action: Callable[..., None] | None = None, *arguments: object) -> None:
         self._turns.take(self._act, action, arguments)
@@ -125,7 +122,7 @@ class Driver(ABC):
             action(*arguments)
         self._allow_for_pause()
         self._advance()
-        finished = self.engine.tracker.finished
+        finished = self.engine.procedures.finished
         self._wake(finished)
         finished.clear()
 
@@ -254,8 +251,8 @@ _drivers: WeakSet[Driver] = WeakSet()
 
 
 @atexit.register
-def _withdraw_abandoned_waits() -> None:
-    """A take that Ctrl-C or a deadline cut short would otherwise swallow an item after the program has ended."""
+def _tie_up_loose_ends() -> None:
+    """A take that Ctrl-C cut short may have an item to put back. Leases would expire, but others may be waiting."""
     for driver in list(_drivers):
         if driver.pid == os.getpid() and driver.has_loose_ends():
             try:

@@ -6,12 +6,12 @@ import asyncio
 import contextlib
 from time import monotonic
 
-from .._engine.request import WAITS, Options, Request
+from .._engine.request import Options, Request
 from .._engine.timing import NEVER
 from .._errors import MisuseError
 from .._typing import TYPE_CHECKING, Any, Callable, cast
 from .driver import Caller, Driver, report
-from .interrupts import is_from_builtin
+from .interrupts import forbid_as_outcome, is_from_builtin
 from .link import Link
 
 if TYPE_CHECKING:
@@ -53,8 +53,6 @@ class AsyncioDriver(Driver):
         self._last_put_off: _Awaiter | None = None
 
     def run(self, request: Request[Any]) -> Coroutine[Any, Any, Any]:
-        if self._needs_caller(request):  # Before `wait_for` can hand the coroutine to a task of its own.
-            request.caller = (_running_loop() and asyncio.current_task()) or self._threads.current()
         awaiter = _Awaiter()
         awaiter.coroutine = self._run(request, awaiter)
         return awaiter.coroutine
@@ -94,7 +92,7 @@ class AsyncioDriver(Driver):
         loop = asyncio.get_running_loop()
         if self._loop is not None and self._loop is not loop and self._loop.is_running():
             raise RuntimeError("an AsyncClient serves one event loop at a time")
-        if self._last_put_off is not None or (self._callers and self._may_be_repeat(request)):
+        if self._last_put_off is not None or (self._callers and self._must_follow_cancellations(request)):
             self._last_put_off = awaiter
             for _ in range(_STEPS_OF_CANCELLATION):
                 await asyncio.sleep(0)
@@ -104,16 +102,21 @@ class AsyncioDriver(Driver):
         try:
             self._turns.take(self._submit, request, awaiter, loop)
             await awaiter.answered
+            while request.good_until != NEVER and request.error is None and monotonic() >= request.good_until:
+                awaiter.answered = loop.create_future()  # Another task has kept the loop for that long.
+                self._turn(self.engine.reopen, request)
+                await awaiter.answered
             return self._hand_over(request)
         except BaseException as error:
             if error is not request.error:
                 self._callers[request] = awaiter
                 with contextlib.suppress(MisuseError):  # The collector can get here in another turn.
                     self._turns.take(self._leave, request)
+                forbid_as_outcome(error)
             raise
 
-    def _may_be_repeat(self, request: Request[Any]) -> bool:
-        return request.kind in WAITS or request.effect == "poll" or self.engine.tracker.program.name is not None
+    def _must_follow_cancellations(self, request: Request[Any]) -> bool:
+        return request.effect in ("arrival", "delete") or self.engine.tracker.program is not None
 
     def _submit(self, request: Request[Any], awaiter: _Awaiter, loop: asyncio.AbstractEventLoop) -> None:
         if loop is not self._loop:
@@ -133,7 +136,7 @@ class AsyncioDriver(Driver):
             self._move_to(_running_loop())
         for request, caller in self._callers.copy().items():
             if self._is_deserted(caller):
-                self.engine.tracker.take_back(request, "the client was closed")
+                self.engine.tracker.take_back(request)
         super()._begin_closing()
 
     def _is_deserted(self, caller: Caller) -> bool:
@@ -209,7 +212,7 @@ class AsyncioDriver(Driver):
                 if due != NEVER:
                     self._timer = self._loop.call_later(due - monotonic(), self._called_back, self._on_timer)
                     self._timer_at = due
-            if self.engine.calls.by_request_id or self.engine.is_closing():
+            if self.engine.procedures.live or self.engine.calls.by_request_id or self.engine.is_closing():
                 self._book_spare_turn(self._loop, now)
 
 

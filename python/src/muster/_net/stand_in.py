@@ -1,7 +1,4 @@
-"""Takes a blocking client's turns between its calls, while a take or acquire that it gave up is still waiting.
-
-The cluster takes a silent client for frozen: it holds up whatever could serve such a wait, and then withdraws it.
-"""
+"""Takes a blocking client's turns between its calls, while it releases a lease or puts back an item."""
 
 from __future__ import annotations
 
@@ -14,9 +11,7 @@ from .interrupts import is_from_builtin
 if TYPE_CHECKING:
     from .polling import Watched
 
-_PAUSE = 0.1
-#: A program that makes no call for this long may never come back, as a pool's process that ends without closing.
-PATIENCE = 2.5
+_PAUSE = 0.02
 
 
 class StandIn:
@@ -24,7 +19,6 @@ class StandIn:
 
     def __init__(self, take_turn: Callable[[StandIn], bool]) -> None:
         self._take_turn = take_turn
-        self.alone_since = time.monotonic()
         #: The sockets as its last turn left them, when that was, and what has happened to them since.
         self.watched: Watched | None = None
         self.watched_at = 0.0

@@ -21,13 +21,11 @@ ERA_LABELS = 1024
 #: A frame of this length or more is sent only when the node has room for it.
 BULK_BYTES = 192 << 10
 #: The kinds of identity, as they stand in the flags.
-UNRECORDED, GENERATED, STEP, POSITIONAL, AFTER_STEPS, NAMED = 0, 1, 3, 34, 35, 33
-RETRY, EXTEND, WITHDRAW, NONCE, PLACE = 4, 8, 16, 64, 128
+UNRECORDED, GENERATED, STEP, CHOSEN, NUMBERED = 0, 1, 3, 33, 130
+RETRY, EXTEND, NONCE = 4, 8, 64
+#: An unrecorded call that goes through the log.
+LOGGED = 8
 
-#: A named call's withdrawal has its attempt's number in place of a message.
-_ATTEMPT_BYTES = 4
-#: Follows the message of an old refusal. UTF-8 never has it.
-OLD_MARK = 0xFF
 _STATUSES = {status.value: status for status in Status}
 
 
@@ -46,10 +44,6 @@ class Result(NamedTuple):
 
     status: Status
     value: Any
-    #: What may follow the value: a barrier's incarnation, or True from a deployed wait that changed nothing.
-    remark: int | None = None
-    #: Whether it is a refusal whose record is from release 0.3.0 or earlier.
-    is_old_refusal: bool = False
 
 
 def frame(frame_type: int, body: bytes = b"", more_bytes: int = 0) -> bytes:
@@ -79,38 +73,17 @@ def chain(request_id: int, calls: list[tuple[bytes, bytes, bool]]) -> tuple[byte
     return frame(CHAIN, varint(request_id), len(rest)), rest
 
 
-def numbered(client: bytes, sequence: int, floor: int) -> bytes:
+def sequenced(client: bytes, sequence: int, floor: int) -> bytes:
     """The identity of a call by a generated id, which a stamp must follow, or by an encoded name."""
     return client + varint(sequence) + varint(sequence - floor)
 
 
-class PriorSteps(NamedTuple):
-    """The steps that could alter a read: how many were begun, how many by its caller, and its place after those."""
-
-    begun: int = 0
-    own: int = 0
-    hashes: int = 0
-    repeat: int = 0
-
-
-class Position(NamedTuple):
-    kind: int
-    encoded: bytes
-
-
-NO_STEPS = PriorSteps()
-
-
-def position(floor: int, sequence: int, count: int, repeat: int, anchor: int, steps: PriorSteps = NO_STEPS) -> Position:
-    encoded = b"".join(map(varint, (sequence, sequence - floor, count))) + _counted_from(anchor, repeat)
-    if not steps.begun:
-        return Position(POSITIONAL, encoded)
-    counts = varint(steps.begun) + varint(steps.own) + b"\0"  # No caller is shared, as a pool's jobs are told apart.
-    return Position(AFTER_STEPS, encoded + counts + _counted_from(steps.hashes, steps.repeat))
-
-
-def _counted_from(hashed: int, repeat: int) -> bytes:
-    return varint(repeat) + hashed.to_bytes(8, "little") if repeat else b"\0"
+def numbered(client: bytes, number: int, floor: int, turn: int, beside_next: bool, context: int) -> bytes:
+    """The identity of a named client's call in program order."""
+    identity = sequenced(client, number, floor)
+    if context:
+        return identity + varint(4 * turn + 2 + beside_next) + context.to_bytes(8, "little")
+    return identity + varint(4 * turn + beside_next)
 
 
 def target(type_name: str, object_name: str) -> bytes:
@@ -128,14 +101,6 @@ def target_of(encoded_operation: bytes) -> bytes:
     reader.raw(reader.varint())
     reader.raw(reader.varint())
     return encoded_operation[: reader.position]
-
-
-def split(encoded_operation: bytes) -> tuple[bytes, bytes]:
-    """Its target and its arguments, both encoded."""
-    encoded_target = target_of(encoded_operation)
-    reader = Reader(encoded_operation, len(encoded_target))
-    reader.raw(reader.varint())
-    return encoded_target, encoded_operation[reader.position :]
 
 
 def describe(encoded_operation: bytes) -> str:
@@ -168,15 +133,10 @@ def read_nodes(reader: Reader) -> list[str]:
 def read_result(reader: Reader, numpy: Any) -> Result:
     code = reader.byte()
     if not code:
-        value = values.read(reader, numpy)
-        return Result(Status.OK, value, values.read(reader, None) if reader.has_more() else None)
+        return Result(Status.OK, values.read(reader, numpy))
     if code not in _STATUSES:
         raise MalformedError(f"unknown status {code}")
-    is_old = _STATUSES[code] is not Status.WITHDRAWN and reader.drop_last(OLD_MARK)
-    message = reader.rest_as_text()
-    if _STATUSES[code] is Status.WITHDRAWN and len(message) <= _ATTEMPT_BYTES:
-        message = "its client took the call back"
-    return Result(_STATUSES[code], message, None, is_old)
+    return Result(_STATUSES[code], reader.rest_as_text())
 
 
 @lru_cache(maxsize=1024)

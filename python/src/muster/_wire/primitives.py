@@ -57,9 +57,13 @@ def bad_argument(message: str) -> DidNotHappenError:
     return DidNotHappenError(Status.BAD_ARGUMENT, message)
 
 
+def too_large(what: str, size: int, limit: int) -> DidNotHappenError:
+    return DidNotHappenError(Status.TOO_LARGE, f"{what} is {size}, over the limit of {limit}")
+
+
 def check_size(what: str, size: int, limit: int) -> None:
     if size > limit:
-        raise DidNotHappenError(Status.TOO_LARGE, f"{what} is {size}, over the limit of {limit}")
+        raise too_large(what, size, limit)
 
 
 class Reader:
@@ -109,13 +113,6 @@ class Reader:
 
     def text(self) -> str:
         return str(self.raw(self.varint()), "utf-8", "replace")
-
-    def drop_last(self, byte: int) -> bool:
-        """Leaves out the last unread byte if it is this one, and says whether it was."""
-        found = self.has_more() and self._data[-1] == byte
-        if found:
-            self._data = self._data[:-1]
-        return found
 
     def rest_as_text(self) -> str:
         return str(self._data[self.position :], "utf-8", "replace")

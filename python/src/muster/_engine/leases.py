@@ -1,0 +1,230 @@
+"""Gets a queue's item or a semaphore's permits under a lease, which expires unless it is renewed."""
+
+from __future__ import annotations
+
+import os
+import time
+
+from .._errors import DidNotHappenError, Status
+from .._typing import Any, NamedTuple
+from .._wire import frames
+from .._wire.primitives import bad_argument
+from .calls import Call
+from .outcomes import had_no_effect
+from .procedures import Course, Procedure, Procedures, RequestFailedError
+from .request import Request
+from .timing import NEVER
+from .unnamed import SingleCall
+
+TERM = 10.0
+RENEW_EVERY = 3.0
+#: Renewals fall due together at this spacing, so that many leases share a timer and a write.
+RENEWAL_TICK = 0.25
+_LONGEST_TTL_MILLIS = 1 << 40
+_TRIES_FOR_TTL = 3
+_USAGE = {"acquire": "PERMITS [TTL_MILLIS]", "receive": "[TTL_MILLIS]"}
+_LOST = (Status.LEASE_LOST, Status.EXPIRED)
+
+
+class _TimedCall(NamedTuple):
+    call: Call
+    began: float
+    #: Only the wall clock may show that a process was frozen.
+    began_by_wall_clock: float
+
+    def sure_until(self, term: float, now: float) -> float:
+        """Until when it shows that its lease lasts, if it gave this term."""
+        age = max(now - self.began, time.time() - self.began_by_wall_clock)
+        return -NEVER if self.call.result is None or self.call.result.status else now - age + term
+
+
+class Lease:
+    """It begins with its request, and is known by a key until the grant gives it a number."""
+
+    #: The call that removes its item, once there is one.
+    confirm: Call | None = None
+
+    def __init__(self, target: bytes, method: str, arguments: tuple[object, ...], now: float) -> None:
+        self.target = target
+        #: The clock tells clones of one snapshot apart.
+        self.key = (int.from_bytes(os.urandom(16), "big") ^ time.time_ns()).to_bytes(16, "big")
+        self.request = Call(self.operation(method, *arguments))
+        self.request.may_change_number, self.request.result_use = False, "not kept"
+        #: The latest calls that began or renewed it.
+        self.renewals = [_TimedCall(self.request, now, time.time())]
+        self.plan_renewal(now)
+
+    def operation(self, method: str, *arguments: object) -> bytes:
+        return frames.operation(self.target, method, (self.key, *arguments))
+
+    def plan_renewal(self, now: float) -> None:
+        self.renews_at = (now + RENEW_EVERY) // RENEWAL_TICK * RENEWAL_TICK
+
+    def grant(self) -> Any:
+        """A number, a number and an item, or None."""
+        result = self.request.result
+        return None if result is None or result.status else result.value
+
+    def name(self) -> LeaseName:
+        grant = self.grant()
+        return LeaseName(self.target, grant[0] if isinstance(grant, list) else grant)
+
+
+class LeaseName(NamedTuple):
+    target: bytes
+    number: int | None
+
+    @staticmethod
+    def in_call(request: Request[Any]) -> LeaseName:
+        number = request.arguments[0] if request.arguments else None
+        is_number = hasattr(number, "__index__") and not hasattr(number, "__len__")
+        return LeaseName(frames.target_of(request.operation), number if is_number else None)
+
+
+#: The leases that callers have been given, and that their client renews.
+HeldLeases = dict[LeaseName, Lease]
+
+
+class Leasing(Procedure):
+    """Renews its lease for as long as its caller waits."""
+
+    lease: Lease | None = None
+
+    def ask(self) -> Course[Lease]:
+        """Returns a lease whose request has ended. One that is lost meanwhile is asked for again."""
+        while True:
+            lease = self.lease = self.lease or self._new_lease()
+            status = (yield from self.make(lease.request)).status
+            if status not in _LOST and status is not Status.CONFLICT:
+                return lease
+            self.lease = None
+
+    def ask_for_sure_grant(self) -> Course[Lease]:
+        """The same, but a grant is known to last: for the caller's time to live, or else until its next renewal."""
+        ttl_millis, tries = self._ttl_millis(), 0
+        while True:
+            lease = yield from self.ask()
+            if lease.grant() is None:
+                return lease
+            if (yield from self._make_sure(lease) if ttl_millis is None else self._give_term(lease, ttl_millis)):
+                return lease
+            if ttl_millis is not None:
+                tries += 1
+                if tries == _TRIES_FOR_TTL:
+                    message = f"the time to live of {ttl_millis} ms is shorter than a call takes: give a longer one"
+                    raise RequestFailedError(DidNotHappenError(Status.LEASE_LOST, message))
+                self.send(Call(lease.operation("release")))
+            self.lease = None
+
+    def before_waiting(self) -> None:
+        self.renew_if_due()
+
+    def renew_if_due(self) -> bool:
+        if self.lease is None or not self.has_caller() or self.is_before(self.lease.renews_at):
+            return False
+        self._renew(self.lease)
+        self.is_before(self.lease.renews_at)
+        return True
+
+    def may_have_happened(self) -> bool:
+        return self.lease is not None and (self.lease.grant() is not None or self.lease.request.may_have_happened())
+
+    def release(self) -> Course[None]:
+        """Only makes things prompt, since the lease would expire."""
+        lease, limit = self.lease, self.procedures.now + TERM
+        for call in list(self.calls):
+            if lease is None or call is not lease.request or not call.may_have_happened():
+                self.drop(call)
+        if lease is None or had_no_effect(lease.request) or lease.request.result == (Status.OK, None):
+            return
+        while True:
+            was_granted, release = lease.grant() is not None, Call(lease.operation("release"))
+            self.send(release)
+            while was_granted == (lease.grant() is not None):  # Or the release may have overtaken the request.
+                if (release.result and (lease.request.result or self.procedures.is_closing)) or not self.is_before(
+                    limit
+                ):
+                    return
+                yield
+
+    def _new_lease(self) -> Lease:
+        request = self.request
+        method = {"acquire": "acquire", "poll": "try-receive"}.get(request.effect, "receive")
+        permits = request.arguments[:1] if method == "acquire" else ()
+        usage = _USAGE.get(request.effect, "")
+        if not (method == "acquire") <= len(request.arguments) <= len(usage.split()):
+            raise RequestFailedError(bad_argument(f"'{request.effect}' takes {usage or 'no arguments'}"))
+        lease = Lease(frames.target_of(request.operation), method, permits, self.procedures.now)
+        lease.request.wait_limit_at = request.wait_limit_at
+        return lease
+
+    def _ttl_millis(self) -> int | None:
+        ttl = next(iter(self.request.arguments[self.request.effect == "acquire" :]), None)
+        if ttl is None or _is_term(ttl):
+            return ttl
+        message = f"TTL_MILLIS must be an integer from 1 to {_LONGEST_TTL_MILLIS}, not {ttl!r}"
+        raise RequestFailedError(bad_argument(message))
+
+    def _renew(self, lease: Lease, *ttl_millis: int) -> _TimedCall:
+        renewal = _TimedCall(Call(lease.operation("renew", *ttl_millis)), self.procedures.now, time.time())
+        if not ttl_millis:
+            lease.plan_renewal(renewal.began)
+        lease.renewals.append(renewal)
+        self.send(renewal.call)
+        while lease.renewals[0].began < renewal.began - TERM:
+            if (old := lease.renewals.pop(0).call) is not lease.request:
+                self.drop(old)
+        return renewal
+
+    def _make_sure(self, lease: Lease) -> Course[bool]:
+        while not self._is_sure(lease.renewals, TERM - RENEW_EVERY):
+            if not (yield from self._is_renewed_by(self._renew(lease).call)):
+                return False
+        return True
+
+    def _give_term(self, lease: Lease, ttl_millis: int) -> Course[bool]:
+        lease.renews_at = NEVER
+        renewal = self._renew(lease, ttl_millis)
+        yield from self._is_renewed_by(renewal.call)
+        return self._is_sure([renewal], ttl_millis / 1000)
+
+    def _is_sure(self, renewals: list[_TimedCall], term: float) -> bool:
+        now = self.procedures.now
+        self.request.good_until = max(renewal.sure_until(term, now) for renewal in renewals)
+        return now < self.request.good_until
+
+    def _is_renewed_by(self, renewal: Call) -> Course[bool]:
+        return (yield from self.make(renewal)).status not in _LOST and bool(self.value_of(renewal))
+
+
+class HandOut(Leasing):
+    """An unnamed `acquire` or `receive`, which leaves its caller holding the lease."""
+
+    def __init__(self, request: Request[Any], procedures: Procedures, held: HeldLeases) -> None:
+        super().__init__(request, procedures)
+        self._held = held
+
+    def work(self) -> Course[Any]:
+        lease = yield from self.ask_for_sure_grant()
+        grant = self.value_of(lease.request)
+        if lease.renews_at != NEVER:
+            self._held[lease.name()] = lease
+        return grant
+
+    def wind_up(self) -> Course[None]:
+        if self.lease is not None and (self.is_abandoned or self.request.error is not None):
+            self._held.pop(self.lease.name(), None)
+            yield from self.release()
+
+
+class OnLease(SingleCall):
+    """A caller's `confirm`, `release` or `renew`, of a lease that this client may or may not be renewing."""
+
+    def __init__(self, request: Request[Any], procedures: Procedures, held: HeldLeases) -> None:
+        super().__init__(request, procedures)
+        if request.effect != "renew" or any(map(_is_term, request.arguments[1:])):
+            held.pop(LeaseName.in_call(request), None)
+
+
+def _is_term(millis: object) -> bool:
+    return isinstance(millis, int) and 0 < millis <= _LONGEST_TTL_MILLIS

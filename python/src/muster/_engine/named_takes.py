@@ -1,0 +1,165 @@
+"""A named client's `take`, `poll` and `receive`. Only the confirm is recorded, and its record holds the item."""
+
+from __future__ import annotations
+
+from .._errors import DidNotHappenError, OutcomeUnknownError, Status
+from .._typing import Any, NamedTuple
+from .._wire import frames
+from .._wire.frames import Result
+from .calls import Call
+from .leases import TERM, HeldLeases, LeaseName, Leasing
+from .numbered import Numbered
+from .procedures import Course, Procedures, RequestFailedError
+from .program import Program, Recorded
+from .request import Options, Request
+from .steps import Step
+from .timing import NEVER
+
+_NO_RECORD = Result(Status.LEASE_LOST, "")
+_TWINS_ITEM = Result(
+    Status.LEASE_LOST,
+    "another run of this client has received something else here, so the item goes back to its queue: receive again",
+)
+
+
+class Received(NamedTuple):
+    """An item whose confirm must have the identity that its `receive` had."""
+
+    options: Options
+    #: Whether an earlier run has confirmed it.
+    is_recorded: bool
+
+
+class _NamedTake(Recorded, Leasing):
+    #: The lease whose item its caller gets, which may be another run's.
+    _given: LeaseName | None = None
+
+    def __init__(self, request: Request[Any], procedures: Procedures, program: Program, held: HeldLeases) -> None:
+        super().__init__(request, procedures, program)
+        self._held = held
+        self._target = frames.target_of(request.operation)
+
+    def work(self) -> Course[Any]:
+        yield from self.enter()
+        result: Result | None = _NO_RECORD if self.cannot_have_record() else (yield from self._confirm(0))
+        while result is not None and result.status is Status.LEASE_LOST:
+            result = yield from self._try_lease()
+        if result is None:
+            assert self.lease is not None
+            return self._hand_out(self.lease.grant(), False)
+        if result.status:
+            return self.settle(result)
+        if result.value is None:
+            is_poll = self.request.effect == "poll"
+            return self.settle(result if is_poll else Result(Status.WAIT_LIMIT, "no item came within the wait limit"))
+        if self.request.effect == "receive":
+            return self._hand_out(result.value, True)
+        self._given = LeaseName(self._target, result.value[0])
+        return self.settle(result)[1]
+
+    def wind_up(self) -> Course[None]:
+        has_outcome = not self.is_abandoned and (self.is_settled or self.request.error is None)
+        self.leave(has_failed=not has_outcome)
+        if not has_outcome and self._given is not None:
+            self.program.scopes.pop(self._given, None)
+            self._held.pop(self._given, None)
+        if self.lease is not None and not (has_outcome and self.lease.name() == self._given):
+            yield from self.release()
+
+    def operations(self) -> object:
+        return self._operation()
+
+    def _try_lease(self) -> Course[Result | None]:
+        """Returns what was recorded, LEASE_LOST to try again, or None for a grant that the caller is to confirm."""
+        receives = self.request.effect == "receive"
+        for _ in self.ask_for_sure_grant() if receives else self.ask():
+            if not self.renew_if_due():
+                yield
+            elif (found := (yield from self._confirm(0))).status is not Status.LEASE_LOST:
+                return found  # A twin has taken an item for this call.
+        assert self.lease is not None
+        assert self.lease.request.result is not None
+        (status, message), grant = self.lease.request.result, self.lease.grant()
+        if grant is not None and receives:
+            return None
+        if status is Status.FULL:
+            raise RequestFailedError(OutcomeUnknownError(Status.NO_ROOM, message))
+        if status not in (Status.WAIT_LIMIT, Status.WRONG_TYPE):
+            self.value_of(self.lease.request)
+        number = (0,) if status is Status.WRONG_TYPE else (grant or ())[:1]
+        result = yield from self._confirm(*number)
+        if result.status is Status.LEASE_LOST:
+            self.lease = None
+        return result
+
+    def _hand_out(self, grant: list[Any], is_recorded: bool) -> list[Any]:
+        """Even a recorded item is settled only by its confirm, so a checkpoint before that is alike in all runs."""
+        self.request.good_until = NEVER  # It has left the line for good. Its confirm is its check.
+        name = self._given = LeaseName(self._target, grant[0])
+        self.program.scopes[name] = Received(self.request.options, is_recorded)
+        if is_recorded and isinstance(self, Numbered):
+            self.program.drop_turn()  # The record is still unseen.
+        if not is_recorded and self.lease is not None and self.lease.renews_at != NEVER:
+            self._held[name] = self.lease
+        return grant
+
+    def _confirm(self, *number: int) -> Course[Result]:
+        """The number 0 only asks for the record. With no number, it records that there was no item."""
+        return self.record(self._operation(*number))
+
+    def _operation(self, *number: int) -> bytes:
+        return frames.operation(
+            self._target, "confirm-poll" if self.request.effect == "poll" else "confirm-take", number
+        )
+
+
+class _NamedConfirm(Recorded):
+    """The caller's confirm of an item that it has received."""
+
+    def __init__(self, request: Request[Any], procedures: Procedures, program: Program, received: Received) -> None:
+        super().__init__(request, procedures, program)
+        request.options = request.options._replace(step=received.options.step, sequence=received.options.sequence)
+        self._received = received
+        self._lease = LeaseName.in_call(request)
+
+    def work(self) -> Course[bool]:
+        yield from self.enter()
+        target, number = self._lease
+        result = Result(Status.OK, [number])
+        if not self._received.is_recorded:
+            result = yield from self.record(frames.operation(target, "confirm-take", (number,)))
+        if not result.status and result.value[0] != number:
+            result = _TWINS_ITEM
+        if result.status is Status.LEASE_LOST:
+            raise RequestFailedError(DidNotHappenError(*result))
+        self.settle(result)
+        return True
+
+    def wind_up(self) -> Course[None]:
+        super().wind_up()
+        self.drop_all()
+        if not (self.is_settled or self._received.is_recorded):
+            release = Call(frames.operation(self._lease.target, "release", (self._lease.number,)))
+            self.send(release)
+            limit = self.procedures.now + TERM
+            while release.result is None and self.is_before(limit):
+                yield
+
+    def operations(self) -> object:
+        return frames.operation(self._lease.target, "confirm-take", ())
+
+
+class NumberedTake(_NamedTake, Numbered):
+    pass
+
+
+class StepTake(_NamedTake, Step):
+    pass
+
+
+class NumberedConfirm(_NamedConfirm, Numbered):
+    pass
+
+
+class StepConfirm(_NamedConfirm, Step):
+    pass

@@ -1,0 +1,168 @@
+"""A named client's calls in program order. A rerun repeats them exactly, or is refused."""
+
+from __future__ import annotations
+
+from .._errors import LAST_RECORDED, DidNotHappenError, Status
+from .._typing import Any
+from .._wire import frames
+from .._wire.frames import Result
+from . import outcomes
+from .calls import Call, ChainCall
+from .procedures import Course, RequestFailedError, misuse
+from .program import Recorded
+from .progress import ChainProgress
+from .timing import NEVER, draw
+
+#: A run that has lost its turn lets its twin get on for up to this long, which doubles each time.
+_FIRST_PAUSE = 0.02
+_MOST_DOUBLINGS = 6
+
+
+class Numbered(Recorded):
+    """One call or chain. The program's next number moves only when it is settled."""
+
+    _first = 0
+    #: The program's count of moves, once it has been settled.
+    _move = 0
+    #: Whether it is the request that is in doubt. None until it is first sent.
+    _resumes: bool | None = None
+
+    def check(self) -> None:
+        super().check()
+        for step in self.program.given_up_steps:
+            raise misuse(
+                f"{self.request.describe()} cannot follow step '{step}', which has no outcome: make that step again "
+                "first, or resume"
+            )
+
+    def enter(self) -> Course[None]:
+        yield from self.queue()
+        self.program.allow_for_cloning()
+        self._first = self._first or self.program.next
+        if self.request.links:
+            self.request.progress = ChainProgress([link.beside_next for link in self.request.links])
+
+    def operations(self) -> object:
+        """What its fingerprint covers, apart from the keys."""
+        request = self.request
+        return [(link.operation, link.beside_next) for link in request.links] if request.links else request.operation
+
+    def cannot_have_record(self) -> bool:
+        program = self.program
+        return bool(program.turn) and not program.unseen and program.doubt is None
+
+    def record(self, operation: bytes, wait_limit_at: float = NEVER) -> Course[Result]:
+        program, progress = self.program, self.request.progress
+        if program.turn is None:
+            program.turn = yield from self._ask_for_turn("begin")
+        context = sum(self.keys) % (1 << 64) if self.keys else 0
+        if self._resumes is None:
+            self._become_the_doubt((self.operations(), context))
+        while True:
+            turn = 0 if program.unseen else program.turn
+            call = self._call(operation, turn, context)
+            call.wait_limit_at, call.retry = wait_limit_at, bool(self._resumes)
+            known = 0 if progress is None else len(progress.answers)
+            result = yield from self.make(call)
+            if program.unseen:
+                found = result.status <= LAST_RECORDED if progress is None else len(progress.answers) - known
+                program.unseen = max(0, program.unseen - found)
+            if result.status <= LAST_RECORDED or result.status is Status.LEASE_LOST:
+                return result
+            if result.status is Status.DIVERGED or (result.status is Status.NOT_YOURS and program.unseen):
+                raise self._diverged()
+            if result.status is not Status.NOT_YOURS:
+                raise RequestFailedError(outcomes.unknown(result))
+            if turn:
+                yield from self._yield_to_twin()
+            elif not program.turn:
+                yield from self._take_over()
+
+    def settle(self, result: Result) -> Any:
+        """A broken chain gives back the numbers of the calls that never began."""
+        program, progress = self.program, self.request.progress
+        program.moves = self._move = program.moves + 1
+        program.next = self._first + (1 if progress is None else progress.stage.stop)
+        program.doubt = None
+        if len(program.line) > 1:
+            self.procedures.line_has_moved(self.procedures.now)
+        return super().settle(result)
+
+    def leave(self, has_failed: bool) -> None:
+        super().leave(has_failed)
+        program = self.program
+        if has_failed and (self in program.line or self.is_settled):
+            self.fail_those_behind()  # All that are in line, if it has left that.
+            if self in program.line or self._move == program.moves:
+                self._go_back()
+            else:
+                program.is_lost = True
+        elif self._resumes is False and not has_failed and self in program.line:
+            program.doubt = None  # A receive has only asked for its record.
+        self.step_out()
+
+    def _go_back(self) -> None:
+        """Its caller has no outcome, so an equal request must get its number, even if it was settled."""
+        program = self.program
+        if self._first:
+            if program.unseen or self._move:
+                program.drop_turn()
+            program.next = self._first
+        program.keys.update(self.keys or ())
+        self.is_settled = False
+
+    def _become_the_doubt(self, fingerprint: object) -> None:
+        program = self.program
+        resumes = program.doubt == fingerprint
+        if program.doubt is not None and not resumes:
+            program.drop_turn()
+        program.doubt = fingerprint
+        self._resumes = resumes
+
+    def _call(self, operation: bytes, turn: int, context: int) -> Call:
+        name, floor, request = self.program.encoded_name, self.program.floor, self.request
+        flags = frames.NUMBERED | frames.EXTEND if self._resumes or not turn else frames.NUMBERED
+        if request.progress is None:
+            return Call(operation, flags, frames.numbered(name, self._first, floor, turn, False, context))
+        first_stage = [link.beside_next for link in request.links].index(False) + 1
+        identities = [
+            frames.numbered(name, self._first + place, floor, turn, link.beside_next, context * (place < first_stage))
+            for place, link in enumerate(request.links)
+        ]
+        return ChainCall([link.operation for link in request.links], flags, identities, request.progress)
+
+    def _yield_to_twin(self) -> Course[None]:
+        program = self.program
+        program.drop_turn()
+        pause = _FIRST_PAUSE * (1 << min(program.turns_lost, _MOST_DOUBLINGS)) * draw(1000) / 1000
+        program.turns_lost += 1
+        until = self.procedures.now + pause
+        while self.is_before(until):
+            yield
+
+    def _take_over(self) -> Course[None]:
+        progress = self.request.progress
+        first = self._first if progress is None else self._first + progress.stage.start
+        known = 0 if progress is None else sum(place in progress.answers for place in progress.stage)
+        turn, records = (yield from self._ask_for_turn("take-over", first)).tolist()
+        self.program.turn, self.program.unseen = turn, max(0, records - known)
+
+    def _ask_for_turn(self, method: str, *arguments: int) -> Course[Any]:
+        operation = frames.operation(frames.target("$turns", self.program.name), method, arguments)
+        result = yield from self.make(Call(operation, frames.LOGGED))
+        if result.status is Status.CONFLICT:
+            raise RequestFailedError(DidNotHappenError(*result))
+        if result.status:
+            raise RequestFailedError(outcomes.unknown(result))
+        return result.value
+
+    def _diverged(self) -> RequestFailedError:
+        self.program.drop_turn()
+        request = self.request
+        number = self._first + (0 if request.progress is None else request.progress.current)
+        message = (
+            f"call {number} of client '{self.program.name}', {request.current().describe()}, is not the call that an "
+            "earlier run made there. Every run must make the same calls in the same order: make reads that a run may "
+            "skip or add through unrecorded(), and give calls whose order can vary step keys"
+        )
+        return RequestFailedError(outcomes.failure(request, Result(Status.DIVERGED, message), False))

@@ -1,0 +1,101 @@
+"""An unnamed client's `take` and `poll`: a receive and then a confirm, so no dead or late taker removes an item."""
+
+from __future__ import annotations
+
+from .._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status
+from .._typing import Any
+from .._wire import frames
+from . import outcomes
+from .calls import Call
+from .leases import Lease, Leasing
+from .outcomes import had_no_effect
+from .procedures import Course, Procedures, RequestFailedError
+from .request import Request
+
+_MOST_OWED = 1 << 16
+
+
+class Take(Leasing):
+    """If its caller gives up after the confirm was sent, it finishes that and puts the item back."""
+
+    _put: Call | None = None
+
+    def __init__(self, request: Request[Any], procedures: Procedures, owed: dict[Lease, Call]) -> None:
+        super().__init__(request, procedures)
+        #: The client's items that may be neither in their queues nor with a caller, each with its latest call.
+        self._owed = owed
+
+    def work(self) -> Course[Any]:
+        while True:
+            lease = yield from self.ask()
+            if self.value_of(lease.request) is None:
+                return None
+            number, item = lease.grant()
+            confirm = lease.confirm = lease.confirm or Call(frames.operation(lease.target, "confirm", (number,)))
+            result = yield from self.make(confirm)
+            if not result.status:
+                return item
+            if result.status is not Status.LEASE_LOST:
+                raise RequestFailedError(self._with_item(outcomes.failure(self.request, result, confirm.retry)))
+            if self.procedures.is_closing:
+                raise RequestFailedError(DidNotHappenError(Status.NOT_SENT, "the client was closed"))
+            self.lease = None
+
+    def wind_up(self) -> Course[None]:
+        if not self.is_abandoned and self.request.error is None:
+            return
+        lease = self.lease
+        if lease is not None and (confirm := lease.confirm) is not None:
+            if not confirm.may_have_happened():
+                self.drop(confirm)
+            has_ended_badly = confirm.result is not None and confirm.result.status
+            is_with_caller = not self.is_abandoned and (has_ended_badly or self.procedures.is_closing)
+            if lease in self._owed or not is_with_caller:
+                yield from self._put_back(lease, confirm)
+            if not had_no_effect(confirm) or (confirm.result and confirm.result.status is Status.LEASE_LOST):
+                return
+        yield from self.release()
+
+    def may_remove_item(self) -> bool:
+        confirm = None if self.lease is None else self.lease.confirm
+        return confirm is not None and not had_no_effect(confirm)
+
+    def unanswered(self, why: str) -> MusterError:
+        return self._with_item(super().unanswered(why))
+
+    def _new_lease(self) -> Lease:
+        if len(self._owed) >= _MOST_OWED:
+            message = f"the client holds {len(self._owed)} items that it could not put back: close it to get them"
+            raise RequestFailedError(DidNotHappenError(Status.FULL, message))
+        return super()._new_lease()
+
+    def _put_back(self, lease: Lease, confirm: Call) -> Course[None]:
+        self._owed[lease] = confirm
+        status = (yield from self.make(confirm)).status
+        if not status:
+            self._put = self._put or Call(frames.operation(lease.target, "put", (lease.grant()[1],)))
+            self._owed[lease] = self._put
+            status = (yield from self.make(self._put)).status
+        if not status or status in outcomes.NAMESPACE_IS_GONE or had_no_effect(confirm):
+            del self._owed[lease]
+
+    def _with_item(self, error: MusterError) -> MusterError:
+        if self.lease is not None and self.may_remove_item() and isinstance(error, OutcomeUnknownError):
+            error.items = (self.lease.grant()[1],)
+        return error
+
+
+def report_of(owed: dict[Lease, Call], why: str) -> MusterError | None:
+    """What the closer must be told, once nothing more will be sent."""
+    if not owed:
+        return None
+    failures = (
+        f"{frames.describe(call.operation)} ({call.result.value if call.result else why})" for call in owed.values()
+    )
+    error = OutcomeUnknownError(
+        Status.NO_ANSWER,
+        "the client is closed, but items that it took for callers who had given up may be lost, and are in this "
+        f"error's `items`. These calls failed: {'; '.join(failures)}",
+    )
+    error.items = tuple(lease.grant()[1] for lease in owed)
+    return error

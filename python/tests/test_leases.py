@@ -1,0 +1,198 @@
+"""Items and permits are held under leases, which their client renews and which expire without it."""
+
+import asyncio
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import fails_with, output_of, python
+
+import muster
+from muster import DidNotHappenError, Status
+
+LONGER_THAN_A_TERM = 12
+
+
+def lease_is_lost():
+    return fails_with(DidNotHappenError, Status.LEASE_LOST)
+
+
+@pytest.mark.parametrize("name", [None, "ada"])
+def test_a_block_confirms_its_item_by_ending_normally_and_else_returns_it_to_its_place(run, client, name):
+    for item in "ab":
+        client.queue("jobs").put(item)
+    with muster.Client(namespace=run, name=name) as worker:
+        jobs = worker.queue("jobs")
+        with pytest.raises(KeyError), jobs.receive() as item:
+            raise KeyError(item)
+        with jobs.receive() as item:
+            assert (item, jobs.size(), jobs.peek()) == ("a", 2, "b")
+        assert (jobs.size(), jobs.take()) == (1, "b")
+        with jobs.receive(limit=0) as item:
+            assert item is None
+
+
+def test_so_does_an_asynchronous_block(run):
+    async def main():
+        async with muster.AsyncClient(namespace=run) as worker:
+            jobs, lock = worker.queue("jobs"), worker.semaphore("lock")
+            await asyncio.gather(jobs.put("a"), lock.init(1))
+            delivery = await asyncio.create_task(jobs.receive())
+            with pytest.raises(TypeError, match="async with"), delivery:
+                pass
+            with pytest.raises(KeyError):
+                async with delivery as item:
+                    raise KeyError(item)
+            async with jobs.receive() as item, lock.hold():
+                assert (item, await lock.available()) == ("a", 0)
+            assert (await jobs.size(), await lock.available()) == (0, 1)
+
+    asyncio.run(main())
+
+
+def test_a_lease_with_a_time_to_live_outlasts_its_client_and_can_be_handed_over(run, client):
+    lock = client.semaphore("lock")
+    lock.init(3)
+    with muster.Client(namespace=run) as first:
+        kept, dropped = first.semaphore("lock").acquire(2, ttl=600), first.semaphore("lock").acquire()
+        assert (kept < dropped, lock.try_acquire()) == (True, None)
+    assert (lock.available(), lock.renew(kept, 600), lock.release(kept), lock.available()) == (1, True, True, 3)
+    for lease in (kept, dropped):
+        with lease_is_lost():
+            lock.release(lease)
+
+
+def test_a_block_whose_lease_expired_says_so(client):
+    client.queue("jobs").put("a")
+    client.semaphore("lock").init(1)
+    with lease_is_lost(), client.queue("jobs").receive(ttl=1):
+        assert client.queue("jobs").take() == "a"
+    with lease_is_lost(), client.semaphore("lock").hold(ttl=1) as lease:
+        assert client.semaphore("lock").acquire() > lease
+
+
+def test_a_named_client_cannot_acquire_and_is_told_what_to_write(run):
+    with muster.Client(namespace=run, name="ada") as ada:
+        for view in (ada, ada.step("lock"), ada.unrecorded()):
+            with pytest.raises(DidNotHappenError, match="compare-and-set"):
+                view.semaphore("lock").acquire()
+
+
+def test_a_rerun_receives_the_same_items_though_it_saves_a_checkpoint_inside_a_block(run, client):
+    def work(saves):
+        with muster.Client(namespace=run, name="ada") as ada:
+            seen = ada.resume() or b""
+            while len(seen) < 2:
+                with ada.queue("jobs").receive() as item:
+                    if saves:
+                        ada.checkpoint(seen)
+                    with pytest.raises(RuntimeError, match="step key"):
+                        ada.counter("c").add()
+                    ada.step(item.decode()).counter("c").add()
+                seen += item
+            return seen
+
+    for item in (b"a", b"b", b"c"):
+        client.queue("jobs").put(item)
+    assert [work(False), work(True), work(False)] == [b"ab"] * 3
+    assert (client.counter("c").get(), client.queue("jobs").size()) == (2, 1)
+
+
+HOLDER = """
+import os, sys, time
+if sys.argv[2] == "gevent":
+    import gevent.monkey
+    gevent.monkey.patch_all()
+import muster
+run, name, seconds = sys.argv[1:]
+client = muster.Client(namespace=run)
+try:
+    with client.semaphore(name + " lock").hold() as lease, client.queue(name).receive():
+        if os.fork() == 0:
+            time.sleep(float(seconds) / 3)
+            sys.exit()
+        print(lease, flush=True)
+        time.sleep(float(seconds))
+except muster.MusterError as error:
+    print(error.status.name)
+"""
+
+
+def start_holder(run, client, name, seconds):
+    client.queue(name).put("job")
+    client.semaphore(f"{name} lock").init(1)
+    holder = python("-W", "ignore", "-c", HOLDER, run, name, seconds)
+    return holder, int(holder.stdout.readline())
+
+
+def an_idle_holder_keeps_its_leases_whatever_its_child_does(run, client, name="idle"):
+    holder, _ = start_holder(run, client, name, LONGER_THAN_A_TERM)
+    assert (output_of(holder), client.queue(name).size()) == ("", 0)
+
+
+def so_does_a_green_thread(run, client):
+    an_idle_holder_keeps_its_leases_whatever_its_child_does(run, client, "gevent")
+
+
+def a_frozen_holder_loses_its_leases_to_a_higher_number(run, client):
+    holder, lease = start_holder(run, client, "frozen", 8)
+    holder.send_signal(signal.SIGSTOP)
+    try:
+        assert client.queue("frozen").take(limit=60) == "job"
+        assert client.semaphore("frozen lock").try_acquire(limit=60) > lease
+    finally:
+        holder.send_signal(signal.SIGCONT)
+    assert output_of(holder) == "LEASE_LOST\n"
+
+
+def a_long_wait_keeps_its_place(run, client):
+    with muster.Client(namespace=run) as early, ThreadPoolExecutor() as pool:
+        first = pool.submit(early.queue("line").take)
+        time.sleep(LONGER_THAN_A_TERM / 2)
+        second = pool.submit(client.queue("line").take)
+        time.sleep(LONGER_THAN_A_TERM / 2)
+        for item in "ab":
+            client.queue("line").put(item)
+        assert (first.result(), second.result()) == ("a", "b")
+
+
+def a_coroutine_that_computes_keeps_its_lease(run, client):
+    async def main():
+        async with muster.AsyncClient(namespace=run) as worker, worker.queue("computed").receive():
+            time.sleep(LONGER_THAN_A_TERM)
+
+    client.queue("computed").put("job")
+    asyncio.run(main())
+    assert client.queue("computed").size() == 0
+
+
+def a_grant_that_expired_while_its_loop_was_busy_is_not_returned(run, client):
+    async def main():
+        async with muster.AsyncClient(namespace=run) as worker:
+            acquire = worker.semaphore("stale").acquire()
+            await asyncio.wait([acquire.send(None)])  # The grant has come, and its caller has yet to run.
+            others = client.semaphore("stale").acquire()
+            client.semaphore("stale").release(others)
+            with pytest.raises(StopIteration) as returned:  # noqa: PT012
+                while True:
+                    await asyncio.wait([acquire.send(None)])
+            assert returned.value.value > others
+
+    client.semaphore("stale").init(1)
+    asyncio.run(main())
+
+
+def test_what_takes_a_whole_term(run, client):
+    """They only wait, so they run at once."""
+    stories = [
+        an_idle_holder_keeps_its_leases_whatever_its_child_does,
+        so_does_a_green_thread,
+        a_frozen_holder_loses_its_leases_to_a_higher_number,
+        a_long_wait_keeps_its_place,
+        a_coroutine_that_computes_keeps_its_lease,
+        a_grant_that_expired_while_its_loop_was_busy_is_not_returned,
+    ]
+    with ThreadPoolExecutor(len(stories)) as pool:
+        for story in [pool.submit(story, run, client) for story in stories]:
+            story.result()
