@@ -33,7 +33,7 @@ class RerunsIT {
 
     @BeforeEach
     void start(@TempDir Path folder) throws IOException {
-        cluster = LocalCluster.create(folder.resolve("cluster"), 3);
+        cluster = LocalCluster.create(folder.resolve("cluster"), 1);
         driver = cluster.client().connect();
     }
 
@@ -52,7 +52,7 @@ class RerunsIT {
         int groups = cluster.view().map().groups().size();
 
         Future<?> growth = threads.submit(() -> {
-            cluster.add(1);
+            cluster.add(2);
             cluster.awaitHealthy();
             return cluster;
         });
