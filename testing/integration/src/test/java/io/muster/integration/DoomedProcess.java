@@ -15,11 +15,16 @@ import java.util.random.RandomGenerator;
 final class DoomedProcess implements Environment {
     private final Environment real = new SocketEnvironment(List.of(), null);
     private final AtomicInteger callsLeft;
-    private final Thread program = Thread.currentThread();
+    private final Thread program;
 
     /** The thread that makes it runs the program, and is interrupted at its death. */
     DoomedProcess(int calls) {
-        callsLeft = new AtomicInteger(calls);
+        this(new AtomicInteger(calls), Thread.currentThread());
+    }
+
+    private DoomedProcess(AtomicInteger callsLeft, Thread program) {
+        this.callsLeft = callsLeft;
+        this.program = program;
     }
 
     boolean isDead() {
@@ -29,6 +34,11 @@ final class DoomedProcess implements Environment {
     @Override
     public Link open(String address, Link.Listener listener) {
         return new DoomedLink(address, listener);
+    }
+
+    @Override
+    public Environment another() {
+        return new DoomedProcess(callsLeft, program);
     }
 
     @Override

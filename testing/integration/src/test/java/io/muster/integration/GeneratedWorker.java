@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.client.ChainBrokenException;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
+import io.muster.client.Tasks;
 import io.muster.protocol.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ final class GeneratedWorker {
         BARRIER,
         WAIT_LIMIT,
         TAKE,
+        TASKS,
         STEP,
         STEP_THAT_WAITS,
         UNRECORDED_READ
@@ -126,6 +128,14 @@ final class GeneratedWorker {
                 yield opened;
             }
             case TAKE -> muster.queue(name).take();
+            case TASKS -> {
+                driver.map(name + "/runs").merge("count", 1);
+                Tasks tasks = muster.tasks(object + "/set", 1)
+                        .withLease(Duration.ofMillis(100))
+                        .withMaxAttempts(1000);
+                yield tasks.runThenGet(
+                        name + "/runs", "count", task -> task.counter(object).add(1));
+            }
             case STEP -> muster.step(object).counter(object).incrementAndGet();
             case STEP_THAT_WAITS -> meet(muster.step(object), object);
             case UNRECORDED_READ -> {
@@ -184,7 +194,7 @@ final class GeneratedWorker {
         for (int index = 0; index < moves.size(); index++) {
             String object = name + "/" + index;
             switch (moves.get(index)) {
-                case ADD, STEP, BROKEN_CHAIN -> assertCountedOnce(object);
+                case ADD, TASKS, STEP, BROKEN_CHAIN -> assertCountedOnce(object);
                 case CHAIN ->
                     List.of(object, object + "/left", object + "/right").forEach(this::assertCountedOnce);
                 case BARRIER, STEP_THAT_WAITS ->
