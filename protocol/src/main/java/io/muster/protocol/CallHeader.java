@@ -14,7 +14,7 @@ public final class CallHeader {
     /** A client's name and a step key. */
     public static final int STEP = 3;
 
-    /** A client's name and a {@link Position} in its program. */
+    /** Only in old logs and snapshots: a client's name and a {@link Position} in its program. */
     public static final int POSITIONAL = 4;
 
     /** A client's name, a sequence number that its user chose, and a floor. */
@@ -40,7 +40,7 @@ public final class CallHeader {
     /** An unrecorded call that goes through the log all the same. Only for idempotent methods of system types. */
     public static final int LOGGED = 8;
 
-    /** For a recorded call: if it is waiting under a shorter limit than this copy's, it gets this one. */
+    /** For a recorded call: if it is waiting, it gets this copy's limit. */
     public static final int EXTEND = LOGGED;
 
     /** This copy takes the call back, unless it has ended: it never runs, and a parked one stops waiting. */
@@ -58,7 +58,7 @@ public final class CallHeader {
      */
     public static final int NONCE = 64;
 
-    /** For a step or a chosen number: eight bytes before any nonce say where in its client's program it was begun. */
+    /** Only in old logs' steps and chosen numbers: eight bytes before any nonce say where in its client's program it was begun. */
     public static final int PLACE = 128;
 
     public static final long DEFAULT_NAMESPACE = 0;

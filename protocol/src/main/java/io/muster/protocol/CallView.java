@@ -196,6 +196,17 @@ public final class CallView {
     }
 
     /** Whether its header is of a kind that only old logs may hold. */
+    public boolean isOnlyInOldLogs() {
+        return switch (kind) {
+            case CallHeader.UNRECORDED -> false;
+            case CallHeader.GENERATED -> isWithdrawal();
+            case CallHeader.NUMBERED -> hasAttempt();
+            case CallHeader.STEP, CallHeader.NAMED -> (flags & (CallHeader.NONCE | CallHeader.PLACE)) != 0;
+            default -> true;
+        };
+    }
+
+    /** Whether its header is of protocol version 1 or 2. */
     public boolean isOfEarlierVersion() {
         return CallHeader.isOfEarlierVersion(flags);
     }

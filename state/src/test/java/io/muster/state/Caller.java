@@ -1,5 +1,6 @@
 package io.muster.state;
 
+import io.muster.protocol.CallNumber;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -28,6 +29,11 @@ public record Caller(
 
     public static Caller named(String name, long sequence) {
         return of(CallHeader.NAMED, name, "", sequence);
+    }
+
+    /** Its turn takes the place of a stamp. */
+    public static Caller numbered(String name, long number, long turn) {
+        return of(CallHeader.NUMBERED, name, "", number).floor(1).stamp(turn);
     }
 
     public static Caller namedInVersion1(String name, long sequence) {
@@ -107,6 +113,7 @@ public record Caller(
         switch (kind) {
             case CallHeader.GENERATED ->
                 CallHeader.generated(out, 0, namespace, limit, 7, Long.parseLong(id), sequence, floor, stamp);
+            case CallHeader.NUMBERED -> CallHeader.numbered(out, 0, namespace, limit, client, new CallNumber(sequence, floor, stamp, false, 0));
             case CallHeader.NAMED -> CallHeader.named(out, 0, namespace, limit, client, sequence, floor);
             case CallHeader.NAMED_V1 ->
                 out.u8(kind)

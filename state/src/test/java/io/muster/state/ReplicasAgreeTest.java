@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One set of groups only ever applies the log. Its twin is replaced, again and again, by snapshots taken under load. */
 class ReplicasAgreeTest {
     private static final Set<Status> NOT_RECORDED = EnumSet.of(
-            Status.EXPIRED, Status.SUPERSEDED, Status.NO_ROOM, Status.CONFIRM, Status.LATER, Status.NO_NAMESPACE);
+            Status.EXPIRED, Status.SUPERSEDED, Status.NO_ROOM, Status.NOT_YOURS, Status.LATER, Status.NO_NAMESPACE);
 
     private interface Entry {
         void applyTo(GroupState state, Replies replies);
@@ -190,29 +190,18 @@ class ReplicasAgreeTest {
     /** Every answer to one call is the same, and the counters that are never deleted hold one for each call. */
     private void assertEachCallRanOnce() {
         Map<Integer, byte[]> outcomes = new HashMap<>();
-        List<Map.Entry<Integer, byte[]>> toConfirm = new ArrayList<>();
         Set<Status> seen = EnumSet.noneOf(Status.class);
         for (Inbox inbox : List.of(loggedAnswers, imagedAnswers)) {
             inbox.results.forEach((tag, result) -> {
                 int index = callByTag.get(tag.intValue());
                 seen.add(Status.of(result[0]));
-                if (Status.of(result[0]) == Status.CONFIRM) {
-                    toConfirm.add(Map.entry(index, result));
-                } else if (!NOT_RECORDED.contains(Status.of(result[0]))
+                if (!NOT_RECORDED.contains(Status.of(result[0]))
                         && !calls.get(index).isSystem()) {
                     assertThat(Arrays.equals(outcomes.computeIfAbsent(index, first -> result), result))
                             .as("every answer to call %d is the same", index)
                             .isTrue();
                 }
             });
-        }
-        for (Map.Entry<Integer, byte[]> answer : toConfirm) {
-            byte[] first = outcomes.get(answer.getKey());
-            if (first != null) { // A wait's only answer may go to its copy.
-                assertThat(first[0]).isEqualTo((byte) Status.OK.code());
-                Object lease = Values.read(new ByteReader(first, 1, first.length - 1));
-                assertThat(answer.getValue()).isEqualTo(Status.CONFIRM.result(String.valueOf(lease)));
-            }
         }
         Map<String, Long> totals = new HashMap<>();
         outcomes.forEach((index, result) -> {

@@ -258,7 +258,7 @@ class RestoreTest {
         restore(source.state, upper.state);
 
         for (boolean upperHeard : List.of(true, false)) {
-            assertThat(target.call(Caller.reader().call("$range", "0", "changes", "w-" + upperHeard, 4)))
+            assertThat(target.call(Caller.generated(1, 1).call("$range", "0", "fence", "w-" + upperHeard, 4, 0)))
                     .isEqualTo(List.of(1L, (long) Slots.COUNT, 0L));
             assertThat(target.call(addAfterCheckpoint(upperHeard))).isEqualTo(1L);
         }

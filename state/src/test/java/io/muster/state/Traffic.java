@@ -1,5 +1,7 @@
 package io.muster.state;
 
+import java.nio.charset.StandardCharsets;
+import io.muster.state.apply.Turns;
 import io.muster.protocol.CallView;
 import io.muster.state.core.Slots;
 import java.util.Random;
@@ -19,7 +21,8 @@ public final class Traffic {
         Caller caller = switch (random.nextInt(8)) {
             case 0 -> Caller.step("w" + random.nextInt(3), "s" + sequence);
             case 1 -> Caller.named("hoarder", 1_000_000 - sequence);
-            case 2, 3 -> Caller.named("w" + random.nextInt(20), sequence).floor(sequence / 900 * 900);
+            case 2 -> Caller.numbered("r" + random.nextInt(20), sequence, era + random.nextInt(3)).floor(Math.max(1, sequence / 900 * 900));
+            case 3 -> Caller.named("w" + random.nextInt(20), sequence).floor(sequence / 900 * 900);
             default ->
                 Caller.generated(made / 50 + random.nextInt(10), sequence)
                         .floor(Math.max(0, sequence - random.nextInt(300)))
@@ -30,6 +33,14 @@ public final class Traffic {
         if (random.nextInt(300) == 0 && era > 0) {
             String slot = Integer.toString(random.nextInt(Slots.COUNT));
             return Caller.logged().call("$range", slot, random.nextInt(3) == 0 ? "drop" : "seal", era);
+        }
+        if (random.nextInt(100) == 0) {
+            byte[] name = ("r" + random.nextInt(20)).getBytes(StandardCharsets.UTF_8);
+            String slot = Integer.toString(random.nextInt(Slots.COUNT));
+            Caller home = Caller.logged().in(caller.namespace());
+            return random.nextBoolean()
+                    ? home.call("$range", slot, Turns.DRAW, name, sequence)
+                    : home.call("$range", slot, Turns.RAISE, Slots.COUNT, name, era + 1, Math.max(1, sequence / 900 * 900), 0);
         }
         return operation(caller);
     }

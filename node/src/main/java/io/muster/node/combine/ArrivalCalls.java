@@ -5,7 +5,7 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Values;
-import io.muster.state.apply.Arrivals;
+import io.muster.state.core.Arrivals;
 import java.util.concurrent.TimeUnit;
 
 /** Recognizes the calls that wait for all of a fleet's workers. */

@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.protocol.LeaseCalls;
 import io.muster.node.tasks.BatcherPort;
 import io.muster.node.wire.EraTable;
 import io.muster.objects.rendezvous.RefusedParty;
@@ -15,7 +16,6 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
-import io.muster.state.apply.Fences;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
@@ -78,22 +78,26 @@ final class Admission {
     }
 
     /** The result that turns the call back, or null if it may go on. */
-    byte @Nullable [] refusal(CallView call, Role role) {
+    byte @Nullable [] refusal(CallView call, Role role, boolean isChained) {
         if (call.argumentsLength() > Limits.MAX_PAYLOAD_BYTES) {
             return Status.TOO_LARGE.result("the arguments take " + call.argumentsLength() + " bytes; the limit is "
                     + Limits.MAX_PAYLOAD_BYTES);
         }
-        if (call.isOfEarlierVersion()) {
+        if (call.isOnlyInOldLogs() || call.isWithdrawal()) {
             return Status.MALFORMED.result("the call's header is of an earlier version's kind");
         }
         byte[] outOfReach = refusalOfRun(call, role);
         if (outOfReach != null) {
             return outOfReach;
         }
+        String objection = LeaseCalls.objectionTo(call, isChained);
+        if (objection != null) {
+            return Status.BAD_ARGUMENT.result(objection);
+        }
         if (isForNode(call)) {
             return null;
         }
-        if (call.isSystem() && !role.isNode() && !TurnCalls.include(call) && !Fences.isForWorkers(call)) {
+        if (call.isSystem() && !role.isNode() && !TurnCalls.include(call)) {
             if (!isPublic(call)) {
                 return Status.DENIED.result(
                         "only nodes may call " + call.type() + " " + call.name() + " " + call.method());
@@ -174,7 +178,7 @@ final class Admission {
 
     /** Of the system's calls, a run has only its workers' turns, and those that find its namespace. */
     private static boolean isWithin(Role.Run run, CallView call) {
-        if (!call.isSystem() || TurnCalls.include(call) || Fences.isForWorkers(call)) {
+        if (!call.isSystem() || TurnCalls.include(call)) {
             return call.namespace() == run.generation();
         }
         return call.isRead()

@@ -15,7 +15,6 @@ import io.muster.state.apply.WaitLeases;
 import io.muster.state.apply.WholeReads;
 import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -119,7 +118,7 @@ final class CallRunner {
             view.wrap(call.bytes, call.offset, call.length);
             call.namespace = view.namespace();
             call.slot = Admission.isForNode(view) ? -1 : Slots.of(view);
-            refusal = admission.refusal(view, session.role());
+            refusal = admission.refusal(view, session.role(), call instanceof ClientChain || call.isPart());
         } catch (MalformedException e) {
             call.slot = -1;
             refusal = Status.MALFORMED.result(String.valueOf(e.getMessage()));
@@ -131,7 +130,7 @@ final class CallRunner {
             claim(call);
         } else if (refusal == null) {
             passOn(call, session);
-        } else if (Status.of(refusal[0]) == Status.NO_ROOM && !view.hasAttempt()) {
+        } else if (Status.of(refusal[0]) == Status.NO_ROOM) {
             askForRecord(call, refusal);
         } else if (Status.of(refusal[0]) != Status.FULL || !holdsRefusal(call, refusal)) {
             if (!home.isServing() && call.slot >= 0) {
@@ -185,8 +184,6 @@ final class CallRunner {
             end(call, instead, 0, instead.length);
         } else if (status == Status.WITHDRAWN && call.refusal != null) {
             onResult(call, Status.NO_ROOM, call.refusal, 0, call.refusal.length);
-        } else if (status == Status.FENCED) {
-            onFenced(call, Long.parseLong(new String(bytes, offset + 1, length - 1, StandardCharsets.UTF_8)));
         } else if (LowFloor.isAnswer(bytes, offset, length) && !call.session().isTrusted()) {
             end(call, bytes, offset, length);
         } else if (status.outcome() == Status.Outcome.SEND_AGAIN) {
@@ -257,7 +254,7 @@ final class CallRunner {
         byte[] refusal = NumberClaims.refusalOf(view.wrap(call.bytes, call.offset, call.length), claim);
         if (refusal == null) {
             begin(call, true);
-        } else if (Status.of(refusal[0]) == Status.NO_ROOM && !view.hasAttempt()) {
+        } else if (Status.of(refusal[0]) == Status.NO_ROOM) {
             call.slot = Slots.of(view);
             askForRecord(call, refusal); // Release 0.3.0 recorded such calls without claims.
         } else {
@@ -267,15 +264,10 @@ final class CallRunner {
     }
 
     /**
-     * A named call that there is no room for may have run. A withdrawal that has no attempt gets the record, and otherwise
+     * A named call that there is no room for may have run. A withdrawal gets the record, and otherwise
      * does nothing. It needs only the fingerprint of the arguments.
      */
     private void askForRecord(ClientCall call, byte[] refusal) {
-        if (view.place() != 0) { // Only a claim can vouch for it.
-            byte[] unchecked = NumberClaims.elsewhere(view.place());
-            end(call, unchecked, 0, unchecked.length);
-            return;
-        }
         call.isRead = false;
         call.headerLength = view.operationOffset() - call.offset;
         call.setMayBeRepeat(true);
@@ -314,13 +306,6 @@ final class CallRunner {
         } else {
             end(call, bytes, offset, length);
         }
-    }
-
-    private void onFenced(ClientCall call, long ballot) {
-        long tag = call.tag;
-        sender.defer(call);
-        CallView fenced = new CallView().wrap(call.bytes, call.offset, call.length);
-        FenceLifting.begin(relay.tasks, fenced, ballot, refusal -> onReply(tag, refusal, 0, refusal.length));
     }
 
     private void onNoResult(ClientCall call, Status status) {

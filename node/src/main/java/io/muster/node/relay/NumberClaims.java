@@ -1,14 +1,12 @@
 package io.muster.node.relay;
 
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
-import io.muster.protocol.Values;
+import io.muster.protocol.TurnCalls;
 import io.muster.state.core.Hashes;
-import io.muster.state.records.Client;
 import io.muster.state.records.Refusals;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -17,40 +15,37 @@ import org.jspecify.annotations.Nullable;
  * A group knows only its own records, so it cannot see that a step key or a chosen number was used for an object in another
  * group. Such a call therefore first claims its identity for its object, in one group for each client. A claim is a recorded
  * call on an object that never exists, whose name stands for the real one. It is made as a client that stands for the caller.
- * Its result is the place in the caller's program at which the call was first begun.
  */
 public final class NumberClaims {
+    private static final String CLAIMANT_PREFIX = "$claims/";
+
     private NumberClaims() {}
 
     public static boolean areNeededFor(CallView call) {
-        return (call.kind() == CallHeader.NAMED || call.kind() == CallHeader.STEP)
-                && !call.isSystem()
-                && !call.isWithdrawal();
+        return (call.kind() == CallHeader.NAMED || call.kind() == CallHeader.STEP) && !call.isSystem();
     }
 
     public static ByteWriter claimOf(CallView call) {
-        String claimant = Client.CLAIMANT_PREFIX + hashOf(call, call.client());
+        String claimant = CLAIMANT_PREFIX + hashOf(call, call.client());
         byte[] client = claimant.getBytes(StandardCharsets.UTF_8);
         ByteWriter out = new ByteWriter();
-        int flags = CallHeader.PLACE;
         if (call.kind() == CallHeader.STEP) {
             CallHeader.step(
                     out,
-                    flags,
+                    0,
                     call.namespace(),
                     CallHeader.NO_WAIT_LIMIT,
                     client,
                     call.step().toArray());
         } else {
-            CallHeader.named(
-                    out, flags, call.namespace(), CallHeader.NO_WAIT_LIMIT, client, call.sequence(), call.floor());
+            CallHeader.named(out, 0, call.namespace(), CallHeader.NO_WAIT_LIMIT, client, call.sequence(), call.floor());
         }
-        out.i64(call.place());
         String object = "{" + claimant + "}" + hashOf(call, call.name());
         // A call that frees room must get through a full node, so its claim is of a kind that may use the reserve.
+        // Earlier releases' claims are found only by the same operations.
         return switch (call.method().toString()) {
-            case "delete", "save" -> Operation.begin(out, Client.CHECKPOINT_TYPE, object, "delete");
-            case "remove", "take", "poll", "confirm-take", "confirm-poll", "keep-from" ->
+            case "delete", "save" -> Operation.begin(out, TurnCalls.CHECKPOINT_TYPE, object, "delete");
+            case "remove", "confirm-take", "confirm-poll", "keep-from" ->
                 Operation.begin(out, "counter", object, "delete");
             default -> Operation.begin(out, "counter", object, "get");
         };
@@ -60,22 +55,13 @@ public final class NumberClaims {
     public static byte @Nullable [] refusalOf(CallView call, byte[] result) {
         Status claim = Status.of(result[0]);
         return switch (claim) {
-            case OK -> {
-                long first =
-                        Values.read(new ByteReader(result, 1, result.length - 1)) instanceof Long place ? place : 0;
-                yield call.place() == 0 || call.place() == first ? null : elsewhere(first);
-            }
-            case NO_NAMESPACE, DROPPED, EXPIRED, SUPERSEDED -> null;
+            case OK, NO_NAMESPACE, DROPPED, EXPIRED, SUPERSEDED -> null;
             case CONFLICT -> claim.result(Refusals.describe(call) + " was already a different call");
             case NO_ROOM, FULL ->
                 Status.NO_ROOM.result("a node is short of memory or disk, or the namespace is over its quota, so "
                         + Refusals.describe(call) + " cannot be recorded");
             default -> Status.NOT_SENT.result("the call's number could not be checked");
         };
-    }
-
-    static byte[] elsewhere(long firstPlace) {
-        return Status.ELSEWHERE.result(Long.toUnsignedString(firstPlace));
     }
 
     private static String hashOf(CallView call, CallView.Span name) {

@@ -1,5 +1,7 @@
 package io.muster.node.relay;
 
+import io.muster.protocol.CallNumber;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.ByteReader;
@@ -50,12 +52,32 @@ class AdmissionTest {
     }
 
     @Test
+    void theHeadersOfEarlierReleasesAreRefused() {
+        byte[] name = {'w'};
+        List<ByteWriter> headers = Stream.generate(ByteWriter::new).limit(4).toList();
+        CallHeader.positional(headers.get(0), 0, NAMESPACE, 0, name, new Position(1, 1, 1, 0, 0));
+        CallHeader.step(headers.get(1), CallHeader.WITHDRAW, NAMESPACE, 0, name, name);
+        CallHeader.step(headers.get(2), CallHeader.PLACE, NAMESPACE, 0, name, name);
+        headers.get(2).i64(1);
+        CallHeader.step(headers.get(3), CallHeader.NONCE, NAMESPACE, 0, name, name);
+        headers.get(3).i32(1);
+
+        for (ByteWriter header : headers) {
+            home.relay.tasks.call(Operation.begin(header, "counter", "c", "get"), () -> {}, result -> answers.add(Status.of(result[0])));
+        }
+        turn();
+
+        assertThat(answers).hasSize(4).containsOnly(Status.MALFORMED);
+        assertThat(home.forwarded).isEmpty();
+    }
+
+    @Test
     void aNamedCallThatIsTooLargeGetsItsRecordIfItHasOne() {
         home.largestCallBytes = 100;
         for (byte[] groupsAnswer : List.of(Values.result(1), Status.WITHDRAWN.result(""))) {
             ByteWriter put = new ByteWriter();
-            CallHeader.positional(
-                    put, 0, NAMESPACE, CallHeader.NO_WAIT_LIMIT, new byte[] {'w'}, new Position(1, 1, 1, 0, 0));
+            CallHeader.numbered(
+                    put, 0, NAMESPACE, CallHeader.NO_WAIT_LIMIT, new byte[] {'w'}, new CallNumber(1, 1, 1, false, 0));
             Values.write(Operation.begin(put, "queue", "trees", "put"), new byte[1000]);
             home.relay.tasks.call(put, () -> {}, result -> answers.add(Status.of(result[0])));
             turn();

@@ -9,6 +9,8 @@ import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import io.muster.state.api.GroupState.Combined;
+import io.muster.state.compat.OldCalls;
+import io.muster.state.compat.Withdrawals;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.namespace.GroupNamespaces;
@@ -20,7 +22,6 @@ import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
 import io.muster.state.records.CombinedMembers;
 import io.muster.state.records.Envelope;
-import io.muster.state.records.EqualReads;
 import io.muster.state.records.Refusals;
 import java.util.List;
 import java.util.Objects;
@@ -32,22 +33,23 @@ final class ExactlyOnce {
     private static final long MOST_MILLIS_AHEAD = 24 * 60 * 60 * 1000;
 
     private static final byte[] AWAITS_ROOM = Status.LATER.result("the replicas have yet to set room aside");
+    private static final byte[] NO_RECORD = Status.WITHDRAWN.result("");
     private static final byte[] NEVER_FITS = Status.FULL.result("a node's heap could never hold it");
 
     private final GroupNamespaces namespaces;
     private final ObjectHost host;
     private final Dispatcher dispatcher;
-    private final Withdrawals withdrawals;
+    private final OldCalls old;
     private final HotSampler sampler;
     private final KnownCalls known;
     private final CallRecord record = new CallRecord();
 
-    ExactlyOnce(Dispatcher dispatcher, Withdrawals withdrawals, HotSampler sampler) {
+    ExactlyOnce(Dispatcher dispatcher, HotSampler sampler) {
         this.dispatcher = dispatcher;
-        this.withdrawals = withdrawals;
         this.sampler = sampler;
         namespaces = dispatcher.namespaces;
         host = dispatcher.host;
+        old = new OldCalls(namespaces, host);
         known = new KnownCalls(namespaces, host);
     }
 
@@ -56,21 +58,10 @@ final class ExactlyOnce {
         NamespaceState space = namespaces.change(call.namespace());
         Clients clients = space.clients;
         Client client = clients.find(envelope);
-        if (call.asksToLapse() && host.rules().lapsesWaitsOnRequest()) {
-            Waiter gone = WaitLeases.holderOf(call) == 0 ? null : known.waiterOf(client, envelope);
-            if (gone != null) {
-                withdrawals.lapseWith(space, gone, replies);
-            } else {
-                envelope.answer(Withdrawals.LAPSED, replies);
-            }
+        if (call.isWithdrawal()
+                && old.include(call)
+                && old.withdraw(space, known.waiterOf(client, envelope), envelope, replies)) {
             return;
-        }
-        // An arrival may count for good, so its withdrawal only joins the wait.
-        Waiter unwanted = call.isWithdrawal() && call.kind() != CallHeader.NUMBERED && !Arrivals.include(call)
-                ? known.waiterOf(client, envelope)
-                : null;
-        if (unwanted != null) {
-            withdrawals.withdraw(space, unwanted, call, replies);
         }
         Waiter resumed = host.rules().heedsLimitsOfCopies() ? resumedWaiter(client, envelope) : null;
         if (resumed != null) {
@@ -78,10 +69,8 @@ final class ExactlyOnce {
         }
         Waiter overdue = host.rules().heedsLimitsOfCopies() ? overdueWaiter(client, envelope) : null;
         if (known.answerLogged(client, envelope, replies)) {
-            CallRecord oldRead =
-                    client != null && host.rules().marksRecords() ? known.unmarkedReadOf(client, envelope) : null;
-            if (client != null && oldRead != null) {
-                clients.markAsRead(client, oldRead);
+            if (old.include(call)) {
+                old.onRepeated(client, envelope);
             }
             if (overdue != null) {
                 host.ring(space, overdue, replies);
@@ -89,7 +78,7 @@ final class ExactlyOnce {
             return;
         }
         if (call.isWithdrawal() && call.kind() != CallHeader.GENERATED && !call.hasAttempt()) {
-            envelope.answer(Withdrawals.VACATED, replies);
+            envelope.answer(NO_RECORD, replies); // Its home has no room for the call, and only asked for its record.
             return;
         }
         if (isStampedFarAhead(call)) {
@@ -126,10 +115,10 @@ final class ExactlyOnce {
                 clients.table.reweigh(client.key, client);
             }
             return;
-        } else if (Client.claimsPlace(call)) {
+        } else if (OldCalls.claimsPlace(call)) {
             host.complete(call.place());
         }
-        finish(space, client == null ? clients.create(call) : client, envelope, replies);
+        finish(space, client == null ? create(clients, call) : client, envelope, replies);
         host.releaseResult();
     }
 
@@ -143,27 +132,9 @@ final class ExactlyOnce {
     boolean answerRetry(Envelope envelope, Replies replies) {
         NamespaceState space = namespaces.find(envelope.call().namespace());
         Client client = space == null ? null : space.clients.find(envelope);
-        if (envelope.call().asksToLapse()) { // A client that has only moved keeps its place.
-            Waiter waiter = known.waiterOf(client, envelope);
-            boolean hasMoved = waiter != null && !waiter.isAwaitedAt(envelope.origin(), envelope.tag());
-            if (hasMoved) {
-                envelope.answer(Withdrawals.LAPSED, replies);
-            } else if (waiter != null && envelope.call().castsDoubt()) {
-                waiter.doubted = waiter.reportedMissing = namespaces.mayDoubtWaits = true;
-                return true;
-            }
-            return hasMoved;
-        }
         return overdueWaiter(client, envelope) == null
                 && resumedWaiter(client, envelope) == null
-                && !joinsWaitForLease(client, envelope)
                 && known.answerIfSure(client, envelope, replies);
-    }
-
-    /** This state may be behind the log, in which an earlier run has been granted the lease and has released it. */
-    private boolean joinsWaitForLease(@Nullable Client client, Envelope envelope) {
-        Waiter waiter = LeaseReplay.concerns(envelope.call()) ? known.waiterOf(client, envelope) : null;
-        return waiter != null && !waiter.isAwaitedAt(envelope.origin(), envelope.tag());
     }
 
     /** A copy that has no time left ends its wait, whatever limit the first copy had. */
@@ -217,12 +188,22 @@ final class ExactlyOnce {
         Envelope total = members.getFirst();
         StoredObject map = Objects.requireNonNull(space.objectOf(total.call(), total.objectKey()));
         for (Envelope member : members) {
-            finish(space, space.clients.heardFrom(member), member, replies);
+            Client client = space.clients.find(member);
+            if (client == null) {
+                client = create(space.clients, member.call());
+            } else {
+                space.clients.heardFrom(client, member.call());
+            }
+            finish(space, client, member, replies);
             host.parkNextMember();
         }
         for (int uncounted = members.size() - 1; uncounted > 0; uncounted--) {
             sampler.count(space.generation, map);
         }
+    }
+
+    private Client create(Clients clients, CallView call) {
+        return old.include(call) ? OldCalls.createClient(clients, call) : clients.create(call);
     }
 
     /** Whether each member would run if they came one by one, in any order. */
@@ -246,7 +227,8 @@ final class ExactlyOnce {
     private boolean runs(
             NamespaceState space, @Nullable Client client, Envelope envelope, boolean full, Replies replies) {
         CallView call = envelope.call();
-        host.account.begin(call, space.overQuota, Client.bytesOfRecord(call, client == null));
+        host.account.begin(
+                call, space.overQuota, Client.bytesOfRecord(call, client == null) + OldCalls.bytesOfLinks(call));
         if (call.isWithdrawal()) {
             if (!host.account.admitWithdrawal(call)) {
                 return false;
@@ -293,15 +275,10 @@ final class ExactlyOnce {
         CallView call = envelope.call();
         Waiter waiter = host.ending() == ObjectHost.Ending.PARKED ? host.addWaiter(client, envelope) : null;
         if (client != null) {
-            if (call.hasAttempt()
-                    && host.rules().keepsReplacedWithdrawals()
-                    && client.findRecord(envelope.sequence(), record)) {
-                Withdrawals.beforeReplacing(client, record);
-            }
             record.sequence = envelope.sequence();
             record.fingerprint = envelope.fingerprint();
             record.slot = Slots.ofKey(envelope.objectKey());
-            record.markAs(call, host.rules());
+            record.mark = 0;
             if (waiter != null) {
                 record.set(CallRecord.PARKED, waiter.number);
             } else if (host.ending() == ObjectHost.Ending.LONG) {
@@ -315,12 +292,10 @@ final class ExactlyOnce {
                     host.account.addResult(host.result().length);
                 }
             }
-            client.addRecord(record);
-            if (call.hasPriorSteps()) {
-                EqualReads.link(client, envelope, record);
-            }
-            if (!call.isWithdrawal() || !host.rules().tellsWithdrawalsFromChanges()) {
-                client.ran(call);
+            if (old.include(call)) {
+                old.addRecord(client, envelope, record);
+            } else {
+                client.addRecord(record);
             }
             space.clients.table.reweigh(client.key, client);
         }

@@ -2,12 +2,12 @@ package io.muster.state.apply;
 
 import io.muster.objects.simple.LiveCheckpoint;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.ResultHolder;
+import io.muster.state.compat.OldWorkers;
 import io.muster.state.core.Slots;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
@@ -76,7 +76,7 @@ public final class Floors {
                 nextKey = space.clients.table.visitSegment(nextKey, (client, _) -> clients.add(client));
                 for (Client client : clients) {
                     work += WORK_PER_CLIENT + client.recordCount();
-                    if ((client instanceof Worker || client.isPositional())
+                    if (client instanceof Worker
                             && client.recordCount() > 0
                             && (client.bytes() >= WORTH_FREEING_BYTES || client.resultBytes() >= WORTH_FREEING_BYTES)) {
                         holders.add(new ResultHolder(space.generation, client.name, client.floor()));
@@ -118,11 +118,10 @@ public final class Floors {
         }
         Clients clients = namespaces.change(generation).clients;
         Client worker = clients.findWorker(name);
-        Client client = worker != null ? worker : clients.find(CallHeader.POSITIONAL, name);
-        if (client == null || client.wentPast(floor)) {
-            return false;
+        if (worker == null) {
+            return OldWorkers.raiseFloor(clients, name, floor); // Only old logs sweep such a name.
         }
-        clients.heardOfCheckpoint(client, floor);
+        clients.heardOfCheckpoint(worker, floor);
         return true;
     }
 }

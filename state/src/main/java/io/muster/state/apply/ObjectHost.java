@@ -8,7 +8,6 @@ import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
@@ -17,6 +16,7 @@ import io.muster.protocol.Values;
 import io.muster.state.compat.Format4Semaphore;
 import io.muster.state.compat.LegacyEntryBudget;
 import io.muster.state.compat.ObjectChanges;
+import io.muster.state.compat.OldCalls;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.OldNumbers;
 import io.muster.state.core.Replies;
@@ -220,7 +220,7 @@ public final class ObjectHost implements Invocation, ObjectChanges {
 
     void extendLimit(NamespaceState in, Waiter waiter, CallView copy) {
         snapshots.beforeChange(in.generation, waiter.waits.object);
-        if (copy.kind() != CallHeader.GENERATED && copy.kind() != CallHeader.POSITIONAL && rules().hasTurns()) {
+        if (rules().hasTurns()) {
             in.room.setLimit(waiter, endOfLimit(copy));
         } else {
             in.room.extendLimit(waiter, endOfLimit(copy));
@@ -561,16 +561,9 @@ public final class ObjectHost implements Invocation, ObjectChanges {
         }
     }
 
-    /** A run that has joined an earlier release's wait must hear the same as one that finds its record later. */
     private void tell(Waiter waiter, byte[] answer) {
-        Client client = waiter.client;
-        boolean isOldRefusal = answer[0] != Status.OK.code()
-                && rules().marksRecords()
-                && client != null
-                && client.isPositional()
-                && client.findRecord(waiter.sequence, scratch)
-                && scratch.isOld();
-        waiter.answer(answer, isOldRefusal ? new OldRefusals(replies) : replies);
+        boolean isPlain = answer[0] == Status.OK.code() || rules().hasTurns();
+        waiter.answer(answer, isPlain ? replies : OldCalls.repliesOf(waiter, rules(), replies));
     }
 
     private void record(Waiter waiter, byte[] answer) {

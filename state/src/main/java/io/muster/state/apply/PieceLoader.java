@@ -9,6 +9,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.MalformedException;
 import io.muster.state.compat.Format4Lessor;
+import io.muster.state.compat.OldWorkers;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
@@ -168,7 +169,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
         byte[] name = in.blob();
         Client client = clients.find(kind, name);
         if (client == null) {
-            client = Client.of(kind, name, clients.results);
+            client = OldWorkers.clientOf(kind, name, clients.results);
             clients.add(client);
         }
         namespaces.snapshots.beforeChange(space.generation, client);
@@ -178,15 +179,9 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
             client.raiseFloor(number);
             if (client instanceof Worker worker) {
                 worker.merge(SavedTurns.read(in));
-            } else if (client.isPositional()) {
-                long stamp = SnapshotFormat.readNumber(in);
-                client.stamp = Math.max(client.stamp, stamp);
-                if (number < client.floor() && host.rules().restoresOnlyRecordsSinceCheckpoints()) {
-                    // Their group had not heard of the checkpoint. If a run went past it there, calls under its floor
-                    // were refused, and must stay so, or that run's changes would be made again.
-                    client.freeRecordsIn(slot, slot + slots);
-                    client.raiseFloor(stamp + 2);
-                }
+            } else if (kind == CallHeader.POSITIONAL) {
+                OldWorkers.restoreFloor(
+                        client, number, SnapshotFormat.readNumber(in), slot, slot + slots, host.rules());
             }
         } else if (client.mayHold(number) && !client.findRecord(number, record)) {
             record.sequence = number;

@@ -6,7 +6,6 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
-import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.core.Replies;
@@ -45,13 +44,12 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 record RangeMethods(GroupNamespaces spaces, int slot, int end, OperatorMethods others) {
-    private static final byte[] TYPE = Operation.RANGE_TYPE.getBytes(UTF_8);
     private static final int MAX_LISTED = 1000;
 
     private record Listed(StoredObject object, long key) {}
 
     static boolean handles(CallView call) {
-        return call.isSystem() && call.type().is(TYPE);
+        return Slots.isRangeCall(call);
     }
 
     byte[] apply(CallView call, boolean full, Replies replies) {

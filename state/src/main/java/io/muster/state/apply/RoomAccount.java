@@ -127,10 +127,7 @@ final class RoomAccount {
         checked = false;
         overQuota = inNamespaceOverQuota;
         named = call.kind() != CallHeader.GENERATED;
-        isStoppedByQuota = overQuota
-                && call.kind() > CallHeader.GENERATED
-                && call.kind() != CallHeader.POSITIONAL
-                && rules().hasTurns();
+        isStoppedByQuota = overQuota && call.kind() > CallHeader.GENERATED && rules().hasTurns();
         farAboveFloor = !named && call.sequence() - call.floor() >= MOST_REFUSALS_WHEN_OVERFULL;
         waiting = false;
         prepaid = PREPAID_PER_CALL + PREPAID_PER_BYTE * (long) (call.end() - call.operationOffset());
@@ -194,6 +191,16 @@ final class RoomAccount {
     boolean admitTurn(CallView call, long bytes) {
         begin(call, false, bytes);
         prepaid = 0; // The call is for many names.
+        return admitToReserve();
+    }
+
+    /** The same for an old log's fence. */
+    boolean admitFence(CallView call, long bytes) {
+        begin(call, false, bytes);
+        return admitToReserve();
+    }
+
+    private boolean admitToReserve() {
         boolean admitted = admitWork(Purpose.CHECKPOINT, 0, 0) == RoomVerdict.ADMITTED;
         if (admitted) {
             settle();

@@ -12,8 +12,10 @@ import io.muster.protocol.Values;
 import io.muster.state.api.GroupState;
 import io.muster.state.api.HoldEvidence;
 import io.muster.state.api.StateView;
+import io.muster.state.compat.Fences;
 import io.muster.state.compat.Format2Sets;
 import io.muster.state.compat.Format4Lessor;
+import io.muster.state.compat.Withdrawals;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
@@ -70,11 +72,11 @@ public final class StateMachine implements GroupState {
         withdrawals = new Withdrawals(namespaces, host);
         floors = new Floors(namespaces);
         turns = new Turns(namespaces, floors, host.account);
-        fences = new Fences(namespaces, floors, host.account);
+        fences = new Fences(namespaces, floors::savedFloor, host.account::admitFence);
         HotSampler sampler = new HotSampler();
         dispatcher = new Dispatcher(types, namespaces, host, sampler, extension);
         staging = new Staging(types, namespaces, host, dispatcher);
-        once = new ExactlyOnce(dispatcher, withdrawals, sampler);
+        once = new ExactlyOnce(dispatcher, sampler);
         view = new StateReport(
                 namespaces,
                 gate,
@@ -151,10 +153,6 @@ public final class StateMachine implements GroupState {
         if (!admits(envelope, replies)) {
             return;
         }
-        if (Fences.handles(call)) {
-            envelope.answer(fences.run(call, end), replies);
-            return;
-        }
         if (RangeMethods.handles(call)) {
             envelope.answer(
                     Floors.handles(call)
@@ -180,9 +178,7 @@ public final class StateMachine implements GroupState {
             envelope.answer(loaded, replies);
             return true;
         }
-        if (call.kind() == CallHeader.UNRECORDED
-                || RangeMethods.handles(call)
-                || (call.isWithdrawal() && !call.asksToLapse())) {
+        if (call.kind() == CallHeader.UNRECORDED || RangeMethods.handles(call) || call.isWithdrawal()) {
             return false;
         }
         return !admits(envelope, replies) || once.answerRetry(envelope, replies);

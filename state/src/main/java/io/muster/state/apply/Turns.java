@@ -149,7 +149,7 @@ public final class Turns {
             } else if (OldWorkers.haveRecordsBeyond(space.clients, name, inheritedFloor)) {
                 answer.add(-Status.EXPIRED.code());
             } else {
-                OldWorkers.freeRecordsBelow(space.clients, name, inheritedFloor);
+                OldWorkers.raiseFloor(space.clients, name, inheritedFloor);
                 worker.turn = Math.max(worker.turn, turn);
                 answer.add(worker.countFrom(number, slot, end));
             }

@@ -7,6 +7,7 @@ import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.state.compat.Format4Semaphore;
+import io.muster.state.compat.Withdrawals;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;

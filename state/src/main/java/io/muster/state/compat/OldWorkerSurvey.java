@@ -16,8 +16,8 @@ public final class OldWorkerSurvey {
 
     public static void of(NamespaceState space, ToLongFunction<byte[]> savedFloor, HalfDoneWorkers workers) {
         space.clients.table.forEach((client, _) -> {
-            if (client.isPositional() && client.recordCount() > 0) {
-                long uncovered = client.wentPast(client.floor() + 1) ? client.stamp + 1 : client.floor();
+            if (client instanceof PositionalClient old && client.recordCount() > 0) {
+                long uncovered = old.wentPast(client.floor() + 1) ? client.stamp + 1 : client.floor();
                 workers.noteRecords(space.generation, new String(client.name, UTF_8), uncovered);
             }
         });

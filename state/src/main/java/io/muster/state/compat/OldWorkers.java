@@ -1,9 +1,14 @@
 package io.muster.state.compat;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
+import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
+import io.muster.state.records.Envelope;
+import io.muster.state.records.ResultPool;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The workers of releases up to 0.4.0. Their records hold only hashes, and cannot be put in one series. So a worker carries
@@ -30,15 +35,43 @@ public final class OldWorkers {
                 && (clients.find(CallHeader.NAMED_V1, name) != null || clients.find(CallHeader.NAMED, name) != null)) {
             return true; // A chosen number then stood for the program's change with that number.
         }
-        Client old = clients.find(CallHeader.POSITIONAL, name);
+        PositionalClient old = PositionalClient.among(clients, name);
         return old != null && (old.floor() < floor ? old.wentPast(floor) : old.recordCount() > 0);
     }
 
-    /** Frees the records that the checkpoint covers. */
-    public static void freeRecordsBelow(Clients clients, byte[] name, long floor) {
-        Client old = clients.find(CallHeader.POSITIONAL, name);
-        if (old != null && old.floor() < floor) {
-            clients.heardOfCheckpoint(old, floor);
+    /** As {@link Client#of}, for any kind that a snapshot or a backup may hold. */
+    public static Client clientOf(int kind, byte[] name, ResultPool results) {
+        return kind == CallHeader.POSITIONAL ? new PositionalClient(name, results) : Client.of(kind, name, results);
+    }
+
+    /** For a chosen number that has no record: the old worker that has its change's, which is then copied out. */
+    public static @Nullable Client findChosenNumber(Clients clients, Envelope envelope, CallRecord found) {
+        return SharedNumbers.findRecord(clients, envelope, found);
+    }
+
+    /** Why a chosen number that an old worker may have used must not run, or null if it may. */
+    public static byte @Nullable [] refusalOfChosenNumber(Clients clients, Envelope envelope, CallRecord scratch) {
+        return SharedNumbers.refusal(clients, envelope, scratch);
+    }
+
+    /** Takes in a positional client's floor and stamp, as a backup's group for a range of slots had them. */
+    public static void restoreFloor(Client client, long floor, long stamp, int fromSlot, int toSlot, LogRules rules) {
+        client.stamp = Math.max(client.stamp, stamp);
+        if (floor < client.floor() && rules.restoresOnlyRecordsSinceCheckpoints()) {
+            // That group had not heard of the checkpoint. If a run went past it there, calls under its floor
+            // were refused, and must stay so, or that run's changes would be made again.
+            ((PositionalClient) client).freeRecordsIn(fromSlot, toSlot);
+            client.raiseFloor(stamp + 2);
         }
+    }
+
+    /** Frees the records that an old checkpoint covers, unless a run went past it. */
+    public static boolean raiseFloor(Clients clients, byte[] name, long floor) {
+        PositionalClient old = PositionalClient.among(clients, name);
+        if (old == null || old.wentPast(floor)) {
+            return false;
+        }
+        clients.heardOfCheckpoint(old, floor);
+        return true;
     }
 }

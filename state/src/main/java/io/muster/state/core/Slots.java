@@ -29,6 +29,11 @@ public final class Slots {
 
     private Slots() {}
 
+    /** Whether the call is for a whole group, which it names by a slot. */
+    public static boolean isRangeCall(CallView call) {
+        return call.isSystem() && call.type().is(RANGE_TYPE);
+    }
+
     /** Throws {@link MalformedException} for a range call that names no slot. */
     public static int of(CallView call) {
         if (!call.isSystem()) {

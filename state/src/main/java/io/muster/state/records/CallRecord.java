@@ -1,10 +1,7 @@
 package io.muster.state.records;
 
-import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.CallHeader;
-import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.core.Replies;
@@ -14,7 +11,7 @@ import io.muster.state.core.Replies;
  * which is its number. It holds no pointer, since storing one in an old array costs more than the rest of a call.
  */
 public final class CallRecord {
-    static final int CELLS = 4;
+    public static final int CELLS = 4;
 
     /** Forms up to this are the length of a result that is packed into the record: enough for a double or a claim. */
     public static final int MAX_PACKED = Long.BYTES + Integer.BYTES;
@@ -27,15 +24,7 @@ public final class CallRecord {
     /** The value is the number of the {@code Waiter}. */
     public static final int PARKED = MAX_PACKED + 3;
 
-    /** The marks of positional records. One of release 0.3.0 or earlier has none. */
-    static final int CHANGE = 0x40;
-
-    static final int READ = 0x80;
-
-    /** One that had no mark, and that a rerun has shown to be of a read. */
-    static final int OLD_READ = CHANGE | READ;
-
-    private static final int MARKS = CHANGE | READ;
+    private static final int MARKS = 0xC0;
     private static final int FINGERPRINT = 1;
     private static final int REST_FORM_AND_SLOT = 2;
     private static final int SLOT_BITS = 24;
@@ -47,13 +36,13 @@ public final class CallRecord {
     public int form;
     public long value;
 
-    /** It shares a byte with the form. */
+    /** It shares a byte with the form, and is 0 except in positional records of release 0.4.0. */
     public int mark;
 
     /** The bytes of a packed result that follow those in the value. */
     private int rest;
 
-    void readFrom(long[] cells, int at) {
+    public void readFrom(long[] cells, int at) {
         sequence = cells[at];
         fingerprint = cells[at + FINGERPRINT];
         slot = (int) cells[at + REST_FORM_AND_SLOT] & ((1 << SLOT_BITS) - 1);
@@ -62,14 +51,14 @@ public final class CallRecord {
         rest = (int) (cells[at + REST_FORM_AND_SLOT] >>> Integer.SIZE);
     }
 
-    void writeTo(long[] cells, int at) {
+    public void writeTo(long[] cells, int at) {
         cells[at] = sequence;
         cells[at + FINGERPRINT] = fingerprint;
         cells[at + REST_FORM_AND_SLOT] = (long) rest << Integer.SIZE | (long) (form | mark) << SLOT_BITS | slot;
         cells[at + VALUE] = value;
     }
 
-    static void releaseResult(long[] cells, int at, ResultPool pool) {
+    public static void releaseResult(long[] cells, int at, ResultPool pool) {
         if (formAt(cells, at) == SHARED) {
             pool.release(pool.get(cells[at + VALUE]));
         }
@@ -79,15 +68,6 @@ public final class CallRecord {
         form = newForm;
         value = newValue;
         rest = 0;
-    }
-
-    public void markAs(CallView call, LogRules rules) {
-        mark = call.kind() != CallHeader.POSITIONAL || !rules.marksRecords() ? 0 : call.isChange() ? CHANGE : READ;
-    }
-
-    /** Whether it is a positional record of release 0.3.0 or earlier. */
-    public boolean isOld() {
-        return mark == 0 || mark == OLD_READ;
     }
 
     /** Takes the mark from a saved byte, and returns the form. */
@@ -130,7 +110,7 @@ public final class CallRecord {
         }
     }
 
-    /** Whether a named client took the call back, so that it has not been made. */
+    /** Whether an earlier release withdrew the call, so that it has not been made. */
     public boolean isVacated() {
         return form <= MAX_PACKED && (byte) value == Status.WITHDRAWN.code();
     }

@@ -56,8 +56,7 @@ public final class Clients {
     }
 
     /** The client of another kind that has the call's name. */
-    @Nullable
-    Client find(int kind, CallView call) {
+    public @Nullable Client find(int kind, CallView call) {
         if (!mayHave(kind)) {
             return null;
         }
@@ -105,16 +104,6 @@ public final class Clients {
         }
     }
 
-    /** The call's client, made if need be, which has taken in its floor and stamp. */
-    public Client heardFrom(Envelope envelope) {
-        Client client = find(envelope);
-        if (client == null) {
-            return create(envelope.call());
-        }
-        heardFrom(client, envelope.call());
-        return client;
-    }
-
     /** Takes in a call's floor and stamp. The caller reweighs the client once it has dealt with the call. */
     public void heardFrom(Client client, CallView call) {
         touch(client);
@@ -127,17 +116,6 @@ public final class Clients {
         table.reweigh(client.key, client);
     }
 
-    /** Raises or lifts the fence with this ballot, unless a later one has come. A lifted fence never rises again. */
-    public void setFence(byte[] name, long floor, long ballot, boolean isUp) {
-        Client client = find(CallHeader.POSITIONAL, name);
-        if (client == null) {
-            client = Client.of(CallHeader.POSITIONAL, name, results);
-            add(client);
-        }
-        heardOfCheckpoint(client, floor);
-        client.reviewAt = Math.max(client.reviewAt, 2 * ballot + (isUp ? 1 : 2));
-    }
-
     /** Records how a parked call ended, unless the client's floor has passed it. */
     public void released(Client client, long sequence, byte[] result, CallRecord scratch) {
         touch(client);
@@ -146,18 +124,6 @@ public final class Clients {
             scratch.setResult(result, results);
             client.replaceRecord(scratch);
         }
-    }
-
-    /** So that a fence no longer counts it as a change, nor the equal reads after it, of which a rerun may make fewer. */
-    public void markAsRead(Client client, CallRecord record) {
-        snapshots.beforeChange(namespace, client);
-        long fingerprint = record.fingerprint;
-        do {
-            record.mark = CallRecord.OLD_READ;
-            client.replaceRecord(record);
-        } while (client.findRecord(PositionNumbers.aboveFloors(record.sequence + 1), record)
-                && record.mark == 0
-                && record.fingerprint == fingerprint);
     }
 
     public long nextReview() {

@@ -38,12 +38,7 @@ public final class Envelope {
      */
     public static long fingerprintOf(CallView call) {
         int end = LeaseCalls.isNamedConfirm(call) ? call.argumentsOffset() : call.end();
-        // Such a call's record is numbered by its fingerprint, so stored records are found only by
-        // the hash that made them.
-        long operation =
-                call.kind() == CallHeader.POSITIONAL && !call.position().isChange()
-                        ? plainHashOf(call)
-                        : Hashes.ofMany(call.bytes(), call.operationOffset(), end - call.operationOffset());
+        long operation = Hashes.ofMany(call.bytes(), call.operationOffset(), end - call.operationOffset());
         if (call.isBesideNext() || call.context() != 0) {
             return Hashes.chain(Hashes.chain(operation, call.context()), call.isBesideNext() ? 1 : 0);
         }
@@ -116,12 +111,12 @@ public final class Envelope {
 
     /** The number of its record among its client's. */
     public long sequence() {
-        if (sequence == NOT_YET) {
-            sequence = call.kind() == CallHeader.POSITIONAL
-                    ? PositionNumbers.numberOf(call, fingerprint)
-                    : call.sequence();
-        }
-        return sequence;
+        return sequence == NOT_YET ? call.sequence() : sequence;
+    }
+
+    /** For an old log's call whose record does not have the number in its header. */
+    public void renumber(long recordNumber) {
+        sequence = recordNumber;
     }
 
     /** Whether its record would lie beside the other's: in the same namespace and slot. */
@@ -132,14 +127,8 @@ public final class Envelope {
                 && objectKey() == other.objectKey();
     }
 
-    /** False only if neither can keep the other from running, as a copy of it or by its floor. */
+    /** For two calls with one client's key: whether either can keep the other from running, as a copy or by its floor. */
     boolean mayExclude(Envelope other) {
-        if (clientKey() != other.clientKey()) {
-            return call.kind() != other.call.kind()
-                    && SharedNumbers.concern(call)
-                    && SharedNumbers.concern(other.call)
-                    && call.client().is(other.call.client().toArray());
-        }
         return sequence() == other.sequence()
                 || (call.kind() == CallHeader.POSITIONAL
                         ? call.floor() != other.call.floor()

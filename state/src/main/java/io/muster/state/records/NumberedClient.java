@@ -34,7 +34,7 @@ sealed class NumberedClient extends Client permits Worker {
 
     /** The newest page may be larger than its records need. */
     @Override
-    long allocatedBytes() {
+    protected long allocatedBytes() {
         return (long) Long.BYTES * newest.length;
     }
 
@@ -67,7 +67,7 @@ sealed class NumberedClient extends Client permits Worker {
     }
 
     @Override
-    void replaceRecord(CallRecord record) {
+    protected void replaceRecord(CallRecord record) {
         long[] page = page(pageIndexOf(record.sequence));
         record.writeTo(page, search(page, record.sequence));
     }
@@ -119,7 +119,7 @@ sealed class NumberedClient extends Client permits Worker {
     }
 
     @Override
-    long[] copyRecords() {
+    public long[] copyRecords() {
         long[] cells = new long[count * CELLS];
         for (int index = 0, from = dropped, at = 0; at < cells.length; index++, from = 0) {
             long[] page = page(index);
@@ -131,7 +131,7 @@ sealed class NumberedClient extends Client permits Worker {
     }
 
     @Override
-    long[] takeRecords() {
+    protected long[] takeRecords() {
         long[] cells = copyRecords();
         newest = new long[CELLS];
         older = null;

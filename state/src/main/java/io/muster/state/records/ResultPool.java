@@ -39,7 +39,7 @@ public final class ResultPool {
     private long bytes;
     private long releasedBytes;
 
-    long bytes() {
+    public long bytes() {
         return bytes;
     }
 

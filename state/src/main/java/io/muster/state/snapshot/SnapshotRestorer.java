@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.objects.core.ObjectType;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallHeader;
 import io.muster.protocol.MalformedException;
 import io.muster.state.api.GroupState;
 import io.muster.state.apply.Extension;
 import io.muster.state.apply.Gate;
 import io.muster.state.apply.StateMachine;
+import io.muster.state.compat.OldWorkers;
 import io.muster.state.core.Slots;
 import io.muster.state.namespace.Alarm;
 import io.muster.state.namespace.GroupNamespaces;
@@ -136,7 +138,7 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
     public void client(long generation, int kind, byte[] name, SnapshotParser.ClientNumbers numbers) {
         space = namespaces.restoreGeneration(generation);
         require(space.clients.find(kind, name) == null, "a client appears twice");
-        Client client = Client.of(kind, name, space.clients.results);
+        Client client = OldWorkers.clientOf(kind, name, space.clients.results);
         client.raiseFloor(numbers.floor());
         client.stamp = numbers.stamp();
         client.touchedAt = numbers.touchedAt();
@@ -202,7 +204,7 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
         client.waits++;
         CallRecord record = new CallRecord();
         boolean recorded = client.findRecord(waiter.sequence, record);
-        if (client.isPositional() ? recorded : waiter.sequence >= client.floor()) {
+        if (wait.kind == CallHeader.POSITIONAL ? recorded : waiter.sequence >= client.floor()) {
             require(
                     recorded
                             && record.form == CallRecord.PARKED

@@ -14,10 +14,10 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
+import io.muster.protocol.TurnCalls;
 import io.muster.state.compat.Format4Lessor;
 import io.muster.state.core.NameBytes;
 import io.muster.state.core.SnapshotFormat;
-import io.muster.state.records.Client;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -206,7 +206,7 @@ public final class TypeTable {
         if (effect == null) {
             throw noSuchMethod(call);
         }
-        boolean alwaysHasRoom = call.isSystem() || found.type.name().equals(Client.CHECKPOINT_TYPE);
+        boolean alwaysHasRoom = call.isSystem() || found.type.name().equals(TurnCalls.CHECKPOINT_TYPE);
         Method method = new Method(found.type, name, call.method().toArray(), effect, deletes, alwaysHasRoom);
         if (found.methods.length < MAX_REMEMBERED_METHODS) {
             found.methods = Arrays.copyOf(found.methods, found.methods.length + 1);

@@ -210,6 +210,46 @@ class TurnsTest {
     }
 
     @Test
+    void aFloorThatANodePassesOnFreesResultsWithNoCallFromTheClient() {
+        group.send(FIRST.call(1, "value", "v", "set", (Object) new byte[100_000]));
+        group.send(FIRST.call(2, "value", "v", "get"));
+        group.send(FIRST.call(3, "value", "v", "delete"));
+        store(4, 1, "saved");
+        assertThat(group.state.view().nextHolders()).singleElement().matches(holder -> holder.floor() == 1);
+        assertThat(group.call(Caller.reader().call("$range", "0", Floors.ASK_METHOD, 0, ADA))).isEqualTo(4L);
+
+        range(group, 0, Floors.RAISE_METHOD, 0, ADA, 4);
+
+        assertThat(group.state.view().bytes()).isLessThan(10_000);
+        assertThat(group.state.view().nextHolders()).isEmpty();
+    }
+
+    @Test
+    void aHomeThatOnlyAsksForARecordRunsNothingAndEndsNoWait() {
+        assertThat(group.call(FIRST.awaitValue(1, CallHeader.WITHDRAW, NO_LIMIT, "v"))).isEqualTo(Status.WITHDRAWN);
+        long wait = group.send(FIRST.awaitValue(1, 0, NO_LIMIT, "v"));
+        group.send(FIRST.awaitValue(1, CallHeader.WITHDRAW, NO_LIMIT, "v"));
+
+        assertThat(group.answer(wait)).isEqualTo(Inbox.WAITING);
+    }
+
+    @Test
+    void anOldStepGetsWhatItTookAndOneThatWasWaitingStartsAfresh() {
+        asRelease4(
+                Caller.generated(1, 1).call("queue", "q", "put", "job"),
+                Caller.step("ada", "took").call("queue", "q", "take"),
+                Caller.step("ada", "empty").call("queue", "q", "poll"),
+                Caller.step("ada", "limit").limit(0).call("queue", "q", "take"),
+                Caller.step("ada", "waiting").call("queue", "q", "take"));
+        group.pass(1);
+        group.send(Caller.generated(1, 2).call("queue", "q", "try-receive", (Object) new byte[16]));
+
+        assertThat(Stream.of("took", "empty", "limit", "waiting")
+                        .map(step -> group.call(Caller.step("ada", step).call("queue", "q", "confirm-take", 0))))
+                .containsExactly(List.of(0L, "job"), null, null, Status.LEASE_LOST);
+    }
+
+    @Test
     void chosenNumbersAndNumberedCallsCannotShareAName() {
         assertThat(range(group, 0, Turns.CHOOSE_NUMBERS, ADA)).isNull();
         restoreFrom(group.restored().state);

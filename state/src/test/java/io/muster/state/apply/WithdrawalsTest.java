@@ -1,5 +1,6 @@
 package io.muster.state.apply;
 
+import io.muster.objects.compat.LogRules;
 import static io.muster.state.Caller.generated;
 import static io.muster.state.Caller.named;
 import static io.muster.state.Inbox.WAITING;
@@ -69,6 +70,7 @@ class WithdrawalsTest {
 
     @Test
     void aRelayThatAsksForTheRecordOfARenewalIsToldToHaveItConfirmed() {
+        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_4));
         group.call(named("w", 1).call("semaphore", "gpus", "init", 1));
         Object lease = group.call(named("w", 2).call("semaphore", "gpus", "acquire", 1));
         CallView renew = Caller.step("w", "renewal").call("semaphore", "gpus", "renew", lease, 1000);
@@ -97,6 +99,7 @@ class WithdrawalsTest {
 
     @Test
     void aNamedClientsRerunMakesItsWithdrawnCallAfreshAndOnce() {
+        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_4));
         CallView first = named("w", 1).call("queue", "jobs", "take");
         group.send(first);
         assertThat(group.call(withdrawal(first))).isEqualTo(Status.WITHDRAWN);
@@ -251,6 +254,7 @@ class WithdrawalsTest {
 
     @Test
     void aCopyExtendsALimitOnlyIfItAsksToAndNeverShortensIt() {
+        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_4));
         group.send(generated(1, 1).limit(100).await("step", 2));
         assertThat(group.retry(extending(500))).as("it must be logged").isZero();
         group.send(extending(500));

@@ -1,4 +1,4 @@
-package io.muster.state.apply;
+package io.muster.state.compat;
 
 import io.muster.state.core.OldNumbers;
 import io.muster.state.namespace.Waits;

@@ -1,4 +1,4 @@
-package io.muster.state.records;
+package io.muster.state.compat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -226,14 +226,12 @@ class PositionNumbersTest {
         group.call(poll);
         CallView save = change(3, 1).call("checkpoint", "$checkpoint/ada", "save", Position.LIMIT + 4, 0);
         group.call(save);
-        assertThat(group.state.view().nextHolders()).singleElement().matches(holder -> holder.floor() == 1);
         assertThat(group.call(Caller.reader().call(Operation.RANGE_TYPE, "0", Floors.ASK_METHOD, 0, ADA)))
                 .isEqualTo(4L);
 
         assertThat(group.call(raiseFloor(4))).isEqualTo(true);
 
         assertThat(group.state.view().bytes()).isLessThan(10_000);
-        assertThat(group.state.view().nextHolders()).isEmpty();
         assertThat(group.restored().call(poll)).isEqualTo(Status.SUPERSEDED);
         assertThat(group.call(save)).as("a retry of the checkpoint").isNull();
     }

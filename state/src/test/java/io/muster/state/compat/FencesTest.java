@@ -1,8 +1,10 @@
-package io.muster.state.apply;
+package io.muster.state.compat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.objects.compat.LogRules;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Position;
 import io.muster.protocol.PriorSteps;
@@ -14,8 +16,8 @@ import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
+/** What the fences in the logs of release 0.4.0 do when they are replayed. */
 class FencesTest {
     private Replica group = new Replica();
 
@@ -24,13 +26,25 @@ class FencesTest {
     }
 
     private static CallView save(long sequence) {
-        return WithdrawalsTest.attempt(
+        return withAttempt(
                 change(1, sequence, 1).call("checkpoint", "$checkpoint/ada", "save", Position.LIMIT + sequence + 1, 0),
                 0);
     }
 
+    private static CallView withAttempt(CallView call, int flags) {
+        int header = call.operationOffset();
+        byte[] bytes = new ByteWriter()
+                .raw(call.bytes(), 0, header)
+                .i32(0)
+                .raw(call.bytes(), header, call.end() - header)
+                .toArray();
+        bytes[0] |= (byte) (CallHeader.NONCE | flags);
+        return new CallView().wrap(bytes, 0, bytes.length);
+    }
+
+    /** What a fence would be told, without raising one. */
     private Object ask() {
-        return group.call(Caller.reader().call("$range", "0", "changes", "ada", 1));
+        return group.restored().call(Caller.generated(1, 1).call("$range", "0", "fence", "ada", 1, 0));
     }
 
     private Object fence() {
@@ -50,15 +64,12 @@ class FencesTest {
         group = group.restored();
 
         assertThat(ask()).isEqualTo(changes(2));
-        assertThat(group.call(change(1, 3, 2).add("c")))
-                .as("asking stops nothing")
-                .isEqualTo(2L);
     }
 
     @Test
     void withdrawingACallThatNeverRanDoesNotGoPastACheckpointInItsPlace() {
-        CallView take = WithdrawalsTest.attempt(change(1, 2, 1).call("queue", "jobs", "take"), 0);
-        assertThat(group.call(WithdrawalsTest.withdrawal(take))).isEqualTo(Status.WITHDRAWN);
+        CallView withdrawal = withAttempt(change(1, 2, 1).call("queue", "jobs", "take"), CallHeader.WITHDRAW);
+        assertThat(group.call(withdrawal)).isEqualTo(Status.WITHDRAWN);
 
         assertThat(group.call(change(3, 3, 1).add("c"))).isEqualTo(1L);
     }
@@ -138,13 +149,6 @@ class FencesTest {
 
         group.call(polls.getFirst());
         assertThat(ask()).isEqualTo(changes(1));
-    }
-
-    @Test
-    @ExpectedToFail("a record of 0.3.0 does not say whether it is of a read")
-    void aReadFromBeforeAnUpgradeIsNotCountedIfNoRerunRepeatsIt() {
-        readBetweenTwoChangesAndUpgrade();
-        assertThat(ask()).isEqualTo(changes(2));
     }
 
     @Test

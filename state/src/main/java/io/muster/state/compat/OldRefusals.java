@@ -1,4 +1,4 @@
-package io.muster.state.apply;
+package io.muster.state.compat;
 
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;

@@ -1,8 +1,10 @@
-package io.muster.state.records;
+package io.muster.state.compat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.Position;
+import io.muster.state.records.CallRecord;
+import io.muster.state.records.ResultPool;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -12,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PositionalClientTest {
     private final ResultPool results = new ResultPool();
-    private final Client client = new PositionalClient(new byte[] {1}, results);
+    private final PositionalClient client = new PositionalClient(new byte[] {1}, results);
     private final CallRecord record = new CallRecord();
 
     @Test

@@ -1,15 +1,17 @@
-package io.muster.state.records;
+package io.muster.state.compat;
 
 import io.muster.protocol.CallView;
 import io.muster.protocol.Position;
 import io.muster.state.core.Hashes;
+import io.muster.state.records.CallRecord;
+import io.muster.state.records.Envelope;
 
 /**
  * Numbers the records of positional calls by a hash of the position, so that they take no more room than others. Such a
  * number is above every floor. One object's changes have consecutive numbers, so they never collide with each other,
  * and two calls that do collide are told apart by their fingerprints.
  */
-public final class PositionNumbers {
+final class PositionNumbers {
     /** No object has more changes than this between two checkpoints. */
     private static final long MOST_CHANGES = 1L << 32;
 
@@ -33,7 +35,7 @@ public final class PositionNumbers {
      * Whether release 0.3.0 skipped this change's count, as it did for the calls of a broken chain that never began. The
      * change may then have been made under a later one.
      */
-    public static boolean liesInOldGap(Client client, Envelope envelope, CallRecord scratch) {
+    static boolean liesInOldGap(PositionalClient client, Envelope envelope, CallRecord scratch) {
         CallView call = envelope.call();
         if (!client.mayHaveUnmarked()
                 || !call.isChange()

@@ -1,10 +1,15 @@
-package io.muster.state.records;
+package io.muster.state.compat;
 
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Position;
 import io.muster.protocol.Status;
 import io.muster.state.core.Slots;
+import io.muster.state.records.CallRecord;
+import io.muster.state.records.Client;
+import io.muster.state.records.Clients;
+import io.muster.state.records.Envelope;
+import io.muster.state.records.Refusals;
 import org.jspecify.annotations.Nullable;
 
 /**

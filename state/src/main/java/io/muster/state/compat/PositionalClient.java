@@ -1,20 +1,39 @@
-package io.muster.state.records;
+package io.muster.state.compat;
 
 import static io.muster.state.records.CallRecord.CELLS;
 
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
 import io.muster.protocol.Position;
+import io.muster.protocol.TurnCalls;
+import io.muster.state.records.CallRecord;
+import io.muster.state.records.Client;
+import io.muster.state.records.Clients;
+import io.muster.state.records.ResultPool;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A named client whose calls are known by their {@link PositionNumbers}. Those numbers are hashes, so its records lie in a
  * linear-probing table, where finding that a call is new and recording it touch the same cache line. A table that would
  * take long to rebuild is divided instead, by extendible hashing.
+ *
+ * <p>Its {@link #stamp} is the highest number of its changes but a last checkpoint. Its {@link #reviewAt} says how far fences
+ * have come under its floor: one more than twice the ballot of one that is up, or twice the next ballot.
  */
 final class PositionalClient extends Client {
+    // The marks of its records. One of release 0.3.0 or earlier has none.
+    static final int CHANGE = 0x40;
+    static final int READ = 0x80;
+
+    /** One that had no mark, and that a rerun has shown to be of a read. */
+    private static final int OLD_READ = CHANGE | READ;
+
+    private static final byte[] CHECKPOINT_TYPE_BYTES = TurnCalls.CHECKPOINT_TYPE.getBytes(StandardCharsets.UTF_8);
     private static final int LEAST_PLACES = 2;
     private static final int MOST_PLACES = 1024;
 
@@ -41,6 +60,113 @@ final class PositionalClient extends Client {
 
     PositionalClient(byte[] name, ResultPool results) {
         super(CallHeader.POSITIONAL, name, results);
+    }
+
+    static @Nullable PositionalClient among(Clients clients, byte[] name) {
+        return (PositionalClient) clients.find(CallHeader.POSITIONAL, name);
+    }
+
+    /** Whether its record is of release 0.3.0 or earlier. */
+    static boolean isOld(CallRecord record) {
+        return record.mark == 0 || record.mark == OLD_READ;
+    }
+
+    /** So that a fence no longer counts it as a change, nor the equal reads after it, of which a rerun may make fewer. */
+    void markAsRead(CallRecord record) {
+        long fingerprint = record.fingerprint;
+        do {
+            record.mark = OLD_READ;
+            replaceRecord(record);
+        } while (findRecord(PositionNumbers.aboveFloors(record.sequence + 1), record)
+                && record.mark == 0
+                && record.fingerprint == fingerprint);
+    }
+
+    /** Frees the records of a range of slots, none of which may be parked. It looks at every record. */
+    void freeRecordsIn(int fromSlot, int toSlot) {
+        long[] cells = takeRecords();
+        CallRecord record = new CallRecord();
+        for (int at = 0; at < cells.length; at += CallRecord.CELLS) {
+            record.readFrom(cells, at);
+            if (fromSlot <= record.slot && record.slot < toSlot) {
+                CallRecord.releaseResult(cells, at, results);
+            } else {
+                addRecord(record);
+            }
+        }
+    }
+
+    /** How many of its records are of changes that were made, or might be. It looks at every record. */
+    long changeCount() {
+        return countRecords(record -> (record.mark & READ) == 0 && !record.isVacated());
+    }
+
+    long countRecords(Predicate<CallRecord> wanted) {
+        long[] cells = copyRecords();
+        CallRecord record = new CallRecord();
+        long found = 0;
+        for (int at = 0; at < cells.length; at += CallRecord.CELLS) {
+            record.readFrom(cells, at);
+            found += wanted.test(record) ? 1 : 0;
+        }
+        return found;
+    }
+
+    /** That of the fence that is up, or else of the next. */
+    long ballot() {
+        return reviewAt / 2;
+    }
+
+    /** Whether the call is a change that must wait for a checkpoint. That checkpoint may pass, as may a withdrawal. */
+    boolean isFencedAgainst(CallView call) {
+        return isFencedAt(call) && call.isChange() && !call.isWithdrawal() && !isOwnCheckpoint(call);
+    }
+
+    /** Whether the call saves a checkpoint behind a fence that is not up. Such a save gives the ballot as its attempt. */
+    static boolean hasLostItsFence(@Nullable PositionalClient client, CallView call) {
+        return call.kind() == CallHeader.POSITIONAL
+                && call.hasAttempt()
+                && isOwnCheckpoint(call)
+                && !(client != null && client.isFencedAt(call) && client.ballot() == call.attempt());
+    }
+
+    private boolean isFencedAt(CallView call) {
+        return reviewAt % 2 == 1 && call.floor() == floor;
+    }
+
+    private static boolean isOwnCheckpoint(CallView call) {
+        return isCheckpoint(call) && call.name().is(checkpointOf(call.client().toArray()));
+    }
+
+    /** Only a change that has run counts, since a checkpoint may follow one that found no room. */
+    void ran(CallView call) {
+        if (call.isChange()) {
+            stamp = Math.max(stamp, call.sequence() - (isCheckpoint(call) ? 1 : 0));
+        }
+    }
+
+    /** Whether this is a copy of the checkpoint whose floor {@code Floors} passed on, perhaps before its client heard. */
+    boolean hasFloorOnlyFrom(CallView call) {
+        return recordCount() == 0 && isCheckpoint(call) && call.sequence() + 1 == floor();
+    }
+
+    private static boolean isCheckpoint(CallView call) {
+        return call.isChange() && call.type().is(CHECKPOINT_TYPE_BYTES);
+    }
+
+    /** Whether a run has made a change in place of the checkpoint that gives this floor, or after it. */
+    boolean wentPast(long newFloor) {
+        return floor() < newFloor && stamp > 0 && newFloor - 1 <= stamp;
+    }
+
+    @Override
+    public boolean hasPassed(CallView call) {
+        return call.floor() < floor;
+    }
+
+    @Override
+    protected Client emptyCopy(ResultPool pool) {
+        return new PositionalClient(name, pool);
     }
 
     @Override
@@ -77,13 +203,12 @@ final class PositionalClient extends Client {
         mayHaveUnmarked |= record.mark == 0;
     }
 
-    @Override
     boolean mayHaveUnmarked() {
         return mayHaveUnmarked;
     }
 
     @Override
-    void replaceRecord(CallRecord record) {
+    protected void replaceRecord(CallRecord record) {
         long[] table = tableOf(record.sequence);
         record.writeTo(table, search(table, record.sequence));
     }
@@ -96,7 +221,7 @@ final class PositionalClient extends Client {
 
     /** All the records are of calls from before the checkpoint. */
     @Override
-    void takeFloor(long newFloor) {
+    protected void takeFloor(long newFloor) {
         if (newFloor <= floor) {
             return;
         }
@@ -117,7 +242,7 @@ final class PositionalClient extends Client {
     }
 
     @Override
-    long[] copyRecords() {
+    public long[] copyRecords() {
         long[] cells = new long[count * CELLS];
         int copied = 0;
         for (long[] table : tables()) {
@@ -132,7 +257,7 @@ final class PositionalClient extends Client {
     }
 
     @Override
-    long[] takeRecords() {
+    protected long[] takeRecords() {
         long[] cells = copyRecords();
         forgetRecords();
         return cells;
@@ -140,7 +265,7 @@ final class PositionalClient extends Client {
 
     /** Divided tables are between three eighths and three quarters full. */
     @Override
-    long allocatedBytes() {
+    protected long allocatedBytes() {
         return Long.BYTES * (directory == null ? only.length : 2L * CELLS * count);
     }
 

@@ -1,4 +1,4 @@
-package io.muster.state.apply;
+package io.muster.state.compat;
 
 import io.muster.objects.core.LiveObject;
 import io.muster.protocol.ByteReader;
@@ -9,6 +9,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.core.OldNumbers;
 import io.muster.state.core.Replies;
+import io.muster.state.core.Slots;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
@@ -19,13 +20,13 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /**
- * Ends waits that nobody wants any more: their client has said so, or their {@linkplain WaitLeases lease} has lapsed. Only
+ * In old logs, ends waits that nobody wants any more: their client has said so, or their lease has lapsed. Only
  * an unnamed client's own word is final. Otherwise the call's record is vacated, and a later copy runs afresh, unless it
  * is of the attempt that was withdrawn or of one shortly before.
  */
-record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
+public record Withdrawals(GroupNamespaces namespaces, ObjectChanges host) {
     /** The method of {@code $range} that the primary logs: GENERATION KEY NAME WAITERS. */
-    static final String LAPSE = "$lapse";
+    public static final String LAPSE = "$lapse";
 
     private static final byte[] FINAL = Status.WITHDRAWN.result("its client took the call back");
 
@@ -46,7 +47,7 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
     static final byte[] LAPSED = Status.LATER.result("the call's client had not been heard from");
 
     /** What a withdrawal leaves in its call's record. An attempt's lower 28 bits follow the status, as ASCII. */
-    static byte[] resultOf(CallView withdrawal) {
+    public static byte[] resultOf(CallView withdrawal) {
         if (!withdrawal.hasAttempt()) {
             return withdrawal.kind() == CallHeader.GENERATED ? FINAL : VACATED;
         }
@@ -97,8 +98,8 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
         return Math.floorMod(withdrawn - copy.attempt(), 1 << (DIGIT_BITS * ATTEMPT_DIGITS)) < ATTEMPTS_BOUND;
     }
 
-    static boolean isLapse(CallView call) {
-        return RangeMethods.handles(call) && call.method().toString().equals(LAPSE);
+    public static boolean isLapse(CallView call) {
+        return Slots.isRangeCall(call) && call.method().toString().equals(LAPSE);
     }
 
     /** A deployed type may be running its call just now, so that goes on waiting. */
@@ -108,7 +109,7 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
         }
     }
 
-    byte[] applyLapse(CallView call, Replies replies) {
+    public byte[] applyLapse(CallView call, Replies replies) {
         ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
         try {
             if (Values.read(in) instanceof Long generation

@@ -1,12 +1,15 @@
-package io.muster.state.records;
+package io.muster.state.compat;
 
-import static io.muster.state.records.PositionNumbers.aboveFloors;
+import static io.muster.state.compat.PositionNumbers.aboveFloors;
 
 import io.muster.protocol.CallView;
 import io.muster.protocol.Position;
 import io.muster.protocol.PriorSteps;
 import io.muster.state.core.Hashes;
 import io.muster.state.core.Slots;
+import io.muster.state.records.CallRecord;
+import io.muster.state.records.Client;
+import io.muster.state.records.Envelope;
 
 /**
  * Finds a positional read among the equal ones that other runs made at its anchor.
@@ -15,7 +18,7 @@ import io.muster.state.core.Slots;
  * exception. If that count leads the first read after a step to a record from before the step was begun, the run has
  * skipped reads, and they are counted from the step. A read that follows steps leaves a link to its record under each count.
  */
-public final class EqualReads {
+final class EqualReads {
     private static final long LINKS = -1;
 
     private final Client client;
@@ -52,7 +55,7 @@ public final class EqualReads {
     }
 
     /** For a positional call that has no record of its own: copies out that of a read whose result it must get. */
-    public static boolean find(Client client, Envelope envelope, CallRecord found) {
+    static boolean find(Client client, Envelope envelope, CallRecord found) {
         if (envelope.call().isChange()) {
             return false;
         }
@@ -68,7 +71,7 @@ public final class EqualReads {
      * For a read with prior steps, which has just been recorded. In place of a fingerprint, the link from the anchor says how
      * many they were, and that from the step whether its run had skipped reads.
      */
-    public static void link(Client client, Envelope envelope, CallRecord scratch) {
+    static void link(Client client, Envelope envelope, CallRecord scratch) {
         EqualReads reads = new EqualReads(client, envelope, scratch);
         reads.addLink(numberOfLink(reads.fromAnchor, reads.position.repeat()), reads.steps.begun());
         if (reads.steps.repeat() > 0) {
@@ -81,7 +84,7 @@ public final class EqualReads {
             found.sequence = number;
             found.fingerprint = note;
             found.slot = Slots.ofKey(envelope.objectKey());
-            found.mark = CallRecord.READ;
+            found.mark = PositionalClient.READ;
             found.set(CallRecord.LONG, envelope.sequence());
             client.addRecord(found);
         }
@@ -122,7 +125,7 @@ public final class EqualReads {
     private boolean precedesStep(long repeat) {
         long plain = aboveFloors(fromAnchor + repeat);
         boolean isPlain = wasMade(plain);
-        if (isPlain && found.isOld()) {
+        if (isPlain && PositionalClient.isOld(found)) {
             return false;
         }
         boolean followsSteps = findLink(fromAnchor, repeat) && (!isPlain || found.value == plain);

@@ -1,68 +1,69 @@
-package io.muster.state.apply;
+package io.muster.state.compat;
 
 import io.muster.objects.core.Arguments;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Position;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.core.Slots;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.records.Client;
+import io.muster.state.records.Clients;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A checkpoint after {@code NO_ROOM} is at a place where other runs save none, so it is safe only if none of them has made a
- * change that this run has not, or ever will. The worker learns that from every group, by two methods of {@code $range} in
- * its own namespace. {@code changes NAME FLOOR} gives the changes recorded under that floor, the group's end and its next
- * ballot. {@code fence NAME FLOOR BALLOT} also stops further ones.
- *
- * <p>The worker may die before it saves. So a node whose call has met a fence for long lifts it, by {@code $lift NAME FLOOR
- * BALLOT}: first in the checkpoint's group, which from then on refuses that save, and then in the call's.
+ * Two methods of {@code $range} in the logs of release 0.4.0. Before a checkpoint that followed {@code NO_ROOM}, a worker
+ * called {@code fence NAME FLOOR BALLOT} in every group. That stopped its other runs' changes, and gave the changes recorded
+ * under the floor, the group's end and its next ballot. A node whose call had met a fence for long called {@code $lift}.
  */
 public final class Fences {
     public static final String LIFT_METHOD = "$lift";
 
-    private static final String ASK_METHOD = "changes";
     private static final String FENCE_METHOD = "fence";
 
     /** Longer than a live worker usually takes to save. If it takes longer, its checkpoint may fail. */
     private static final long PATIENCE_MILLIS = 3000;
 
     private final GroupNamespaces namespaces;
-    private final Floors floors;
-    private final RoomAccount account;
+    private final ToLongBiFunction<Long, byte[]> savedFloors;
+    private final BiPredicate<CallView, Long> admitsBytes;
 
-    Fences(GroupNamespaces namespaces, Floors floors, RoomAccount account) {
+    public Fences(
+            GroupNamespaces namespaces,
+            ToLongBiFunction<Long, byte[]> savedFloors,
+            BiPredicate<CallView, Long> admitsBytes) {
         this.namespaces = namespaces;
-        this.floors = floors;
-        this.account = account;
+        this.savedFloors = savedFloors;
+        this.admitsBytes = admitsBytes;
     }
 
-    static boolean handles(CallView call) {
+    public static boolean handles(CallView call) {
         return isForWorkers(call)
-                || (RangeMethods.handles(call)
+                || (Slots.isRangeCall(call)
                         && !call.isRead()
                         && call.method().toString().equals(LIFT_METHOD));
     }
 
     /** What a change that meets the client's fence is told. */
-    static byte[] turnBack(Client client, long now) {
+    static byte[] turnBack(PositionalClient client, long now) {
         return now - client.touchedAt < PATIENCE_MILLIS
                 ? Status.LATER.result("another run is saving a checkpoint")
                 : Status.FENCED.result(Long.toString(client.ballot()));
     }
 
-    public static boolean isForWorkers(CallView call) {
-        return RangeMethods.handles(call) && call.method().toString().equals(call.isRead() ? ASK_METHOD : FENCE_METHOD);
+    private static boolean isForWorkers(CallView call) {
+        return Slots.isRangeCall(call) && call.method().toString().equals(FENCE_METHOD);
     }
 
-    byte[] run(CallView call, int end) {
+    public byte[] run(CallView call, int end) {
         byte[] refusal = namespaces.refusal(call.namespace());
         if (refusal != null) {
             return refusal;
@@ -73,14 +74,12 @@ public final class Fences {
                     new Arguments(method, new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
             String name = arguments.text("NAME");
             long floor = arguments.integer("FLOOR", 1, Position.LIMIT - 1);
-            long ballot = call.isRead() ? 0 : arguments.integer("BALLOT", 0, Integer.MAX_VALUE);
+            long ballot = arguments.integer("BALLOT", 0, Integer.MAX_VALUE);
             arguments.end();
-            Client client = clientAt(call.namespace(), name, floor);
+            PositionalClient client = clientAt(call.namespace(), name, floor);
             List<Long> answer = List.of(
                     client == null ? 0 : client.changeCount(), (long) end, client == null ? 0 : client.ballot());
-            if (!call.isRead()) {
-                fence(call, name.getBytes(StandardCharsets.UTF_8), floor, ballot);
-            }
+            fence(call, name.getBytes(StandardCharsets.UTF_8), floor, ballot);
             return Values.result(answer);
         } catch (Refusal refused) {
             return refused.result();
@@ -90,11 +89,11 @@ public final class Fences {
     }
 
     /** Null if the group knows nothing of it under this floor. */
-    private @Nullable Client clientAt(long generation, String name, long floor) {
+    private @Nullable PositionalClient clientAt(long generation, String name, long floor) {
         byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
         NamespaceState space = namespaces.find(generation);
-        Client client = space == null ? null : space.clients.find(CallHeader.POSITIONAL, bytes);
-        if (floors.savedFloor(generation, bytes) > floor || (client != null && client.floor() > floor)) {
+        PositionalClient client = space == null ? null : PositionalClient.among(space.clients, bytes);
+        if (savedFloors.applyAsLong(generation, bytes) > floor || (client != null && client.floor() > floor)) {
             throw new Refusal(Status.SUPERSEDED, "another run of client '" + name + "' has saved a later checkpoint");
         }
         if (client != null && client.wentPast(floor)) {
@@ -103,18 +102,18 @@ public final class Fences {
         return client == null || client.floor() < floor ? null : client;
     }
 
+    /** Raises or lifts the fence with this ballot, unless a later one has come. A lifted fence never rises again. */
     private void fence(CallView call, byte[] name, long floor, long ballot) {
-        NamespaceState space = namespaces.change(call.namespace());
-        if (space.clients.find(CallHeader.POSITIONAL, name) == null) {
-            account.begin(call, space.overQuota, Client.bytesOfRecord(call, true) + name.length);
-            try {
-                account.admit(Purpose.CHECKPOINT);
-            } catch (Refusal _) {
-                account.cancel();
+        Clients clients = namespaces.change(call.namespace()).clients;
+        PositionalClient client = PositionalClient.among(clients, name);
+        if (client == null) {
+            if (!admitsBytes.test(call, Client.bytesOfRecord(call, true) + name.length)) {
                 throw new Refusal(Status.NO_ROOM, "there is no room even for a checkpoint");
             }
-            account.settle();
+            client = new PositionalClient(name, clients.results);
+            clients.add(client);
         }
-        space.clients.setFence(name, floor, ballot, isForWorkers(call));
+        clients.heardOfCheckpoint(client, floor);
+        client.reviewAt = Math.max(client.reviewAt, 2 * ballot + (isForWorkers(call) ? 1 : 2));
     }
 }

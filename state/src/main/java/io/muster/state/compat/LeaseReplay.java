@@ -1,4 +1,4 @@
-package io.muster.state.apply;
+package io.muster.state.compat;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

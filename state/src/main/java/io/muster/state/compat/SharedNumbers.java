@@ -1,25 +1,30 @@
-package io.muster.state.records;
+package io.muster.state.compat;
 
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.state.core.Slots;
+import io.muster.state.records.CallRecord;
+import io.muster.state.records.Client;
+import io.muster.state.records.Clients;
+import io.muster.state.records.Envelope;
+import io.muster.state.records.Refusals;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One name can have records of three kinds: by position, under numbers that its user chose, and from protocol version
  * 1. This finds a call that has no record of its own kind among the others, or refuses one that might be there.
  */
-public final class SharedNumbers {
+final class SharedNumbers {
     private SharedNumbers() {}
 
     /** Whether the call may meet a record of another kind. */
-    public static boolean concern(CallView call) {
+    static boolean concern(CallView call) {
         return call.kind() == CallHeader.POSITIONAL || call.kind() == CallHeader.NAMED;
     }
 
     /** The client that has the call's record, which is then copied out. */
-    public static @Nullable Client findRecord(Clients clients, Envelope envelope, CallRecord found) {
+    static @Nullable Client findRecord(Clients clients, Envelope envelope, CallRecord found) {
         CallView call = envelope.call();
         Client old = Version1Records.find(clients, envelope, found);
         if (old != null || Version1Records.isRerun(clients, call)) {
@@ -44,7 +49,7 @@ public final class SharedNumbers {
     }
 
     /** Why a call that has no record of any kind must not run, or null if it may. */
-    public static byte @Nullable [] refusal(Clients clients, Envelope envelope, CallRecord scratch) {
+    static byte @Nullable [] refusal(Clients clients, Envelope envelope, CallRecord scratch) {
         CallView call = envelope.call();
         byte[] refusal = Version1Records.refusal(clients, envelope, scratch);
         if (refusal != null) {
