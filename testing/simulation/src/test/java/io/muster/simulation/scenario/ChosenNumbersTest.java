@@ -37,6 +37,19 @@ class ChosenNumbersTest extends Story {
     }
 
     @Test
+    void aNameHasEitherChosenNumbersOrNumberedCalls() {
+        SimulatedClient chooser = cluster.connectAs("ada", null);
+        SimulatedClient program = cluster.connectAs("bob", null);
+        assertReturns(chooser.follow(chooser.muster().withSequence(1).counter(TAG).incrementAndGetAsync()), 1);
+        assertReturns(program.follow(program.muster().counter(TAG).incrementAndGetAsync()), 2);
+
+        assertThat(resultOf(chooser.follow(chooser.muster().counter(TAG).incrementAndGetAsync())))
+                .isEqualTo(ModelResult.error(Status.CONFLICT));
+        assertThat(resultOf(program.follow(program.muster().withSequence(1).counter(TAG).incrementAndGetAsync())))
+                .isEqualTo(ModelResult.error(Status.CONFLICT));
+    }
+
+    @Test
     void fullNodesServeAStepsDeleteAndRefuseItsKeyForAnObjectInAnotherGroup() {
         SimulatedClient client = cluster.connectAs("ada", null);
         Muster view = client.muster().step("tidy");
