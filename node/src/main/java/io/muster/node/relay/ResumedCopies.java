@@ -17,6 +17,8 @@ final class ResumedCopies {
             // Each further sending would start the limit again.
             copy.bytes[copy.offset] &= (byte) ~CallHeader.EXTEND;
         }
-        return status == Status.LATER ? ASK_AGAIN : null;
+        // A rerun's every call has the flag. One that is only put off must stay, or its chain might never get past it.
+        boolean hasWaited = (copy.bytes[copy.offset] & CallHeader.EXTEND) == 0;
+        return status == Status.LATER && hasWaited ? ASK_AGAIN : null;
     }
 }

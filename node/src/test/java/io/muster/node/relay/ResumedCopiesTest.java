@@ -1,0 +1,19 @@
+package io.muster.node.relay;
+
+import io.muster.protocol.CallHeader;
+import org.junit.jupiter.api.Test;
+import io.muster.protocol.Status;
+import static org.assertj.core.api.Assertions.assertThat;
+class ResumedCopiesTest {
+    @Test
+    void aCopyThatIsPutOffGoesBackToItsClientOnlyIfItHasWaited() {
+        ClientCall copy = new ClientCall();
+        copy.bytes = new byte[] {CallHeader.EXTEND | CallHeader.RETRY};
+        assertThat(ResumedCopies.onReply(copy, Status.LATER)).isNull();
+
+        assertThat(ResumedCopies.onReply(copy, Status.PARKED)).isNull();
+
+        assertThat(copy.bytes).as("no further sending sets the limit").containsExactly(CallHeader.RETRY);
+        assertThat(ResumedCopies.onReply(copy, Status.LATER)).startsWith(Status.LATER.code());
+    }
+}
