@@ -10,6 +10,7 @@ from conftest import ROOT, fails_with
 from muster import DidNotHappenError, Sparse, Status
 from muster._engine.addresses import Addresses
 from muster._engine.calls import Call, GeneratedId
+from muster._engine.program import key_of
 from muster._engine.settings import Settings
 from muster._wire import frames, primitives, values
 from muster._wire.primitives import MalformedError, Reader
@@ -64,6 +65,10 @@ def call_frame(case):
     client, kind = primitives.text(case.get("client", "")), case["kind"]
     if kind == "step":
         call = Call(operation(case), frames.STEP, client + primitives.text(case["step"]))
+    elif kind == "numbered":
+        context = sum(key_of(bytes([byte]), text) for byte, text in case["keys"]) % 2**64
+        identity = frames.numbered(client, case["sequence"], case["floor"], case["turn"], case["beside_next"], context)
+        call = Call(operation(case), frames.NUMBERED, identity)
     elif kind == "named":
         call = Call(operation(case), frames.CHOSEN, frames.sequenced(client, case["sequence"], 0))
     else:
@@ -77,7 +82,7 @@ def call_frame(case):
     return b"".join(call.frame(case["namespace"], 0))
 
 
-@pytest.mark.parametrize("case", [case for case in VECTORS["calls"] if "position" not in case], ids=itemgetter("kind"))
+@pytest.mark.parametrize("case", VECTORS["calls"], ids=itemgetter("kind"))
 def test_call_vectors(case):
     assert call_frame(case).hex() == case["hex"]
 

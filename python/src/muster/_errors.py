@@ -32,7 +32,6 @@ class Status(IntEnum):
     NO_ANSWER = 35
     DROPPED = 36
     CONFIRM = 37
-    ELSEWHERE = 38
     NOT_YOURS = 39
     NOT_SENT = 64
     LATER = 65

@@ -25,7 +25,7 @@ public enum Status {
     NO_NAMESPACE(13, Outcome.DID_NOT_HAPPEN),
     /** The bytes are not this protocol, or not a version that the node speaks. */
     MALFORMED(14, Outcome.DID_NOT_HAPPEN),
-    /** The call's client took it back. For a named client this is not final: a later copy runs afresh. */
+    /** Between nodes: a call that only asked for its record has none. In old logs: its client took it back. */
     WITHDRAWN(15, Outcome.DID_NOT_HAPPEN),
     /** The lease has expired, or has been released or confirmed. */
     LEASE_LOST(16, Outcome.DID_NOT_HAPPEN),
@@ -41,10 +41,8 @@ public enum Status {
     NO_ANSWER(35, Outcome.UNKNOWN),
     /** {@link #NO_NAMESPACE} for a call of which an earlier copy may have run. Clients report it under that name. */
     DROPPED(36, Outcome.UNKNOWN),
-    /** The message is the recorded result of a call on a lease, which the client must confirm with the semaphore. */
+    /** Only when old logs are replayed: the message is the recorded result of a call on a lease. */
     CONFIRM(37, Outcome.UNKNOWN),
-    /** The step must be sent again with no place. The message is the one where it was first begun, or may have been. */
-    ELSEWHERE(38, Outcome.UNKNOWN),
     /** A numbered call has no record, and its run does not have the turn. Clients act on it, and never report it. */
     NOT_YOURS(39, Outcome.UNKNOWN),
     /** The node did not pass this copy on: it is busy or starting, or a first attempt's stamp is stale. */
@@ -53,7 +51,7 @@ public enum Status {
     LATER(65, Outcome.SEND_AGAIN),
     /** Between nodes only: the group does not own the object. */
     WRONG_GROUP(66, Outcome.SEND_AGAIN),
-    /** Not the call's answer: it now waits in its object. A client hears it only of a deployed wait that it has resumed. */
+    /** Between nodes only, and not the call's answer: it now waits in its object. */
     PARKED(67, Outcome.SEND_AGAIN),
     /** Between nodes only: a member of a combined call has not run, and its client must send it again. */
     RESEND(68, Outcome.SEND_AGAIN),
@@ -63,7 +61,7 @@ public enum Status {
     REPEATED(70, Outcome.SEND_AGAIN),
     /** Between nodes only: the object is locked, most likely for a few milliseconds. */
     LOCKED(71, Outcome.SEND_AGAIN),
-    /** Between nodes only: the call's client has been behind a fence for long. The message is the fence's ballot. */
+    /** Only when old logs are replayed: the call's client has been behind a fence for long. The message is the fence's ballot. */
     FENCED(72, Outcome.SEND_AGAIN);
 
     /** What a caller may conclude. Codes 1-31, 32-63 and 64 up fall in the last three classes. */
@@ -74,7 +72,7 @@ public enum Status {
         SEND_AGAIN
     }
 
-    /** Follows the message of a positional call's refusal whose record is from release 0.3.0 or earlier. UTF-8 never has it. */
+    /** In replays, follows the message of a positional call's refusal whose record is from release 0.3.0 or earlier. UTF-8 never has it. */
     public static final int OLD_MARK = 0xFF;
 
     private static final @Nullable Status[] BY_CODE = new Status[256];

@@ -144,19 +144,33 @@ class PublishedVectorsTest {
                         out, flags | CallHeader.NONCE, namespace, limit, id.i64(), id.i64(), sequence, floor, stamp);
                 out.raw(bytes(call.get("nonce")));
             }
-            case "positional" ->
-                CallHeader.positional(out, flags, namespace, limit, client, position(call.get("position")));
+            case "numbered" -> CallHeader.numbered(out, flags, namespace, limit, client, numberOf(call));
             case "named" -> CallHeader.named(out, flags, namespace, limit, client, sequence, floor);
             case "step" -> CallHeader.step(out, flags, namespace, limit, client, step);
             default -> CallHeader.unrecorded(out, flags, namespace);
         }
     }
 
-    private static Position position(JsonNode fields) {
-        long[] at = fields.valueStream().mapToLong(JsonNode::asLong).toArray();
-        PriorSteps steps =
-                at.length == 5 ? PriorSteps.NONE : new PriorSteps((int) at[5], (int) at[6], false, at[7], at[8]);
-        return new Position(at[0], at[1], at[2], at[3], at[4], steps);
+    private static CallNumber numberOf(JsonNode call) {
+        long context = call.get("keys")
+                .valueStream()
+                .mapToLong(PublishedVectorsTest::keyOf)
+                .sum();
+        return new CallNumber(
+                call.get("sequence").asLong(),
+                call.get("floor").asLong(),
+                call.get("turn").asLong(),
+                call.get("beside_next").asBoolean(),
+                context);
+    }
+
+    private static long keyOf(JsonNode key) {
+        String text = key.get(1).asText();
+        return switch (key.get(0).asInt()) {
+            case 0 -> TurnCalls.keyOfStep(text);
+            case 1 -> TurnCalls.keyOfFinishedTasks(text);
+            default -> TurnCalls.keyOfAbortedTasks(text);
+        };
     }
 
     private static Object build(JsonNode spec) {

@@ -1,11 +1,11 @@
 package io.muster.state;
 
-import io.muster.protocol.CallNumber;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallNumber;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Position;
@@ -113,7 +113,8 @@ public record Caller(
         switch (kind) {
             case CallHeader.GENERATED ->
                 CallHeader.generated(out, 0, namespace, limit, 7, Long.parseLong(id), sequence, floor, stamp);
-            case CallHeader.NUMBERED -> CallHeader.numbered(out, 0, namespace, limit, client, new CallNumber(sequence, floor, stamp, false, 0));
+            case CallHeader.NUMBERED ->
+                CallHeader.numbered(out, 0, namespace, limit, client, new CallNumber(sequence, floor, stamp, false, 0));
             case CallHeader.NAMED -> CallHeader.named(out, 0, namespace, limit, client, sequence, floor);
             case CallHeader.NAMED_V1 ->
                 out.u8(kind)

@@ -4,10 +4,8 @@ import static io.muster.state.Caller.logged;
 import static io.muster.state.Caller.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
-import io.muster.protocol.Values;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;

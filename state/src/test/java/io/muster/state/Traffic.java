@@ -1,9 +1,9 @@
 package io.muster.state;
 
-import java.nio.charset.StandardCharsets;
-import io.muster.state.apply.Turns;
 import io.muster.protocol.CallView;
+import io.muster.state.apply.Turns;
 import io.muster.state.core.Slots;
+import java.nio.charset.StandardCharsets;
 import java.util.Random;
 
 /** Random calls of every kind, from clients that come, go, overtake themselves and raise their floors. */
@@ -21,7 +21,9 @@ public final class Traffic {
         Caller caller = switch (random.nextInt(8)) {
             case 0 -> Caller.step("w" + random.nextInt(3), "s" + sequence);
             case 1 -> Caller.named("hoarder", 1_000_000 - sequence);
-            case 2 -> Caller.numbered("r" + random.nextInt(20), sequence, era + random.nextInt(3)).floor(Math.max(1, sequence / 900 * 900));
+            case 2 ->
+                Caller.numbered("r" + random.nextInt(20), sequence, era + random.nextInt(3))
+                        .floor(Math.max(1, sequence / 900 * 900));
             case 3 -> Caller.named("w" + random.nextInt(20), sequence).floor(sequence / 900 * 900);
             default ->
                 Caller.generated(made / 50 + random.nextInt(10), sequence)
@@ -40,7 +42,15 @@ public final class Traffic {
             Caller home = Caller.logged().in(caller.namespace());
             return random.nextBoolean()
                     ? home.call("$range", slot, Turns.DRAW, name, sequence)
-                    : home.call("$range", slot, Turns.RAISE, Slots.COUNT, name, era + 1, Math.max(1, sequence / 900 * 900), 0);
+                    : home.call(
+                            "$range",
+                            slot,
+                            Turns.RAISE,
+                            Slots.COUNT,
+                            name,
+                            era + 1,
+                            Math.max(1, sequence / 900 * 900),
+                            0);
         }
         return operation(caller);
     }

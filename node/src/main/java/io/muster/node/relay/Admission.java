@@ -1,6 +1,5 @@
 package io.muster.node.relay;
 
-import io.muster.protocol.LeaseCalls;
 import io.muster.node.tasks.BatcherPort;
 import io.muster.node.wire.EraTable;
 import io.muster.objects.rendezvous.RefusedParty;
@@ -10,6 +9,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Operation;

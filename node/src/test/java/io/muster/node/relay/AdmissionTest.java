@@ -1,18 +1,18 @@
 package io.muster.node.relay;
 
-import io.muster.protocol.CallNumber;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallNumber;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Position;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -63,7 +63,10 @@ class AdmissionTest {
         headers.get(3).i32(1);
 
         for (ByteWriter header : headers) {
-            home.relay.tasks.call(Operation.begin(header, "counter", "c", "get"), () -> {}, result -> answers.add(Status.of(result[0])));
+            home.relay.tasks.call(
+                    Operation.begin(header, "counter", "c", "get"),
+                    () -> {},
+                    result -> answers.add(Status.of(result[0])));
         }
         turn();
 

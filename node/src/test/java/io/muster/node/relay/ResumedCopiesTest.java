@@ -1,9 +1,11 @@
 package io.muster.node.relay;
 
-import io.muster.protocol.CallHeader;
-import org.junit.jupiter.api.Test;
-import io.muster.protocol.Status;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.Status;
+import org.junit.jupiter.api.Test;
+
 class ResumedCopiesTest {
     @Test
     void aCopyThatIsPutOffGoesBackToItsClientOnlyIfItHasWaited() {

@@ -216,7 +216,8 @@ class TurnsTest {
         group.send(FIRST.call(3, "value", "v", "delete"));
         store(4, 1, "saved");
         assertThat(group.state.view().nextHolders()).singleElement().matches(holder -> holder.floor() == 1);
-        assertThat(group.call(Caller.reader().call("$range", "0", Floors.ASK_METHOD, 0, ADA))).isEqualTo(4L);
+        assertThat(group.call(Caller.reader().call("$range", "0", Floors.ASK_METHOD, 0, ADA)))
+                .isEqualTo(4L);
 
         range(group, 0, Floors.RAISE_METHOD, 0, ADA, 4);
 
@@ -226,7 +227,8 @@ class TurnsTest {
 
     @Test
     void aHomeThatOnlyAsksForARecordRunsNothingAndEndsNoWait() {
-        assertThat(group.call(FIRST.awaitValue(1, CallHeader.WITHDRAW, NO_LIMIT, "v"))).isEqualTo(Status.WITHDRAWN);
+        assertThat(group.call(FIRST.awaitValue(1, CallHeader.WITHDRAW, NO_LIMIT, "v")))
+                .isEqualTo(Status.WITHDRAWN);
         long wait = group.send(FIRST.awaitValue(1, 0, NO_LIMIT, "v"));
         group.send(FIRST.awaitValue(1, CallHeader.WITHDRAW, NO_LIMIT, "v"));
 

@@ -1,11 +1,11 @@
 package io.muster.state.apply;
 
-import io.muster.objects.compat.LogRules;
 import static io.muster.state.Caller.generated;
 import static io.muster.state.Caller.named;
 import static io.muster.state.Inbox.WAITING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;

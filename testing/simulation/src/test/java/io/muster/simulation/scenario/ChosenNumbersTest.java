@@ -40,12 +40,14 @@ class ChosenNumbersTest extends Story {
     void aNameHasEitherChosenNumbersOrNumberedCalls() {
         SimulatedClient chooser = cluster.connectAs("ada", null);
         SimulatedClient program = cluster.connectAs("bob", null);
-        assertReturns(chooser.follow(chooser.muster().withSequence(1).counter(TAG).incrementAndGetAsync()), 1);
+        assertReturns(
+                chooser.follow(chooser.muster().withSequence(1).counter(TAG).incrementAndGetAsync()), 1);
         assertReturns(program.follow(program.muster().counter(TAG).incrementAndGetAsync()), 2);
 
         assertThat(resultOf(chooser.follow(chooser.muster().counter(TAG).incrementAndGetAsync())))
                 .isEqualTo(ModelResult.error(Status.CONFLICT));
-        assertThat(resultOf(program.follow(program.muster().withSequence(1).counter(TAG).incrementAndGetAsync())))
+        assertThat(resultOf(program.follow(
+                        program.muster().withSequence(1).counter(TAG).incrementAndGetAsync())))
                 .isEqualTo(ModelResult.error(Status.CONFLICT));
     }
 
