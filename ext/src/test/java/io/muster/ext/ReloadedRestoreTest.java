@@ -1,5 +1,6 @@
 package io.muster.ext;
 
+import static io.muster.state.LeaseHolder.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.objects.BuiltInTypes;
@@ -80,8 +81,9 @@ class ReloadedRestoreTest {
     @Test
     void aSemaphoreOfManyLeases() {
         change("semaphore", "init", 30_000);
-        IntStream.range(0, 30_000).forEach(i -> change("semaphore", "acquire", 1, 1000 + i));
-        IntStream.range(0, 100).forEach(_ -> change("semaphore", "acquire", 1));
+        IntStream.range(0, 30_000).forEach(i -> change("semaphore", "acquire", key(i), 1));
+        IntStream.range(0, 30_000).forEach(i -> change("semaphore", "renew", key(i), 1000 + i));
+        IntStream.range(0, 100).forEach(i -> change("semaphore", "acquire", key(~i), 1));
         assertComesBackWhole(read("semaphore", "available"));
     }
 

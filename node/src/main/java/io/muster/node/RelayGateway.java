@@ -61,11 +61,6 @@ record RelayGateway(
     }
 
     @Override
-    public long thawedAt() {
-        return clock.thawedAt();
-    }
-
-    @Override
     public long largestCallBytes() {
         return readiness.largestCallBytes();
     }

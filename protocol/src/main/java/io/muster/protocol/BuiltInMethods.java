@@ -28,8 +28,7 @@ public final class BuiltInMethods {
             "allreduce", Set.of("reduce", "total", "allgather", "broadcast"),
             "tasks", Set.of("await"));
 
-    private static final Map<String, Set<String>> CLIENTS_OWN_WAITS =
-            Map.of("semaphore", Set.of("reacquire"), "tasks", Set.of("claim", "finish"));
+    private static final Map<String, Set<String>> CLIENTS_OWN_WAITS = Map.of("tasks", Set.of("claim", "finish"));
 
     private static final Set<String> NAMES_OF_WAITS =
             WAITS.values().stream().flatMap(Set::stream).collect(Collectors.toUnmodifiableSet());

@@ -45,7 +45,6 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
     final RelayHost host;
     volatile boolean serving = true;
     volatile long now;
-    volatile long thawedAt;
     volatile Runnable afterEcho = () -> {};
 
     private final String clusterId;
@@ -186,11 +185,6 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
     @Override
     public long nowMillis() {
         return now;
-    }
-
-    @Override
-    public long thawedAt() {
-        return thawedAt;
     }
 
     @Override

@@ -28,11 +28,11 @@ class ExactlyOnceTest {
         Arrays.fill(bytes, (byte) 0x9D);
         for (int length = 0; length < bytes.length; length++) {
             byte[] value = Arrays.copyOf(bytes, length);
-            group.send(named("putter", length).call("queue", "q", "put", (Object) value));
-            CallView poll = named("poller", length).call("queue", "q", "poll");
-            assertThat(group.call(poll)).isEqualTo(value);
-            assertThat(group.call(poll)).isEqualTo(value);
-            assertThat(group.restored().call(poll)).isEqualTo(value);
+            group.send(named("putter", length).call("value", "v", "set", (Object) value));
+            CallView get = named("getter", length).call("value", "v", "get");
+            assertThat(group.call(get)).isEqualTo(value);
+            assertThat(group.call(get)).isEqualTo(value);
+            assertThat(group.restored().call(get)).isEqualTo(value);
         }
     }
 

@@ -3,9 +3,11 @@ package io.muster.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.objects.BuiltInTypes;
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.ObjectType;
 import io.muster.protocol.CallView;
 import io.muster.state.api.GroupState;
+import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ public final class Replica {
     public GroupState state;
     public boolean full;
     private long lastTag;
+    private LogRules rules = LogRules.CURRENT;
 
     public Replica() {
         this(STATES.empty(0, Slots.COUNT));
@@ -41,6 +44,13 @@ public final class Replica {
     public Replica(GroupStates states, GroupState state) {
         this.states = states;
         this.state = state;
+    }
+
+    /** Has later entries follow these rules, also after a reload. */
+    public Replica under(LogRules newRules) {
+        rules = newRules;
+        state.allow(Room.UNLIMITED.under(rules));
+        return this;
     }
 
     /** Applies or reads, and returns the call's tag. */
@@ -94,12 +104,13 @@ public final class Replica {
     }
 
     public Replica restored() {
-        return new Replica(states, restore(states, drain(state.freeze())));
+        return new Replica(states, restore(states, drain(state.freeze()))).under(rules);
     }
 
     /** Replaces the state by what a snapshot of it gives. */
     public void reload() {
         state = restore(states, drain(state.freeze()));
+        under(rules);
     }
 
     public long digest() {

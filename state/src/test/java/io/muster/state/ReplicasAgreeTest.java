@@ -5,6 +5,7 @@ import static io.muster.state.Caller.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Replies;
@@ -193,7 +194,11 @@ class ReplicasAgreeTest {
             inbox.results.forEach((tag, result) -> {
                 int index = callByTag.get(tag.intValue());
                 seen.add(Status.of(result[0]));
+                // A grant is not repeated once it has ended, and a named confirm that finds no lease has not run.
+                boolean lacksLease = Status.of(result[0]) == Status.LEASE_LOST
+                        && (LeaseCalls.isRequest(calls.get(index)) || LeaseCalls.isNamedConfirm(calls.get(index)));
                 if (!NOT_RECORDED.contains(Status.of(result[0]))
+                        && !lacksLease
                         && !calls.get(index).isSystem()) {
                     assertThat(Arrays.equals(outcomes.computeIfAbsent(index, first -> result), result))
                             .as("every answer to call %d is the same", index)

@@ -1,8 +1,10 @@
 package io.muster.state;
 
+import static io.muster.state.LeaseHolder.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Position;
 import io.muster.protocol.SparseDoubles;
@@ -83,13 +85,13 @@ class RestoreTest {
     @Test
     void aDeletedSemaphoresLeasesAreNotRepeatedAfterARestartOrARestore() {
         source.call(Caller.named("bob", 1).call("semaphore", "s", "init", 1));
-        assertThat(source.call(Caller.named("ada", 1).call("semaphore", "s", "acquire", 1)))
+        assertThat(source.call(Caller.generated(1, 1).call("semaphore", "s", "acquire", key(1), 1)))
                 .isEqualTo(1L);
         source.call(Caller.named("bob", 2).call("semaphore", "s", "delete"));
         restore(source.state);
         for (Replica replica : List.of(source.restored(), target)) {
             replica.call(Caller.named("bob", 3).call("semaphore", "s", "init", 1));
-            assertThat(replica.call(Caller.named("ada", 2).call("semaphore", "s", "acquire", 1)))
+            assertThat(replica.call(Caller.generated(1, 2).call("semaphore", "s", "acquire", key(2), 1)))
                     .isEqualTo(2L);
         }
     }
@@ -122,9 +124,10 @@ class RestoreTest {
     void leasesKeepTheirTimeLeftAndWaitersAreWithdrawn() {
         source.pass(1_000_000);
         source.call(Caller.generated(1, 1).call("semaphore", "s", "init", 3));
-        source.call(Caller.generated(1, 2).call("semaphore", "s", "acquire", 2, 500));
-        source.send(Caller.generated(2, 1).call("semaphore", "s", "acquire", 2));
-        source.send(Caller.generated(3, 1).call("semaphore", "s", "acquire", 1));
+        source.call(Caller.generated(1, 2).call("semaphore", "s", "acquire", key(1), 2));
+        source.call(Caller.generated(1, 3).call("semaphore", "s", "renew", key(1), 500));
+        source.send(Caller.generated(2, 1).call("semaphore", "s", "acquire", key(2), 2));
+        source.send(Caller.generated(3, 1).call("semaphore", "s", "acquire", key(3), 1));
         source.pass(100);
         restore(source.state);
         CallView available = Caller.reader().call("semaphore", "s", "available");
@@ -137,7 +140,8 @@ class RestoreTest {
     @Test
     void aLeaseLosesNoTimeWhileTheRestIsLoaded() {
         source.call(Caller.generated(1, 1).call("semaphore", "s", "init", 1));
-        source.call(Caller.generated(1, 2).call("semaphore", "s", "acquire", 1, 500));
+        source.call(Caller.generated(1, 2).call("semaphore", "s", "acquire", key(1), 1));
+        source.call(Caller.generated(1, 3).call("semaphore", "s", "renew", key(1), 500));
         range(target, "restore-begin", 1, "b");
         range(target, "restore-load", 1, 1, Pieces.inOneBatch(source.state), true);
         target.pass(60_000);
@@ -208,7 +212,7 @@ class RestoreTest {
         range(child, "restore-load", 2, 2, tail, true);
         CallView size = Caller.reader().call("queue", name, "size");
         assertThat(child.call(size)).isEqualTo(Status.FAILED);
-        assertThat(child.call(Caller.generated(1, 1).call("queue", name, "poll")))
+        assertThat(child.call(Caller.generated(1, 1).call("queue", name, "try-receive", key(1))))
                 .isEqualTo(Status.LATER);
         range(child, "restore-finish", 2);
         assertThat(child.call(size)).isEqualTo(5L);
@@ -249,7 +253,7 @@ class RestoreTest {
         for (boolean upperHeard : List.of(true, false)) {
             String name = "w-" + upperHeard;
             String queue = Replica.nameIn(!upperHeard, "q");
-            Replica unaware = upperHeard ? source : upper;
+            Replica unaware = (upperHeard ? source : upper).under(LogRules.VERSION_4);
             unaware.call(Caller.at(name, new Position(1, 1, 1, 0, 0))
                     .call("queue", queue, "put", (Object) new byte[100_000]));
             unaware.call(Caller.at(name, new Position(1, 2, 2, 0, 0)).call("queue", queue, "poll"));

@@ -1,9 +1,13 @@
 package io.muster.state;
 
+import static io.muster.state.LeaseHolder.key;
+
+import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.state.apply.Turns;
 import io.muster.state.core.Slots;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Random;
 
 /** Random calls of every kind, from clients that come, go, overtake themselves and raise their floors. */
@@ -55,6 +59,23 @@ public final class Traffic {
         return operation(caller);
     }
 
+    private CallView onQueue(Caller caller, String name) {
+        List<String> methods = caller.kind() == CallHeader.GENERATED
+                ? List.of("receive", "receive", "receive", "release", "confirm")
+                : List.of("confirm-take");
+        return caller.call("queue", name, methods.get(random.nextInt(methods.size())), key(random.nextInt(8)));
+    }
+
+    private CallView onSemaphore(Caller caller, String name) {
+        if (caller.kind() != CallHeader.GENERATED) {
+            return caller.call("semaphore", name, "available");
+        }
+        byte[] lease = key(random.nextInt(8));
+        return random.nextBoolean()
+                ? caller.call("semaphore", name, "acquire", lease, 1)
+                : caller.call("semaphore", name, "renew", lease, 1 + random.nextInt(20_000));
+    }
+
     private CallView operation(Caller caller) {
         int few = random.nextInt(6);
         String key = "k" + random.nextInt(40);
@@ -63,10 +84,10 @@ public final class Traffic {
             case 2 -> caller.call("map", "m" + few, "put", key, new byte[random.nextInt(12_000)]);
             case 3, 4 -> caller.call("map", "m" + few, "get", "k" + random.nextInt(2));
             case 5 -> caller.call("map", "m" + few, "merge", "v" + key, new long[] {few, 1});
-            case 6 -> caller.call("queue", "q" + few, "take");
+            case 6 -> onQueue(caller, "q" + few);
             case 7 -> caller.call("queue", "q" + few, "put", key.repeat(few));
             case 8 -> caller.call("semaphore", "s" + few, "init", 2);
-            case 9 -> caller.call("semaphore", "s" + few, "acquire", 1, 1 + random.nextInt(20_000));
+            case 9 -> onSemaphore(caller, "s" + few);
             case 10 -> caller.call("counter", "c" + random.nextInt(5000), "delete");
             case 11 -> caller.call("barrier", "b" + random.nextInt(100), "delete");
             case 12 -> caller.call("map", "c" + few, "size");

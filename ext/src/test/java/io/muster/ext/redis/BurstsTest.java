@@ -14,6 +14,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.Caller;
 import io.muster.state.GroupStates;
+import io.muster.state.LeaseHolder;
 import io.muster.state.Replica;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Room;
@@ -118,7 +119,9 @@ class BurstsTest {
                 continue;
             }
             takenAny = true;
-            boolean ungranted = Set.of("remove", "take", "poll").contains(method) || type.equals("checkpoint");
+            boolean ungranted = Set.of("remove", "receive", "try-receive", "confirm-take", "confirm-poll")
+                            .contains(method)
+                    || type.equals("checkpoint");
             checkBurst(saved, call, ungranted, method + shape);
         }
         assertThat(takenAny).as("some shape suits the method").isTrue();
@@ -213,7 +216,8 @@ class BurstsTest {
         sum[0] = number;
         List<List<Object>> calls = switch (type) {
             case "value" -> List.of(List.of("set", large));
-            case "queue" -> List.of(List.of("put", large));
+            case "queue" ->
+                List.of(List.of("put", large), List.of("put", large), List.of("receive", LeaseHolder.key(1)));
             case "checkpoint" -> List.of(List.of("save", 0, large));
             case "map" -> List.of(List.of("set", "large", large), List.of("merge", "sum", sum));
             case "latch", "semaphore" -> List.of(List.of("init", 1_000_000));

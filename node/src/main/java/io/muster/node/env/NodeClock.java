@@ -10,9 +10,6 @@ public final class NodeClock {
     /** By then the peers have long since taken over its groups. */
     private static final long STUCK_NANOS = 3_000_000_000L;
 
-    /** Long enough for a client to have moved to another node, and to have died there. */
-    private static final long LONG_PAUSE_NANOS = 2_000_000_000L;
-
     /** Starts well above 0, which stands for "never" in timestamps. */
     private static final long START_MILLIS = 1_000_000;
 
@@ -22,7 +19,6 @@ public final class NodeClock {
     private long steadyNanos;
     private volatile long now = START_MILLIS;
     private volatile long clusterTime;
-    private volatile long thawedAt;
 
     public NodeClock(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
@@ -31,11 +27,9 @@ public final class NodeClock {
 
     public void advance() {
         long nanos = nanoClock.getAsLong();
-        boolean thaws = steadyNanos > 0 && isLongPause(nanos);
+
         steadyNanos += Math.clamp(nanos - lastNanos, 0, longestStepNanos);
-        if (thaws) { // First, so that another thread sees either the gap or this.
-            thawedAt = START_MILLIS + steadyNanos / 1_000_000;
-        }
+
         lastNanos = nanos;
         long elapsed = START_MILLIS + steadyNanos / 1_000_000 - now;
         if (elapsed > 0) {
@@ -52,15 +46,6 @@ public final class NodeClock {
     /** Whether the node's thread has stopped moving the clocks, while the caller's runs. */
     public boolean isStuck() {
         return nanoClock.getAsLong() - lastNanos > longestStepNanos + STUCK_NANOS;
-    }
-
-    /** When the latest long pause ended, or 0. {@link Long#MAX_VALUE} for a thread that goes on before the node's does. */
-    public long thawedAt() {
-        return isLongPause(nanoClock.getAsLong()) ? Long.MAX_VALUE : thawedAt;
-    }
-
-    private boolean isLongPause(long nanos) {
-        return nanos - lastNanos > longestStepNanos + LONG_PAUSE_NANOS;
     }
 
     /** Milliseconds for which this node has been running and not paused. */

@@ -57,7 +57,7 @@ final class CallBatches {
         EnvelopeWriter run = runOf(call.group, kind);
         if (call.isMember()) {
             counters.count(PathEvent.MEMBERS_PROBED);
-            addProbe(run, call, call.length);
+            addProbe(run, call);
         } else if (again) {
             run.addWhole(call.from(origin, call.length));
         } else {
@@ -65,19 +65,9 @@ final class CallBatches {
         }
     }
 
-    void addBrief(ClientCall call, int group) {
-        gatheredBytes += call.briefLength;
-        runOf(group, Envelopes.Kind.RETRIES).addWhole(call.from(origin, call.briefLength));
-    }
-
-    void addRenewal(ClientCall call, int group) {
-        gatheredBytes += call.briefLength;
-        addProbe(runOf(group, Envelopes.Kind.RETRIES), call, call.briefLength);
-    }
-
-    private void addProbe(EnvelopeWriter run, ClientCall call, int length) {
+    private void addProbe(EnvelopeWriter run, ClientCall call) {
         EnvelopeWriter member = new EnvelopeWriter(0);
-        member.addWhole(call.from(origin, length));
+        member.addWhole(call.from(origin, call.length));
         Envelopes.writeProbe(run.bytes(), origin, call.tag, member.bytes());
     }
 

@@ -4,14 +4,12 @@ import io.muster.node.combine.ArrivalCalls;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.status.PathEvent;
 import io.muster.node.wire.Envelopes;
-import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.state.apply.LowFloor;
-import io.muster.state.apply.WaitLeases;
 import io.muster.state.apply.WholeReads;
 import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;
@@ -153,7 +151,6 @@ final class CallRunner {
             return false;
         }
         call.isRead = false;
-        call.leaseHolder = 0;
         call.setMayBeRepeat(false);
         call.meterNote = meter.began(view);
         port.keepAtHome(call);
@@ -162,13 +159,7 @@ final class CallRunner {
 
     void onReply(long tag, byte[] bytes, int offset, int length) {
         PendingCall found = pending.find(tag);
-        if (found instanceof ClientCall stub && stub.isStub) {
-            Status news = Status.of(bytes[offset]);
-            if (news == Status.RESEND || news.outcome() != Status.Outcome.SEND_AGAIN) {
-                pending.remove(stub); // It does not wait, so it has no lease.
-            }
-            found = null;
-        }
+
         if (found == null) {
             if (bytes[offset] == Status.NO_ROOM.code()) {
                 relay.resender.onLateRefusal(tag);
@@ -223,7 +214,6 @@ final class CallRunner {
         ByteWriter claim = NumberClaims.claimOf(view);
         pending.tag(call, false);
         long tag = call.tag;
-        call.leaseHolder = 0;
         call.keep();
         call.stayHome(home.nowMillis());
         pending.charge(call, call.share);
@@ -271,7 +261,6 @@ final class CallRunner {
         call.isRead = false;
         call.headerLength = view.operationOffset() - call.offset;
         call.setMayBeRepeat(true);
-        call.leaseHolder = 0;
         call.meterNote = meter.began(view);
         call.fingerprint = Envelope.fingerprintOf(view);
         call.becomeWithdrawal(view.argumentsOffset() - call.offset, refusal);
@@ -323,9 +312,6 @@ final class CallRunner {
                 }
             }
             case RESEND, RESEND_ALONE -> {
-                if (call.hasBriefCopies()) {
-                    return; // A renewal may overtake its call, which is sent again when it is due.
-                }
                 relay.counters.count(PathEvent.MEMBERS_SENT_BACK);
                 call.session().combining.onRefused(status == Status.RESEND_ALONE, home.nowMillis());
                 end(call, SEND_AGAIN, 0, SEND_AGAIN.length);
@@ -346,10 +332,7 @@ final class CallRunner {
         if (!mayBeRepeat) {
             handedBack.onFreshStamp(session);
         }
-        call.leaseHolder = WaitLeases.holderOf(view);
-        call.briefLength = call.length >= PendingCall.SMALL_BYTES && BuiltInMethods.isDeployed(view)
-                ? view.argumentsOffset() - call.offset
-                : 0;
+
         call.meterNote = meter.began(view);
         // Being told costs a reply, which is not worth it while the call is in nobody's way.
         pending.tag(call, relay.shares.isCrowded() || call.holdsUpMuch() || view.extendsLimit());

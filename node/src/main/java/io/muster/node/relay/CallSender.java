@@ -1,8 +1,5 @@
 package io.muster.node.relay;
 
-import io.muster.protocol.CallHeader;
-import io.muster.protocol.CallView;
-import io.muster.state.apply.WaitLeases;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
@@ -117,13 +114,7 @@ final class CallSender {
             call.resendAt = home.nowMillis() + (again ? Resender.SLOW_MILLIS : call.resendEveryMillis);
             return;
         }
-        if (call instanceof ClientCall own && own.leaseHolder != 0) {
-            if (own.session().isLongUnattended()) { // It gets its record if it has one, and does not run afresh.
-                own.bytes[own.offset] |= (byte) CallHeader.WITHDRAW;
-            } else if (holdsBack(own)) {
-                return;
-            }
-        }
+
         call.resendAt = home.nowMillis() + call.resendEveryMillis + guardDelay(call);
         if (again) {
             call.noteResent();
@@ -136,42 +127,6 @@ final class CallSender {
         if (batches.gatheredBytes() >= FORWARD_BYTES) {
             flush();
         }
-    }
-
-    /** Puts off a call that could take something for a client that died long ago, and returns whether it did. */
-    boolean holdsBack(ClientCall call) {
-        if (call.leaseHolder == 0 || call.isMember() || call.session().role().isNode()) {
-            return false;
-        }
-        Presence client = call.session().presence;
-        boolean mayHaveLeft = client.mayHaveLeftInPause();
-        if (!mayHaveLeft && !client.isJustBack()) {
-            return false;
-        }
-        CallView copy = new CallView().wrap(call.bytes, call.offset, call.length);
-        if (!WaitLeases.mayTake(copy) || (!mayHaveLeft && client.isNew(call.receivedAt, copy.stamp()))) {
-            return false;
-        }
-        call.deferred = hasPutOff = true;
-        call.resendAt = 0;
-        return true;
-    }
-
-    /** For a copy whose flags keep it from running. */
-    void sendBrief(ClientCall call) {
-        batches.addBrief(call, groupOf(call.slot));
-    }
-
-    /** It only asks for the call's record, so it does not put off the next whole copy. */
-    void sendRenewal(ClientCall call) {
-        batches.addRenewal(call, groupOf(call.slot));
-    }
-
-    void sendStub(ClientCall stub) {
-        stub.group = groupOf(stub.slot);
-        stub.deferred = false;
-        stub.resendAt = home.nowMillis() + LAST_RESEND_MILLIS + guardDelay(stub);
-        sendRenewal(stub);
     }
 
     /** A second copy spoils the sum that its first is in, so a primary that is only slow must not get one from every node. */

@@ -13,9 +13,6 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     /** An array of up to this length is written over by a later call. */
     static final int REUSED_BYTES = 256;
 
-    /** A stub's entry in {@link WaitStubs}. */
-    private static final int STUB_ENTRY_BYTES = 80;
-
     private @Nullable Session session;
     long requestId;
 
@@ -27,21 +24,6 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     long fingerprint;
     boolean isRead;
     long meterNote;
-
-    /** For a call that is withdrawn unless its client is heard from, the same for all such calls of that client. Or 0. */
-    int leaseHolder;
-
-    /** For a long call of a deployed type, its length without its arguments. Otherwise 0. Only a leased call's is current. */
-    int briefLength;
-
-    /** Whether it has been handed back, and stays without its arguments only to renew its lease. Nobody gets its reply. */
-    boolean isStub;
-
-    /** When its group is to be told that its connection has ended. */
-    long lapseAt = Long.MAX_VALUE;
-
-    /** Whether its group has been told that its client may have gone. */
-    boolean doubted;
 
     /** Whether an earlier copy from its client, or another run of that client, may have made the call. */
     private boolean mayBeRepeat;
@@ -116,16 +98,6 @@ sealed class ClientCall extends PendingCall permits ClientChain {
         refusal = ifNotMade;
     }
 
-    final void becomeStub() {
-        keepOnly(briefLength);
-        isStub = session().mayHaveStubs = true;
-    }
-
-    @Override
-    int weight() {
-        return super.weight() + (isStub ? STUB_ENTRY_BYTES : 0);
-    }
-
     /** It has no group, since the node itself answers it, or its parts do. */
     final void stayHome(long now) {
         slot = group = -1;
@@ -136,11 +108,6 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     final EnvelopeWriter.Call from(int origin, int keptLength) {
         return new EnvelopeWriter.Call(
                 origin, tag, fingerprint, bytes, offset, offset + headerLength, offset + keptLength);
-    }
-
-    /** Whether news of its lease goes without its arguments. Its fingerprint stands for them. */
-    final boolean hasBriefCopies() {
-        return leaseHolder != 0 && briefLength > 0;
     }
 
     final boolean isPart() {
@@ -228,8 +195,7 @@ sealed class ClientCall extends PendingCall permits ClientChain {
         taskSlots = null;
         forgetSending();
         session = null;
-        lapseAt = Long.MAX_VALUE;
-        doubted = isStub = false;
+
         heldFor = null;
         partIndex = -1;
         if (borrowed || bytes.length > REUSED_BYTES) {

@@ -37,11 +37,6 @@ public interface Connection {
     /** For a trusted connection, which cannot move: this node cannot get its call through, though another might. */
     default void onStuck() {}
 
-    /** For a trusted connection: since when nobody may be left to read its call's result, or {@link Long#MAX_VALUE}. */
-    default long unattendedSince() {
-        return Long.MAX_VALUE;
-    }
-
     /** For a connection of the node's own: where the result that is sent next came from. */
     default void onSource(EraRange range, long index) {}
 
@@ -52,9 +47,4 @@ public interface Connection {
 
     /** Closes once what was sent has been written. */
     void close();
-
-    /** How much has come of a frame that is still arriving, or 0. */
-    default int unfinishedFrameBytes() {
-        return 0;
-    }
 }

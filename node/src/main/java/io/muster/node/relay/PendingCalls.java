@@ -32,7 +32,6 @@ final class PendingCalls {
     private final BitSet underWay = new BitSet();
 
     private final BitSet waiting = new BitSet();
-    private final WaitStubs stubs = new WaitStubs();
     private final RelayShares shares;
     private final Consumer<ClientCall> onRemoved;
     private long serial;
@@ -138,18 +137,6 @@ final class PendingCalls {
                 && (call.isPart() ? chainOf(call) == null : call.session().isClosed());
     }
 
-    /** It keeps its tag, which is its address in the group. */
-    void reduceToStub(ClientCall call) {
-        if (call instanceof ClientChain chain) {
-            chain.dropLaterCalls();
-        }
-        call.becomeStub();
-        ClientCall older = stubs.put(call);
-        if (older != null) {
-            remove(older);
-        }
-    }
-
     void remove(PendingCall call) {
         int place = placeOf(call.tag);
         shares.of(call.share).giveBack(call.chargedBytes);
@@ -163,9 +150,6 @@ final class PendingCalls {
         call.tag = ~place; // No tag that leads to this place matches it.
         if (call instanceof ClientCall own) {
             onRemoved.accept(own);
-            if (own.isStub) {
-                stubs.remove(own);
-            }
         }
         call.release();
         IntArrayList spare = call instanceof ClientChain ? spareChains : spareCalls;

@@ -221,9 +221,6 @@ public final class Relay {
         cohortTracker.vacate(session);
         intake.forget(session);
         handedBack.forget(session);
-        if ((session.awaitsAnswers() || session.mayHaveStubs) && !session.isTrusted()) {
-            resender.onCallsAbandoned();
-        }
     }
 
     void countCall(Session session) {

@@ -31,11 +31,6 @@ public interface RelayNode {
         return false;
     }
 
-    /** When the node last went on after a long pause: 0 if never, and {@link Long#MAX_VALUE} during one. */
-    default long thawedAt() {
-        return 0;
-    }
-
     /** The largest call whose copies on their way through the node fit beside its state. */
     long largestCallBytes();
 

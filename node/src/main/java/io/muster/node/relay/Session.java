@@ -27,15 +27,11 @@ public final class Session {
     /** Whether the client waits to be told that there is room for its bulk. */
     boolean wantsRoom;
 
-    /** Whether a wait of its may have a stub, which outlasts the answer that recalls the wait. */
-    boolean mayHaveStubs;
-
     /** The credit for its next bulk call. */
     @Nullable
     Loan grant;
 
     final int number;
-    final Presence presence;
     final CombiningBackoff combining = new CombiningBackoff();
     final CohortTracker.Places places = new CohortTracker.Places();
 
@@ -53,7 +49,6 @@ public final class Session {
 
     private @Nullable ByteWriter gathered;
     private @Nullable Loan unsentBulk;
-    private long nextUploadPongAt;
     private int unanswered;
     private boolean closed;
     private boolean toldToMove;
@@ -66,7 +61,6 @@ public final class Session {
         this.authenticate = authenticate;
         this.role = role;
         trusted = role != null;
-        presence = new Presence(relay.home, !trusted);
     }
 
     /** Takes one frame, from its type byte on. The bytes are copied if they are kept. */
@@ -114,7 +108,6 @@ public final class Session {
         try {
             ByteReader in = relay.reader.wrap(bytes, offset, length);
             int type = in.u8();
-            presence.onHeard();
             if (role == null) {
                 greet(type, in);
             } else if (!trusted && role.isRevoked()) {
@@ -151,7 +144,6 @@ public final class Session {
 
     /** Tells a client that is not being read from that its node is alive, in place of answers to its pings. */
     public void reassure() {
-        presence.onHeard();
         if (!trusted && !closed) {
             pong(true);
         }
@@ -183,22 +175,6 @@ public final class Session {
     void grantRoom() {
         wantsRoom = false;
         sendFrame(Frames.ROOM, _ -> {});
-    }
-
-    boolean isUploading(long now) {
-        return presence.isUploading(connection.unfinishedFrameBytes(), now);
-    }
-
-    /** The client's pings are behind its upload. Unanswered, it would leave this connection and begin again on another. */
-    void reassureIfUploading(long now) {
-        if (now >= nextUploadPongAt && connection.unfinishedFrameBytes() > 0 && isUploading(now)) {
-            nextUploadPongAt = now + REASSURE_EVERY_MILLIS;
-            pong(false);
-        }
-    }
-
-    boolean isLongUnattended() {
-        return trusted && presence.mayBeLongAgo(connection.unattendedSince());
     }
 
     private void pong(boolean inLine) {

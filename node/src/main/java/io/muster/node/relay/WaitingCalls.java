@@ -4,7 +4,6 @@ import io.muster.node.flow.Credits;
 import io.muster.node.flow.Credits.Fill;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -24,19 +23,12 @@ final class WaitingCalls {
     private final Credits credits;
     private final HandedBack handedBack;
     private final Predicate<PendingCall> resendIfDue;
-    private final Consumer<PendingCall> letGo;
     private IntSet groupsOfLastSweep = new IntOpenHashSet();
     private IntSet groupsOfThisSweep = new IntOpenHashSet();
     private int nextPlace;
     private long nextSliceAt;
 
-    WaitingCalls(
-            PendingCalls pending,
-            RelayShares shares,
-            HandedBack handedBack,
-            Predicate<PendingCall> resendIfDue,
-            Consumer<PendingCall> letGo) {
-        this.letGo = letGo;
+    WaitingCalls(PendingCalls pending, RelayShares shares, HandedBack handedBack, Predicate<PendingCall> resendIfDue) {
         this.pending = pending;
         this.shares = shares;
         credits = shares.of(Share.WAITING);
@@ -70,7 +62,7 @@ final class WaitingCalls {
 
     /** A part takes its chain with it. The members of a total find out for themselves that it has gone. */
     private void handBack(PendingCall call) {
-        if (call instanceof ClientCall own && !own.isStub) {
+        if (call instanceof ClientCall own) {
             ClientChain chain = own instanceof ClientChain itself ? itself : pending.chainOf(own);
             if (chain != null) {
                 own.session().sendHeldReplies(chain);
@@ -80,13 +72,6 @@ final class WaitingCalls {
             }
             if (chain != null && own.isPart()) {
                 pending.remove(chain);
-            }
-            if (own.hasBriefCopies() && own.slot >= 0 && !own.isPart() && !own.isMember()) {
-                pending.reduceToStub(own); // Its client may need longer than a lease to upload it again.
-                if (hasRoomFor(own)) {
-                    pending.charge(own, Share.WAITING);
-                    return;
-                }
             }
         }
         pending.remove(call);
@@ -125,7 +110,7 @@ final class WaitingCalls {
             }
             nextPlace = PendingCalls.placeOf(call.tag) + 1;
             if (pending.isAbandoned(call)) {
-                letGo.accept(call);
+                pending.remove(call);
             } else if (mustMakeWay(call)) {
                 handBack(call);
             } else if (call.slot >= 0) {

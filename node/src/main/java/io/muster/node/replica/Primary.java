@@ -50,7 +50,6 @@ final class Primary {
     final HeldCalls held;
     final VouchedReplies answers;
     final TrialPrimary onTrial;
-    final LeasedWaits leases;
 
     private final ReplicaServices services;
     private final GroupReplica group;
@@ -88,7 +87,7 @@ final class Primary {
         lookup = new RetryLookup(group.eras);
         proposer = new Proposer(services, group, leader, this::room);
         held = proposer.held;
-        leases = new LeasedWaits(services.self(), services.clock(), group, proposer, leader.readIndex());
+
         offered = new OfferedPieces(services.clock()::nanos, services.settings().queuedBytes() / 2, held::add);
         nextAuditAt = services.clock().now()
                 + services.random().nextLong(services.settings().auditMillis())
@@ -107,10 +106,8 @@ final class Primary {
                 && lookup.answersTotals(group.state(), bytes, offset, length)) {
             return;
         }
-        leases.catchUp();
-        boolean busy = isOverloaded(length)
-                || (kind == Envelopes.Kind.WRITES && leases.putsOffAny(bytes, offset, length))
-                || (from != services.self() && !tryAdmitToHeap(bytes, offset, length));
+        boolean busy = isOverloaded(length) || (from != services.self() && !tryAdmitToHeap(bytes, offset, length));
+
         long queuedBefore = queuedBytes();
         if (kind.isRead() && !busy) {
             reads.add(new Reads(leader.nextRound(), leader.readIndex(), bytes, offset, length));
@@ -141,7 +138,6 @@ final class Primary {
         services.clock().observe(state.clusterTime());
         proposer.onApplied();
         answers.releaseVouched();
-        leases.catchUp();
         for (int left = retries.size(); left > 0; left--) {
             BulkCalls.Run run = retries.removeFirst();
             readBytes -= run.length();
@@ -183,9 +179,7 @@ final class Primary {
             onTrial.tick(now, auditMillis());
             return;
         }
-        if (leases.check(state, now) && proposer.hasGathered()) {
-            propose();
-        }
+
         long lastIndex = group.replica.log().lastIndex();
         if (group.appliedIndex() == lastIndex && needsClockEntry(state, now)) {
             proposer.proposeGathered();
@@ -241,12 +235,10 @@ final class Primary {
         Envelopes run = envelopes.wrap(bytes, offset, length);
         Replies replies = services.replies();
         while (run.next()) {
-            if (!busy && leases.cannotJudge(run)) {
-                retries.add(BulkCalls.Run.keep(run.array(), run.start(), run.end() - run.start()));
-                readBytes += run.end() - run.start();
-            } else if (looksUp && lookup.answers(group.state(), run)) {
-                leases.noticeDoubts();
-            } else if (!busy && !leases.putsOff(run)) {
+            if (looksUp && lookup.answers(group.state(), run)) {
+                continue;
+            }
+            if (!busy) {
                 held.add(run.array(), run.start(), run.end() - run.start());
             } else if (!run.isCombined()) {
                 replies.send(run.origin(), run.tag(), BUSY);

@@ -214,7 +214,6 @@ public final class Replicas {
             Primary primary = group.primary();
             if (primary != null) {
                 primary.lags.onLinkClosed(node);
-                primary.leases.onLinkClosed(node);
             }
             activate(group);
         }

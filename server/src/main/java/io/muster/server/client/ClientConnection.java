@@ -206,11 +206,6 @@ final class ClientConnection extends FrameReader implements Connection {
     }
 
     @Override
-    public int unfinishedFrameBytes() {
-        return filled();
-    }
-
-    @Override
     public boolean isBehind() {
         return backlogBytes > 0;
     }

@@ -2,10 +2,7 @@ package io.muster.state.api;
 
 import io.muster.protocol.CallView;
 import io.muster.state.core.Room;
-import io.muster.state.records.Envelope;
 import java.util.List;
-import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /** What a node can ask about a {@link GroupState}, on the thread that owns it. Nothing that is replicated changes. */
 public interface StateView {
@@ -14,29 +11,6 @@ public interface StateView {
 
     /** The same for limits, leases and timers alone, which callers can see run out. It looks at every namespace. */
     long millisUntilAlarm();
-
-    /**
-     * For the primary, every {@code WaitLeases.RENEW_EVERY_MILLIS}: the arguments of the {@code WaitLeases.LAPSE_METHOD} calls
-     * that it should log.
-     *
-     * @param renewAll for a new primary, which has not been hearing from the clients
-     */
-    List<List<?>> checkLeases(boolean renewAll);
-
-    /** For the primary: the leased waits that came from these origins are in doubt until they come again. */
-    void doubtWaits(IntPredicate origins);
-
-    /** If not, {@link #lapsesBefore} need not be asked. In constant time. */
-    boolean mayDoubtWaits();
-
-    /**
-     * For the primary, before it logs a call: null if that must wait, since it could hand something to a wait that is in
-     * doubt. Otherwise the lapses to log first, as {@link #checkLeases} gives them.
-     *
-     * @param callsAhead at least as many as the primary has taken and not yet applied
-     */
-    @Nullable
-    List<List<?>> lapsesBefore(Envelope call, long callsAhead);
 
     /** Some of the named clients that hold much, and others at the next call. */
     List<ResultHolder> nextHolders();

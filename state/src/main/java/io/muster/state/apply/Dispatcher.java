@@ -18,7 +18,6 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.HoldEvidence;
-import io.muster.state.compat.Format4Lessor;
 import io.muster.state.compat.Format4Semaphore;
 import io.muster.state.core.Replies;
 import io.muster.state.namespace.GroupNamespaces;
@@ -114,13 +113,7 @@ public final class Dispatcher {
             TypeTable.Method method = types.methodOf(call);
             StoredObject found = find(space, key, call, method.type());
             host.account.limitByQuota(space.quotaStep);
-            if (found != null && method.type() != Format4Lessor.inPlaceOf(method.type()) && !method.deletes()) {
-                Format4Lessor.upgrade(space, key, found, host);
-            }
-            if (LeaseCalls.isOnLease(call)
-                    && (found == null
-                            ? method.type() != Format4Lessor.inPlaceOf(method.type())
-                            : found.live instanceof Lessor)) {
+            if (LeaseCalls.isOnLease(call) && host.rules().hasLeases()) {
                 applyOnLease(space, call, key, method, found, replies);
                 return true;
             }
@@ -215,9 +208,10 @@ public final class Dispatcher {
 
     private static Purpose purposeOnLease(CallView call, String method, Lessor lessor) {
         try {
-            boolean isThere = lessor.hasLease(argumentsOf(call));
-            // An unnamed call's record takes the place of the lease that it ends. A named call that finds no lease
-            // leaves no record.
+            Arguments arguments = argumentsOf(call);
+            boolean isThere = lessor.hasLease(arguments);
+            arguments.end();
+            // An unnamed call's record takes the place of the lease that it ends. A named miss leaves no record.
             boolean addsNothing = call.kind() == CallHeader.GENERATED ? isThere && !method.equals("renew") : !isThere;
             return addsNothing ? Purpose.UNCHECKED : Purpose.FREEING;
         } catch (Refusal | MalformedException _) {

@@ -5,7 +5,6 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
-import io.muster.state.compat.Format4Lessor;
 import io.muster.state.compat.OldCalls;
 import io.muster.state.compat.OldTakes;
 import io.muster.state.compat.OldWorkers;
@@ -163,7 +162,7 @@ final class KnownCalls {
             copy.answer(Refusals.differs(call), replies);
         } else if (waiter != null) {
             waiter.attach(copy.origin(), copy.tag(), replies);
-        } else if (LeaseCalls.isRequest(call) && !Format4Lessor.isOfOldClients(call)) {
+        } else if (LeaseCalls.isRequest(call) && !old.include(call)) {
             record.answer(copy, client.results, new GrantReplay(objectOf(copy), replies));
         } else {
             record.answer(

@@ -124,6 +124,9 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
                 settle(object.live, in, context);
             }
         });
+        if (last && host.rules().hasLeases()) {
+            Format4Lessor.upgrade(space, key, object, host);
+        }
         if (last && object.live instanceof LiveObject.Deferring own && own.isBlank()) {
             host.delete(space, key, object, Replies.NONE);
         }

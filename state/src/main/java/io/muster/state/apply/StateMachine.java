@@ -78,14 +78,7 @@ public final class StateMachine implements GroupState {
         staging = new Staging(types, namespaces, host, dispatcher);
         once = new ExactlyOnce(dispatcher, sampler);
         view = new StateReport(
-                namespaces,
-                gate,
-                host.account,
-                floors,
-                staging,
-                sampler,
-                new WholeReads(namespaces, extension),
-                new KnownCalls(namespaces, host));
+                namespaces, gate, host.account, floors, staging, sampler, new WholeReads(namespaces, extension));
     }
 
     @Override

@@ -14,11 +14,8 @@ import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.Intent;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.RoundTimes;
-import io.muster.state.records.Envelope;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /** Answers a node's questions from the parts of a {@link StateMachine}. */
 record StateReport(
@@ -28,8 +25,7 @@ record StateReport(
         Floors floors,
         Staging staging,
         HotSampler sampler,
-        WholeReads wholeReads,
-        KnownCalls known)
+        WholeReads wholeReads)
         implements StateView {
     @Override
     public long millisUntilDue() {
@@ -50,26 +46,6 @@ record StateReport(
             earliest = Math.min(earliest, space.nextAlarmAt());
         }
         return earliest == GroupClocks.NEVER ? Long.MAX_VALUE : Math.max(0, earliest - namespaces.clocks.now);
-    }
-
-    @Override
-    public List<List<?>> checkLeases(boolean renewAll) {
-        return WaitLeases.check(namespaces, renewAll || gate.isClosed());
-    }
-
-    @Override
-    public void doubtWaits(IntPredicate origins) {
-        WaitLeases.doubt(namespaces, origins);
-    }
-
-    @Override
-    public boolean mayDoubtWaits() {
-        return namespaces.mayDoubtWaits;
-    }
-
-    @Override
-    public @Nullable List<List<?>> lapsesBefore(Envelope call, long callsAhead) {
-        return WaitLeases.lapsesBefore(namespaces, known, call, callsAhead);
     }
 
     @Override

@@ -6,9 +6,7 @@ import io.muster.objects.leases.Lessor;
 import io.muster.objects.leases.LiveQueue;
 import io.muster.objects.leases.LiveSemaphore;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
-import io.muster.protocol.Values;
 import io.muster.state.core.Replies;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
@@ -54,16 +52,5 @@ public sealed interface Format4Lessor extends LiveObject permits Format4Queue, F
                 object.live = old.upgraded();
             });
         }
-    }
-
-    /** Whether a client that has yet to learn of leases makes such a call. */
-    static boolean isOfOldClients(CallView call) {
-        boolean hasKey = call.argumentsLength() > 0 && call.bytes()[call.argumentsOffset()] == Values.BYTES;
-        String method = call.method().toString();
-        return switch (call.type().toString()) {
-            case "queue" -> Format4Queue.TYPE.effectOf(method) != null;
-            case "semaphore" -> Format4Semaphore.TYPE.effectOf(method) != null && !hasKey;
-            default -> false;
-        };
     }
 }

@@ -162,10 +162,6 @@ public final class Format4Semaphore implements Format4Lessor {
         }
     }
 
-    public boolean hasExpiryBy(long time) {
-        return !expiring.isEmpty() && expiring.first().expiry <= time;
-    }
-
     private long available() {
         return Math.max(0, permits - held);
     }

@@ -26,9 +26,6 @@ public final class GroupNamespaces {
     public final GroupClocks clocks;
     public final CopyOnWrite snapshots;
 
-    /** For {@code WaitLeases}: false if no waiter is in doubt. It is not replicated. */
-    public boolean mayDoubtWaits;
-
     private final Long2ObjectOpenHashMap<NamespaceState> byGeneration = new Long2ObjectOpenHashMap<>();
     private final IntervalSet dropped = new IntervalSet();
     private final TreeSet<NamespaceState> schedule =

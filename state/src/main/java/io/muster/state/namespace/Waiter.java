@@ -4,7 +4,6 @@ import io.muster.protocol.Status;
 import io.muster.state.core.Replies;
 import io.muster.state.records.Client;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A parked call. Its return addresses are not replicated state: a retry adds one, and a snapshot holds none. */
@@ -16,15 +15,6 @@ public final class Waiter extends Alarm {
 
     public final long sequence;
     boolean hasEnded;
-
-    /** For its {@code WaitLeases}. It is not replicated. */
-    public byte checksSinceCopy;
-
-    /** Whether something since its last copy says that its client may have gone. It is not replicated either. */
-    public boolean doubted;
-
-    /** Whether its own relay said so, as opposed to a failover or a broken link, which put live clients in doubt too. */
-    public boolean reportedMissing;
 
     // A late copy must not take the place of a live one, and a named worker may run twice at once.
     private @Nullable Address newest;
@@ -48,8 +38,7 @@ public final class Waiter extends Alarm {
 
     /** Adds a return address. If that pushes the oldest out, it is told to ask again, in case it is still alive. */
     public void attach(int origin, long tag, Replies replies) {
-        checksSinceCopy = 0;
-        doubted = reportedMissing = false;
+
         replies.parked(origin, tag);
         int count = 0;
         for (Address address = newest; address != null; address = address.older, count++) {
@@ -59,16 +48,6 @@ public final class Waiter extends Alarm {
         }
         Address added = new Address(origin, tag, newest);
         newest = count < MAX_ADDRESSES ? added : added.withoutOldest(replies);
-    }
-
-    /** Whether the latest copy came from there. */
-    public boolean isAwaitedAt(int origin, long tag) {
-        return newest != null && newest.origin == origin && newest.tag == tag;
-    }
-
-    /** The same for any of these origins. A waiter from a snapshot may have come from anywhere. */
-    public boolean mayBeAwaitedAt(IntPredicate origins) {
-        return newest == null || origins.test(newest.origin);
     }
 
     public void answer(byte[] result, Replies replies) {

@@ -16,9 +16,6 @@ public final class Waits {
     /** For monitoring: the cluster time since which somebody has waited in this round. It is in no snapshot. */
     public long since = UNKNOWN;
 
-    /** For {@code WaitLeases}: how many checks in a row have found a waiter in doubt. It is not replicated. */
-    public int checksInDoubt;
-
     /** Those that have ended stay in place until they are half of it. */
     private List<Waiter> waiters = new ArrayList<>(1);
 

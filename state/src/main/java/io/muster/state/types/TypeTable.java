@@ -80,6 +80,7 @@ public final class TypeTable {
     public LogRules follow(LogRules logged) {
         rules = LogRules.of(logged.version(), upgradedFrom);
         mayHaveFormat2Sets |= rules.hasFormat2Tasks();
+        mayHaveFormat4Lessors |= !rules.hasLeases();
         return rules;
     }
 
@@ -108,6 +109,7 @@ public final class TypeTable {
     /** The object that is to take a snapshot's part, in place of the one that the type of its name made. */
     public LiveObject toRestore(LiveObject created, ByteReader part) {
         if (created instanceof Lessor) {
+            mayHaveFormat4Lessors |= !Lessor.hasSaved(part);
             return Format4Lessor.toRestore(created, part);
         }
         if (!(created instanceof TaskSet) || upgradedFrom > 2 || !Format2Tasks.begins(part)) {
@@ -155,10 +157,7 @@ public final class TypeTable {
         if (rules != LogRules.CURRENT && !call.isRead() && !(found.type instanceof StoredType)) {
             return methodOfOldEntry(found.type, call);
         }
-        ObjectType old = Format4Lessor.inPlaceOf(found.type);
-        if (old != found.type && Format4Lessor.isOfOldClients(call)) {
-            return learn(new Known(old), call);
-        }
+
         for (Method method : found.methods) {
             if (NameBytes.equal(
                     method.encodedName,

@@ -244,7 +244,6 @@ class TurnsTest {
                 Caller.step("ada", "limit").limit(0).call("queue", "q", "take"),
                 Caller.step("ada", "waiting").call("queue", "q", "take"));
         group.pass(1);
-        group.send(Caller.generated(1, 2).call("queue", "q", "try-receive", (Object) new byte[16]));
 
         assertThat(Stream.of("took", "empty", "limit", "waiting")
                         .map(step -> group.call(Caller.step("ada", step).call("queue", "q", "confirm-take", 0))))

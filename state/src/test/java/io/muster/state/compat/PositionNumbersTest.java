@@ -180,6 +180,7 @@ class PositionNumbersTest {
 
     @Test
     void aReplayedLeaseMustBeConfirmedAndWaitsForItsPermit() {
+        group.under(LogRules.VERSION_4);
         group.call(Caller.generated(1, 1).call("semaphore", "s", "init", 1));
         CallView acquire = change(1, 1).call("semaphore", "s", "acquire", 1, 100);
         assertThat(group.call(acquire)).isEqualTo(1L);
@@ -221,6 +222,7 @@ class PositionNumbersTest {
 
     @Test
     void aFloorThatANodePassesOnFreesResultsWithNoCallFromTheClient() {
+        group.under(LogRules.VERSION_4);
         group.call(change(1, 1).call("queue", "q", "put", (Object) new byte[100_000]));
         CallView poll = change(2, 2).call("queue", "q", "poll");
         group.call(poll);

@@ -3,6 +3,7 @@ package io.muster.state.core;
 import static io.muster.state.Caller.generated;
 import static io.muster.state.Caller.logged;
 import static io.muster.state.Caller.named;
+import static io.muster.state.LeaseHolder.key;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +16,7 @@ import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.state.Caller;
 import io.muster.state.Inbox;
+import io.muster.state.LeaseHolder;
 import io.muster.state.Replica;
 import io.muster.state.api.GroupState;
 import java.util.ArrayList;
@@ -143,7 +145,7 @@ class RoomTest {
         GroupState.Snapshot snapshot = group.state.freeze();
         for (int i = 1; i <= 20; i++) {
             group.send(generated(2, i).call("queue", "q", "put", new byte[100_000]));
-            group.send(generated(3, i).call("queue", "q", "take"));
+            take(100 + i);
         }
         assertThat(snapshot.keptBytes()).isGreaterThan(1_900_000L);
     }
@@ -257,21 +259,21 @@ class RoomTest {
         group.send(generated(1, 4).call("queue", "q", "put", (Object) new byte[MIB]));
         Room tight = new Room(group.state.view().charges().total() + 1000, PLENTY, PLENTY, false);
         allow(tight);
-        assertThat(group.call(generated(1, 5).call("queue", "q", "poll"))).isEqualTo(new byte[2 * MIB]);
+        assertThat(take(3)).isEqualTo(new byte[2 * MIB]);
 
         assertThat(group.call(named("w", 1).add("n"))).isEqualTo(Status.LATER);
         Replica restored = group.restored();
         restored.state.allow(tight);
         assertThat(restored.call(named("w", 1).add("n"))).isEqualTo(Status.LATER);
-        assertThat(group.call(named("w", 1).call("queue", "q", "poll"))).isEqualTo("small");
+        assertThat(takeAs(named("w", 1))).isEqualTo("small");
         assertThat(group.call(named("w", 2).call("checkpoint", "w", "save", 3, 1)))
                 .isNull();
         assertThat(group.call(named("w", 3).call("map", "m", "delete"))).isEqualTo(true);
 
         // A long result may take more than the item did, so it waits its turn. But it needs no grant.
-        assertThat(group.call(generated(2, 1).call("queue", "q", "poll"))).isEqualTo(Status.LATER);
+        assertThat(take(2)).isEqualTo(Status.LATER);
         allow(new Room(group.state.view().charges().total(), -25 * MIB, -17 * MIB, false));
-        assertThat(group.call(generated(2, 1).call("queue", "q", "poll"))).isEqualTo(new byte[MIB]);
+        assertThat(take(2)).isEqualTo(new byte[MIB]);
     }
 
     @Test
@@ -331,12 +333,11 @@ class RoomTest {
         for (int taker = 0; taker < items; taker++) {
             long free = limit - group.state.view().bytes();
             allow(new Room(group.state.view().charges().total(), free, free + limit / 16, false));
-            group.send(generated(2 + taker, 1).call("queue", "q", "take"));
+            group.send(receive(2 + taker));
         }
         assertThat(group.state.view().bytes()).isLessThan(limit * 14 / 10);
         assertThat(group.restored().state.view().bytes()).isLessThan(limit * 14 / 10);
-        assertThat(group.restored().call(generated(9, 1).call("queue", "q", "take")))
-                .isEqualTo(7 + "x".repeat(MIB / 2));
+        assertThat(group.restored().call(receive(9))).isEqualTo(List.of(8L, 7 + "x".repeat(MIB / 2)));
     }
 
     @Test
@@ -425,7 +426,7 @@ class RoomTest {
     void aNamedClientCanFreeRoomAfterABurstHasOverdrawnTheReserve() {
         group.send(generated(1, 1).call("queue", "q", "put", "item"));
         allow(new Room(0, -9 * MIB, -MIB, false));
-        assertThat(group.call(named("w", 1).call("queue", "q", "poll"))).isEqualTo("item");
+        assertThat(takeAs(named("w", 1))).isEqualTo("item");
         assertThat(group.call(named("w", 2).call("checkpoint", "w", "save", 3, new byte[MIB])))
                 .isNull();
 
@@ -456,18 +457,29 @@ class RoomTest {
     }
 
     @Test
-    void aTakeThatMustWaitNeedsRoomExceptInOldEntries() {
-        Room spent = new Room(0, -25 * MIB, -17 * MIB, false);
+    void aReceiveThatMustWaitNeedsRoom() {
         assertThat(group.call(generated(1, 1).call("queue", "q", "put", 7))).isEqualTo(1L);
-        allow(spent);
-        assertThat(group.call(generated(1, 2).call("queue", "q", "take"))).isEqualTo(7L);
-        assertThat(group.call(generated(1, 3).call("queue", "q", "take"))).isEqualTo(Status.FULL);
+        allow(new Room(0, -25 * MIB, -17 * MIB, false));
+        assertThat(take(2)).isEqualTo(7L);
+        assertThat(take(3)).isEqualTo(Status.FULL);
 
         allow(FULL);
-        group.send(generated(2, 1).call("queue", "q", "take"));
-        allow(spent.under(LogRules.VERSION_3));
-        group.send(generated(3, 1).call("queue", "q", "take"));
-        assertThat(group.state.view().waiterCount()).isEqualTo(2);
+        group.send(receive(4));
+        assertThat(group.state.view().waiterCount()).isEqualTo(1);
+    }
+
+    @Test
+    void inEntriesOfVersion3AWaitNeedsNoRoomAndAReleaseDoes() {
+        group.under(LogRules.VERSION_3);
+        group.call(generated(1, 1).call("queue", "q", "poll"));
+        group.call(generated(1, 2).call("semaphore", "s", "init", 1));
+        Object lease = group.call(generated(1, 3).call("semaphore", "s", "acquire", 1));
+        allow(new Room(0, -47 * MIB, -40 * MIB, false).under(LogRules.VERSION_3));
+
+        group.send(generated(1, 4).call("queue", "q", "take"));
+        assertThat(group.state.view().waiterCount()).isEqualTo(1);
+        assertThat(group.call(generated(1, 5).call("semaphore", "s", "release", lease)))
+                .isEqualTo(Status.FULL);
     }
 
     @Test
@@ -502,12 +514,14 @@ class RoomTest {
     @ParameterizedTest
     @ValueSource(ints = {0, CallHeader.WITHDRAW})
     void theRecordsOfFreeingCallsAndWithdrawalsHaveABound(int flags) {
-        group.call(generated(2, 1).call("queue", "q", "put", 7));
+        group.call(generated(2, 1).call("queue", "q", "try-receive", key(0)));
         Room overfull = new Room(0, -47 * MIB, -40 * MIB, false).withCapacity(110 * MIB);
         allow(overfull.withExcess(42 * MIB));
         IntFunction<Object> poll = sequence -> {
-            byte[] call =
-                    generated(1, sequence).floor(1).call("queue", "q", "poll").bytes();
+            byte[] call = generated(1, sequence)
+                    .floor(1)
+                    .call("queue", "q", "try-receive", key(sequence))
+                    .bytes();
             call[0] |= (byte) flags;
             return group.call(new CallView().wrap(call, 0, call.length));
         };
@@ -524,16 +538,11 @@ class RoomTest {
     }
 
     @Test
-    void onlyAReleaseThatEndsALeaseIsRecordedWithoutBoundAndNotInOldEntries() {
+    void onlyAReleaseThatEndsALeaseIsRecordedWithoutBound() {
         group.call(generated(2, 1).call("semaphore", "s", "init", 2));
-        Object first = group.call(generated(2, 2).call("semaphore", "s", "acquire", 1));
-        Object second = group.call(generated(2, 3).call("semaphore", "s", "acquire", 1));
-        Room spent = new Room(0, -47 * MIB, -40 * MIB, false);
-        allow(spent.under(LogRules.VERSION_3));
-        assertThat(group.call(generated(2, 4).call("semaphore", "s", "release", first)))
-                .isEqualTo(Status.FULL);
+        Object first = group.call(generated(2, 2).call("semaphore", "s", "acquire", key(1), 1));
 
-        allow(spent.withCapacity(110 * MIB).withExcess(42 * MIB));
+        allow(new Room(0, -47 * MIB, -40 * MIB, false).withCapacity(110 * MIB).withExcess(42 * MIB));
         assertThat(group.call(generated(1, 500).floor(1).call("semaphore", "s", "release", first, 1, 2)))
                 .isEqualTo(Status.LATER);
         assertThat(group.call(generated(1, 501).floor(1).call("semaphore", "s", "release", first)))
@@ -541,11 +550,27 @@ class RoomTest {
         assertThat(group.call(generated(1, 502).floor(1).call("semaphore", "s", "release", first)))
                 .isEqualTo(Status.LATER);
         assertThat(group.call(generated(1, 502).floor(502).call("semaphore", "s", "release", first)))
-                .isEqualTo(false);
-        assertThat(group.call(named("w", 1).call("semaphore", "s", "release", second)))
+                .isEqualTo(Status.LEASE_LOST);
+    }
+
+    private static CallView receive(long client) {
+        return LeaseHolder.ofQueue("q", client).receive();
+    }
+
+    /** The item, or the status of a receive that got none. */
+    private Object take(long client) {
+        Object answer = group.call(receive(client));
+        if (!(answer instanceof List<?> grant)) {
+            return answer;
+        }
+        assertThat(group.call(generated(client, 2).call("queue", "q", "confirm", grant.getFirst())))
                 .isEqualTo(true);
-        assertThat(group.call(named("w", 2).call("semaphore", "s", "release", second)))
-                .isEqualTo(Status.NO_ROOM);
+        return grant.getLast();
+    }
+
+    private Object takeAs(Caller named) {
+        group.send(receive(99));
+        return ((List<?>) group.call(named.call("queue", "q", "confirm-take", key(99)))).getLast();
     }
 
     private static float[] ones(int length) {

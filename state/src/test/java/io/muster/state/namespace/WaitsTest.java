@@ -3,9 +3,11 @@ package io.muster.state.namespace;
 import static io.muster.state.Caller.generated;
 import static io.muster.state.Caller.named;
 import static io.muster.state.Inbox.WAITING;
+import static io.muster.state.LeaseHolder.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.state.Replica;
 import io.muster.state.api.GroupState;
@@ -126,17 +128,19 @@ class WaitsTest {
     void waitersLimitsAndTimersMoveWithTheirObjects() {
         String name = Replica.nameIn(true, "s");
         group.send(named("w", 1).call("semaphore", name, "init", 1));
-        group.send(named("w", 2).call("semaphore", name, "acquire", 1, 100));
-        long hasty = group.send(named("w", 3).limit(10).call("semaphore", name, "acquire", 1));
-        long patient = group.send(named("w", 4).call("semaphore", name, "acquire", 1));
+        group.send(generated(1, 1).call("semaphore", name, "acquire", key(1), 1));
+        group.send(generated(1, 2).call("semaphore", name, "renew", key(1), 100));
+        long hasty = group.send(generated(1, 3).limit(10).call("semaphore", name, "acquire", key(2), 1));
+        long patient = group.send(generated(1, 4).call("semaphore", name, "acquire", key(3), 1));
 
         GroupState child = group.state.splitOff(Slots.COUNT / 2);
         assertThat(group.state.view().waiterCount()).isZero();
-        assertThat(group.state.view().millisUntilDue()).isEqualTo(Long.MAX_VALUE);
+        assertThat(group.state.view().millisUntilDue()).isGreaterThan(LeaseCalls.TERM_MILLIS);
         group.state = child;
-
-        assertThat(group.idle()).isEqualTo(2);
+        group.pass(10);
         assertThat(group.answer(hasty)).isEqualTo(Status.WAIT_LIMIT);
+        assertThat(group.state.view().millisUntilDue()).isEqualTo(90);
+        group.pass(90);
         assertThat(group.answer(patient)).isEqualTo(2L);
     }
 

@@ -5,6 +5,7 @@ import static io.muster.state.Caller.logged;
 import static io.muster.state.Caller.named;
 import static io.muster.state.Caller.reader;
 import static io.muster.state.Caller.step;
+import static io.muster.state.LeaseHolder.key;
 import static io.muster.state.Replica.FORGET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -125,7 +126,7 @@ class CopyOnWriteTest {
         group.send(generated(1, 1).limit(9).await("b", 3));
         group.send(step("w", "s").in(2).await("b", 3));
         group.send(named("w", 1).call("semaphore", "s", "init", 1));
-        group.send(named("w", 2).call("semaphore", "s", "acquire", 1, 50));
+        group.send(generated(2, 1).call("semaphore", "s", "acquire", key(1), 1));
         group.send(named("w", 3).call("counter", "b", "get"));
         group.send(named("x", 3).call("counter", "b", "get"));
         byte[] chunk = Replica.drain(group.state.freeze()).getFirst();

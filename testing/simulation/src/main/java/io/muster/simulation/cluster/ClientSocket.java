@@ -82,7 +82,7 @@ public final class ClientSocket implements Link {
             }
             toNode.send(() -> {
                 if (nodeEnd != null) {
-                    nodeEnd.unfinishedFrameBytes = 0;
+
                     nodeEnd.receive(frame);
                 }
             });
@@ -118,9 +118,6 @@ public final class ClientSocket implements Link {
 
     private void receivePacket() {
         toNode.stall(PACKET_BYTES * nanosPerCallByte);
-        if (nodeEnd != null) {
-            nodeEnd.unfinishedFrameBytes += PACKET_BYTES;
-        }
     }
 
     private void closeAtNode() {
@@ -141,7 +138,6 @@ public final class ClientSocket implements Link {
         private final RunningNode node;
         private final RunningNode.RelayThread relay;
         private @Nullable Session session;
-        private int unfinishedFrameBytes;
 
         NodeEnd(RunningNode node) {
             this.node = node;
@@ -181,11 +177,6 @@ public final class ClientSocket implements Link {
                     tellClient(() -> listener.received(bytes, cut + 1, length - cut - 1));
                 }
             }
-        }
-
-        @Override
-        public int unfinishedFrameBytes() {
-            return unfinishedFrameBytes;
         }
 
         @Override

@@ -1,22 +1,22 @@
-package io.muster.state.apply;
+package io.muster.state.compat;
 
 import static io.muster.state.Inbox.WAITING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Position;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What a rerun finds when it takes its leases again. */
+/** What a rerun found in release 0.4.0 when it took its leases again. */
 class LeaseReplayTest {
     private static final int FIRST_RUN = 5;
     private static final int RERUN = 100_000;
     private static final long RERUNS_SECOND = (1L << 32) + RERUN + 1;
 
-    private Replica group = new Replica();
+    private Replica group = new Replica().under(LogRules.VERSION_4);
     private long calls;
     private long acquires;
 
@@ -76,12 +76,6 @@ class LeaseReplayTest {
     @Test
     void aLeaseThatWillExpireIsNotLentToAnotherWorker() {
         assertBobWaitsForAdasEarlierRun(1, 60_000);
-    }
-
-    @Test
-    @ExpectedToFail("a run that is slow cannot be told from one that died, whose lease would hold both reruns for ever")
-    void norIsAnyOtherWhoseRunIsStillAlive() {
-        assertBobWaitsForAdasEarlierRun(1);
     }
 
     private void assertBobWaitsForAdasEarlierRun(Object... adasLease) {

@@ -1,4 +1,4 @@
-package io.muster.state.apply;
+package io.muster.state.compat;
 
 import static io.muster.state.Caller.generated;
 import static io.muster.state.Caller.named;
@@ -13,15 +13,17 @@ import io.muster.protocol.Position;
 import io.muster.protocol.Status;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
+import io.muster.state.apply.StateMachine;
 import io.muster.state.core.Room;
+import io.muster.state.namespace.NamespaceState;
+import io.muster.state.namespace.Waits;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WithdrawalsTest {
-    private final Replica group = new Replica();
+    private final Replica group = new Replica().under(LogRules.VERSION_4);
     private final CallView take = generated(1, 1).call("queue", "jobs", "take");
     private long producerCalls;
 
@@ -47,7 +49,7 @@ class WithdrawalsTest {
     @Test
     void withoutRoomANamedWithdrawalEndsAWaitButMakesNoNewRecord() {
         group.send(attempt(0));
-        group.state.allow(new Room(0, -(8 << 20), -(4 << 20), false));
+        group.state.allow(new Room(0, -(8 << 20), -(4 << 20), false).under(LogRules.VERSION_4));
         assertThat(group.call(withdrawal(attempt(0)))).isEqualTo(Status.WITHDRAWN);
         long before = group.state.view().bytes();
 
@@ -58,36 +60,13 @@ class WithdrawalsTest {
     }
 
     @Test
-    @ExpectedToFail("only a record could bind the copy, and there was no room for one")
-    void aNamedWithdrawalThatFoundNoRoomKeepsALateCopyFromRunning() {
-        put("item");
-        group.state.allow(new Room(0, -(8 << 20), -(4 << 20), false));
-        group.call(withdrawal(attempt(0)));
-        group.state.allow(Room.UNLIMITED);
-
-        assertThat(group.call(attempt(0))).isEqualTo(Status.WITHDRAWN);
-    }
-
-    @Test
     void aRelayThatAsksForTheRecordOfARenewalIsToldToHaveItConfirmed() {
-        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_4));
         group.call(named("w", 1).call("semaphore", "gpus", "init", 1));
         Object lease = group.call(named("w", 2).call("semaphore", "gpus", "acquire", 1));
         CallView renew = Caller.step("w", "renewal").call("semaphore", "gpus", "renew", lease, 1000);
         group.call(renew);
 
         assertThat(group.call(withdrawal(renew))).isEqualTo(Status.CONFIRM);
-    }
-
-    @Test
-    @ExpectedToFail("a group keeps only the last 64 withdrawals of a client that others have replaced")
-    void aHundredUnrelatedTriesAllStayWithdrawn() {
-        for (int tried = 0; tried < 100; tried++) {
-            group.call(withdrawal(attempt(1000 * tried)));
-        }
-        put("item");
-
-        assertThat(group.call(attempt(0))).isEqualTo(Status.WITHDRAWN);
     }
 
     @Test
@@ -99,7 +78,6 @@ class WithdrawalsTest {
 
     @Test
     void aNamedClientsRerunMakesItsWithdrawnCallAfreshAndOnce() {
-        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_4));
         CallView first = named("w", 1).call("queue", "jobs", "take");
         group.send(first);
         assertThat(group.call(withdrawal(first))).isEqualTo(Status.WITHDRAWN);
@@ -187,36 +165,6 @@ class WithdrawalsTest {
     }
 
     @Test
-    void onlyTheTakesOfUnnamedClientsThatAreNotHeardFromLapse() {
-        long vanished = group.send(take);
-        CallView renewed = generated(2, 1).call("queue", "jobs", "take");
-        List<Long> kept = List.of(
-                group.send(renewed),
-                group.send(generated(2, 2).call("queue", "jobs", "take")),
-                group.send(named("w", 1).call("queue", "jobs", "take")));
-        long arrival = group.send(generated(1, 2).await("step", 2));
-        for (int second = 0; second < 6; second++) {
-            assertThat(group.answer(vanished)).isEqualTo(WAITING);
-            group.retry(renewed);
-            checkLeases(false);
-        }
-
-        assertThat(group.answer(vanished)).isEqualTo(Status.LATER);
-        assertThat(group.answer(arrival)).isEqualTo(WAITING);
-        List.of("a", "b", "c").forEach(this::put);
-        assertThat(kept.stream().map(group::answer)).containsExactly("a", "b", "c");
-    }
-
-    @Test
-    void aNewPrimaryGivesEveryClientTheWholeTime() {
-        long waiting = group.send(take);
-        for (int second = 0; second < 20; second++) {
-            checkLeases(second % 4 == 0);
-        }
-        assertThat(group.answer(waiting)).isEqualTo(WAITING);
-    }
-
-    @Test
     void aLapsedTakeRunsAfreshWhenItsClientThawsLongAfterOthersWereForgotten() {
         group.send(take);
         lapse();
@@ -254,7 +202,6 @@ class WithdrawalsTest {
 
     @Test
     void aCopyExtendsALimitOnlyIfItAsksToAndNeverShortensIt() {
-        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_4));
         group.send(generated(1, 1).limit(100).await("step", 2));
         assertThat(group.retry(extending(500))).as("it must be logged").isZero();
         group.send(extending(500));
@@ -285,15 +232,17 @@ class WithdrawalsTest {
         assertThat(group.answer(live)).isEqualTo(2L);
     }
 
+    /** As a primary of that release did, once it had not heard from any unnamed client. */
     private void lapse() {
-        for (int second = 0; second < 6; second++) {
-            checkLeases(false);
-        }
-    }
-
-    private void checkLeases(boolean renewAll) {
-        for (List<?> lapsed : group.state.view().checkLeases(renewAll)) {
-            group.send(Caller.logged().call("$range", "0", WaitLeases.LAPSE_METHOD, lapsed.toArray()));
+        NamespaceState space = ((StateMachine) group.state).namespaces().find(0);
+        for (Waits waits : List.copyOf(space.room.byObject())) {
+            if (waits.object.live instanceof Format4Lessor) {
+                long[] numbers = waits.waiters().stream()
+                        .filter(waiter -> waiter.client.isGenerated())
+                        .mapToLong(waiter -> waiter.number)
+                        .toArray();
+                group.send(Caller.logged().call("$range", "0", "$lapse", 0, waits.key, waits.object.name, numbers));
+            }
         }
     }
 
