@@ -168,8 +168,6 @@ class Channel:
                 self._replied(request_id, self._read_result(reader, fits), now, len(frame))
             elif frame_type == frames.REACHED:
                 self._eras.on_reached(reader)
-            elif frame_type == frames.ERA:
-                self._eras.on_era(reader)
             elif frame_type == frames.ERA_END:
                 self._eras.on_end(reader, now)
             elif frame_type == frames.ADDRESSES:

@@ -7,6 +7,7 @@ from .._wire import frames
 from .._wire.primitives import MalformedError, Reader, varint
 
 _ENDS_KEPT = 256
+_LABELS = 1024
 
 
 class Era(NamedTuple):
@@ -135,16 +136,13 @@ class EraWatch:
         #: Each request's doubts and deliveries. A chain's results must stay in order, so they wait together.
         self._held: dict[int, tuple[list[tuple[EraRange, int]], list[Callable[[float], None]]]] = {}
 
-    def on_era(self, reader: Reader) -> None:
-        label = reader.varint()
-        if label >= frames.ERA_LABELS:
-            raise MalformedError(f"an era has the label {label}")
-        self._by_label[label] = EraRange(reader.varint(), reader.varint(), Era.read(reader))
-
     def on_reached(self, reader: Reader) -> None:
         self._doubts.clear()
         while reader.has_more():
-            source, index = self._by_label.get(reader.varint()), reader.varint()
+            label = reader.varint()
+            if label & 1 and label < 2 * _LABELS:
+                self._by_label[label >> 1] = EraRange(reader.varint(), reader.varint(), Era.read(reader))
+            source, index = self._by_label.get(label >> 1), reader.varint()
             if source is None:
                 raise MalformedError("no era has that label")
             question = self._seen.note(source, index)

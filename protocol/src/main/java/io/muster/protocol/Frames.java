@@ -79,13 +79,13 @@ public final class Frames {
     /** Node, on a shortcut: varint count and that many rising varints, where the offered ranges of slots start and end. */
     public static final int OFFER = 18;
 
-    /** Client: empty. It asks for {@link #ERA} and {@link #REACHED}. */
-    public static final int ERAS_WANTED = 19;
+    /** Client: empty. It asks for {@link #REACHED}. */
+    public static final int ERAS_WANTED = 20;
 
-    /** Node: a varint label below {@link #ERA_LABELS}, and the {@code EraRange} that it stands for from now on. */
-    public static final int ERA = 20;
-
-    /** Node: pairs of a varint label and a varint index. The results up to the next such frame rest on those entries. */
+    /**
+     * Node: the entries that results rest on, up to the next such frame. Each is twice a label as a varint, and a varint index. If
+     * 1 is added to the first, an {@code EraRange} comes between them, for which the label stands from then on.
+     */
     public static final int REACHED = 21;
 
     /** Client: varint namespace, then an {@code EraQuestion}. If something is lost, the answer is a goodbye. */

@@ -309,7 +309,6 @@ final class Channel implements Link.Listener {
         }
         switch (type) {
             case Frames.WELCOME -> welcomed(Welcome.read(frame), now);
-            case Frames.ERA -> eras.onEra(frame);
             case Frames.REACHED -> eras.onReached(frame);
             case Frames.ERA_END -> eras.onEnd(frame).forEach(delivery -> delivery.accept(now));
             case Frames.ADDRESSES -> keeper.toldOfStrangers(Welcome.readNodes(frame));

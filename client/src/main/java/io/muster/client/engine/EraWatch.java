@@ -43,22 +43,10 @@ final class EraWatch {
         this.ask = ask;
     }
 
-    void onEra(ByteReader frame) {
-        int label = frame.upTo(Frames.ERA_LABELS - 1);
-        if (label >= byLabel.length) {
-            byLabel = Arrays.copyOf(byLabel, label + 1);
-        }
-        byLabel[label] = EraRange.read(frame);
-    }
-
     void onReached(ByteReader frame) {
         doubts.clear();
         while (frame.hasMore()) {
-            int label = frame.natural();
-            EraRange range = label < byLabel.length ? byLabel[label] : null;
-            if (range == null) {
-                throw new MalformedException("no era has the label " + label);
-            }
+            EraRange range = readRange(frame);
             long index = frame.varint();
             if (!acceptOrAsk(range, index)) {
                 doubts.add(new Source(range, index));
@@ -92,6 +80,22 @@ final class EraWatch {
             }
         }
         return freed;
+    }
+
+    private EraRange readRange(ByteReader frame) {
+        int labelAndFlag = frame.upTo(2 * Frames.ERA_LABELS - 1);
+        int label = labelAndFlag / 2;
+        if (label >= byLabel.length) {
+            byLabel = Arrays.copyOf(byLabel, label + 1);
+        }
+        if (labelAndFlag % 2 == 1) {
+            byLabel[label] = EraRange.read(frame);
+        }
+        EraRange range = byLabel[label];
+        if (range == null) {
+            throw new MalformedException("no era has the label " + label);
+        }
+        return range;
     }
 
     private void review(List<Source> sources) {

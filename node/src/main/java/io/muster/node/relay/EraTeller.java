@@ -23,14 +23,11 @@ final class EraTeller {
             return;
         }
         lastCount = sources.size();
-        for (int i = 0; i < lastCount; i++) {
-            introduce(sources.rangeAt(i), out);
-        }
         int begun = Frames.begin(out, Frames.REACHED);
         for (int i = 0; i < lastCount; i++) {
             lastRange = sources.rangeAt(i);
             lastIndex = sources.indexAt(i);
-            out.varint(eras.labelOf(lastRange)).varint(lastIndex);
+            name(lastRange, out).varint(lastIndex);
         }
         out.endSection(begun);
     }
@@ -43,15 +40,16 @@ final class EraTeller {
                                 && sources.rangeAt(0).equals(lastRange)));
     }
 
-    private void introduce(EraRange range, ByteWriter out) {
+    /** A chain's results can be from two eras of one group, so a label may change its meaning within a frame. */
+    private ByteWriter name(EraRange range, ByteWriter out) {
         int label = eras.labelOf(range);
         if (label >= byLabel.length) {
             byLabel = Arrays.copyOf(byLabel, label + 1);
         }
-        if (!range.equals(byLabel[label])) {
-            byLabel[label] = range;
-            int begun = Frames.begin(out, Frames.ERA);
-            range.write(out.varint(label)).endSection(begun);
+        if (range.equals(byLabel[label])) {
+            return out.varint(2L * label);
         }
+        byLabel[label] = range;
+        return range.write(out.varint(2L * label + 1));
     }
 }
