@@ -149,3 +149,9 @@ def test_a_client_that_has_seen_later_disks_is_refused(doomed_cluster, tmp_path)
             witness.counter("trees").get()
         with fails_with(muster.DidNotHappenError, Status.NO_NAMESPACE):
             witness.counter("trees").get()
+
+    with muster.Client(doomed_cluster.nodes) as newcomer, pytest.raises(muster.MusterError, match="namespace reopen"):
+        newcomer.counter("trees").get()
+    assert command("namespace", "reopen", "--cluster", doomed_cluster.nodes[0]) == "Reopened.\n"
+    with muster.Client(doomed_cluster.nodes) as newcomer:
+        assert newcomer.counter("trees").get() == 0

@@ -27,6 +27,11 @@ def ask(*words, cluster=service):
     return command(*words, "--cluster", cluster, "--credentials", secrets / "worker").strip()
 
 
+def with_id(addresses):
+    """The service's name is no member's own address."""
+    return f"{(scratch / 'cluster-id').read_text()}@{addresses}"
+
+
 def eventually(condition):
     deadline = time.monotonic() + 90
     while not condition():
@@ -40,7 +45,7 @@ def all_pass(probe):
 
 def count_everywhere():
     """Enough counters to need every group."""
-    with muster.Client(service, credentials=secrets / "worker", deadline=60) as client:
+    with muster.Client(with_id(service), credentials=secrets / "worker", deadline=60) as client:
         return {client.counter(f"c{index}").add() for index in range(40)}
 
 
@@ -63,13 +68,15 @@ def one_command_founds_the_cluster_behind_a_name_with_dead_addresses():
     for index in range(kubernetes.stateful_set["replicas"]):
         kubernetes.create(f"muster-{index}")
     eventually(lambda: all_pass("startup") and all_pass("liveness") and all_pass("readiness"))
-    assert json.loads(ask("status", "--json", "--wait", "1m"))["healthy"]
+    status = json.loads(ask("status", "--json", "--wait", "1m"))
+    assert status["healthy"]
+    (scratch / "cluster-id").write_text(status["cluster_id"])
     assert count_everywhere() == {1}
 
 
 def a_silent_name_server_hides_no_address():
     kubernetes.dns.silent = True
-    given = f"unasked.{kubernetes.domain}:7400,{pods['muster-0'].address}:7400"
+    given = with_id(f"unasked.{kubernetes.domain}:7400,{pods['muster-0'].address}:7400")
     assert ask("call", "counter", "c0", "get", cluster=given) == "1"
     with muster.Client(given, credentials=secrets / "worker", deadline=4) as client:
         assert client.counter("c0").get() == 1
@@ -110,8 +117,8 @@ def an_expired_certificate_shows_and_is_renewed_without_a_restart():
 def a_replaced_token_ends_only_the_clients_that_keep_it():
     token = (secrets / "worker/token").read_text()
     with (
-        muster.Client(service, credentials=secrets / "worker", deadline=60) as following,
-        muster.Client(service, credentials=secrets / "worker", token=token, deadline=2) as client,
+        muster.Client(with_id(service), credentials=secrets / "worker", deadline=60) as following,
+        muster.Client(with_id(service), credentials=secrets / "worker", token=token, deadline=2) as client,
     ):
         following.ready()
         client.with_deadline(60).ready()

@@ -2,6 +2,7 @@ package io.muster.node;
 
 import io.muster.node.env.NodeClock;
 import io.muster.node.env.Ticker;
+import io.muster.node.relay.MemberAddresses;
 import io.muster.node.relay.RelayNode;
 import io.muster.node.relay.Role;
 import io.muster.node.route.Router;
@@ -77,9 +78,8 @@ record RelayGateway(
 
     @Override
     public List<String> memberAddresses() {
-        Stream<String> mapped = map.get().membersAndRemoved().stream()
-                .flatMap(member -> Stream.concat(Stream.of(member.address()), member.formerAddresses().stream()));
-        return Stream.concat(mapped, Stream.of(address)).toList();
+        return Stream.concat(MemberAddresses.addressesIn(map.get()), Stream.of(address))
+                .toList();
     }
 
     @Override

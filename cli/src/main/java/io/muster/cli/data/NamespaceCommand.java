@@ -11,7 +11,11 @@ import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import io.muster.client.NamespaceLimits;
 import io.muster.client.Namespaces;
+import io.muster.protocol.CallHeader;
 import io.muster.server.monitor.NamespaceUsage;
+import io.muster.server.monitor.Ranges;
+import io.muster.state.apply.GoneBackMethods;
+import io.muster.state.core.Slots;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -126,6 +130,24 @@ public final class NamespaceCommand {
             throw CommandFailure.refused("there is no namespace " + name);
         }
         System.out.println(common.json ? Json.line(Map.of("dropped", name)) : "Dropped " + name + ".");
+    }
+
+    @Command(description = "Accepts the loss in a namespace that has gone back in time, so that it takes calls again.")
+    void reopen(
+            @Parameters(paramLabel = "NS", arity = "0..1", description = "Its name or token. Default: the default one.")
+                    @Nullable
+                    String name,
+            @Mixin Common common) {
+        long generation = name == null
+                ? CallHeader.DEFAULT_NAMESPACE
+                : common.ask(all -> InspectionOptions.find(all.list(), name)).generation();
+        try (Muster muster = common.cluster.client().deadline(common.timeout).build()) {
+            boolean wasClosed = new Ranges(muster)
+                    .changeAsync(0, Slots.COUNT, GoneBackMethods.REOPEN, generation).join().stream()
+                            .anyMatch(group -> Objects.equals(group.fields().get("was"), true));
+            String text = wasClosed ? "Reopened." : "It was not closed.";
+            System.out.println(common.json ? Json.line(Map.of("reopened", wasClosed)) : text);
+        }
     }
 
     @Command(

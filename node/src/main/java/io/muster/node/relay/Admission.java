@@ -16,6 +16,7 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
+import io.muster.state.apply.GoneBackMethods;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
@@ -29,8 +30,15 @@ final class Admission {
     private static final Set<String> NAME_LOOKUPS = Set.of("find", "resolve");
     private static final byte[] RANGE_TYPE = Operation.RANGE_TYPE.getBytes(StandardCharsets.UTF_8);
 
-    private static final List<String> OPERATORS_RANGE_METHODS =
-            List.of("deploy", "pause", "resume", "restore-begin", "restore-load", "restore-finish", "restore-cancel");
+    private static final List<String> OPERATORS_RANGE_METHODS = List.of(
+            "deploy",
+            "pause",
+            "resume",
+            "restore-begin",
+            "restore-load",
+            "restore-finish",
+            "restore-cancel",
+            GoneBackMethods.REOPEN);
     /** The totals that namespaces are listed with, and the places where somebody waits. */
     private static final List<String> WORKERS_RANGE_METHODS = List.of("usage", "waiting");
 

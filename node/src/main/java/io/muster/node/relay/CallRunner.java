@@ -288,7 +288,8 @@ final class CallRunner {
                 && call.slot >= 0
                 && !session.role().isNode();
         if (status == Status.NO_NAMESPACE && call.mayHaveRun() && !call.isRead) {
-            end(call, DROPPED, 0, DROPPED.length);
+            byte[] unknown = GoneBackSweep.isRefusal(bytes, offset, length) ? GoneBackSweep.MAY_HAVE_RUN : DROPPED;
+            end(call, unknown, 0, unknown.length);
         } else if (status == Status.OK && call instanceof ClientChain chain && chain.goesOn()) {
             session.holdReply(chain, bytes, offset, length);
             chains.goOn(chain);

@@ -2,15 +2,23 @@ package io.muster.node.relay;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Frames;
+import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.eras.EraQuestion;
 
-/** A client's {@link Frames#ERA_QUESTION}, which turns the verdict into a frame. */
+/** A client's {@link Frames#ERA_QUESTION}, which turns the verdict into a frame. A run token closes only its own run. */
 record ClientQuestion(Sessions sessions, Session session, EraQuestion.Pair eras) implements EraJudge.Asker {
     static void receive(Relay relay, Session session, ByteReader in) {
         long namespace = in.varint();
         EraQuestion question = EraQuestion.read(in);
-        relay.eraJudge.ask(namespace, question, new ClientQuestion(relay.sessions, session, question.eras()));
+        Role.Run run = session.role().run();
+        if (run != null && !run.clusterId().equals(relay.home.clusterId())) {
+            throw new MalformedException("a run token of another cluster gets no results to ask about");
+        }
+        relay.eraJudge.ask(
+                run == null ? namespace : run.generation(),
+                question,
+                new ClientQuestion(relay.sessions, session, question.eras()));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.muster.node.relay;
 
+import io.muster.node.status.PathCounters;
+import io.muster.node.status.PathEvent;
 import io.muster.node.tasks.BatcherPort;
 import io.muster.node.wire.EraTable;
 import io.muster.protocol.ByteReader;
@@ -28,6 +30,8 @@ final class EraJudge {
     private static final int MOST_WAITING = 1 << 16;
 
     private final BatcherPort port;
+    private final GoneBackSweep sweep;
+    private final PathCounters counters;
 
     /** Each under an era that it has. All before that era is settled, so it stays true. */
     private final SequencedMap<Era, EraTable> tables = new LinkedHashMap<>(16, 0.75f, true);
@@ -42,6 +46,7 @@ final class EraJudge {
         /** Nothing is lost, and the earlier era ended at this index. */
         void onWhole(long end);
 
+        /** The namespace has been marked as gone back. */
         void onLoss();
 
         void onNoVerdict();
@@ -52,11 +57,14 @@ final class EraJudge {
 
     private record Asked(long namespace, EraQuestion question, Asker asker) {}
 
-    EraJudge(BatcherPort port) {
+    EraJudge(BatcherPort port, PathCounters counters) {
+        this.counters = counters;
+        sweep = new GoneBackSweep(port);
         this.port = port;
     }
 
     void ask(long namespace, EraQuestion question, Asker asker) {
+        counters.count(PathEvent.ERA_QUESTIONS);
         Era later = question.eras().later();
         Asked asked = new Asked(namespace, question, asker);
         EraTable table = tables.get(later);
@@ -75,6 +83,7 @@ final class EraJudge {
     }
 
     private void read(Era later, Queue<Asked> line) {
+        counters.count(PathEvent.ERA_READS);
         port.call(
                 EraTable.askAt(line.element().question.slot()),
                 () -> line.forEach(asked -> asked.asker.onStuck()),
@@ -123,7 +132,7 @@ final class EraJudge {
         if (end >= asked.question.index() && table.endOf(eras.later()) != EraTable.UNKNOWN) {
             asked.asker.onWhole(end);
         } else {
-            asked.asker.onLoss();
+            sweep.begin(asked.namespace, asked.question.slot(), asked.asker);
         }
     }
 }

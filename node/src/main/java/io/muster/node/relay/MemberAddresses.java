@@ -1,10 +1,14 @@
 package io.muster.node.relay;
 
-import io.muster.node.wire.EraTable;
+import io.muster.node.wire.SystemCall;
+import io.muster.placement.directory.SystemTypes;
+import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.MalformedException;
-import io.muster.state.core.Slots;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -16,9 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a client which of its addresses were never a member's own, and so may lead its fellows to another cluster. A node that
- * has just moved or joined is not yet in the map, so it names none before the directory has been at work for a while.
+ * has just moved or joined is not yet in the map, and this node's copy may be old. So it names an address only if the directory
+ * itself has lacked it twice, a while apart.
  */
-final class MemberAddresses {
+public final class MemberAddresses {
+    private static final SystemCall READ_MAP =
+            new SystemCall(SystemTypes.CLUSTER, SystemTypes.CLUSTER_OBJECT, "map", List.of(), false);
     private static final String LOCALHOST = "localhost:";
     private static final int MOST_BYTES = 64 << 10;
 
@@ -32,7 +39,8 @@ final class MemberAddresses {
     private final @Nullable String loopbackAddress;
     private final List<String> strangers = new ArrayList<>();
     private long nextLookAt;
-    private long refuseAt = Long.MAX_VALUE;
+    private long nextReadAt;
+    private int mapsRead;
 
     MemberAddresses(Relay relay, Session session, @Nullable String loopbackAddress) {
         this.relay = relay;
@@ -50,10 +58,6 @@ final class MemberAddresses {
         }
         if (look() >= 0) {
             relay.tasks.poll(this::look);
-            relay.tasks.call( // Any read of the directory would do.
-                    EraTable.askAt(Slots.DIRECTORY),
-                    () -> relay.sessions.tellToMoveOn(session),
-                    _ -> refuseAt = relay.home.nowMillis() + PATIENCE_MILLIS);
         }
     }
 
@@ -64,19 +68,35 @@ final class MemberAddresses {
             return -1;
         } else if (now >= nextLookAt) {
             nextLookAt = now + LOOK_EVERY_MILLIS;
-            dropMembers();
+            drop(Stream.concat(relay.home.memberAddresses().stream(), Stream.ofNullable(loopbackAddress)));
         }
-        if (!strangers.isEmpty() && now < refuseAt) {
-            return TimeUnit.MILLISECONDS.toNanos(nextLookAt - now);
+        if (strangers.isEmpty() || mapsRead == 2) {
+            session.sendFrame(Frames.ADDRESSES, out -> strangers.forEach(out.varint(strangers.size())::text));
+            return -1;
+        } else if (now >= nextReadAt) {
+            nextReadAt = Long.MAX_VALUE;
+            relay.tasks.call(READ_MAP.write(new ByteWriter()), () -> relay.sessions.tellToMoveOn(session), this::onMap);
         }
-        session.sendFrame(Frames.ADDRESSES, out -> strangers.forEach(out.varint(strangers.size())::text));
-        return -1;
+        return TimeUnit.MILLISECONDS.toNanos(nextLookAt - now);
     }
 
-    private void dropMembers() {
-        Set<String> own = Stream.concat(relay.home.memberAddresses().stream(), Stream.ofNullable(loopbackAddress))
-                .flatMap(MemberAddresses::spellingsOf)
-                .collect(Collectors.toSet());
+    private void onMap(byte[] result) {
+        ByteReader in = new ByteReader(result);
+        if (in.u8() == Status.OK.code() && Values.read(in) instanceof byte[] map) {
+            mapsRead++;
+            drop(addressesIn(ClusterMap.decode(map)));
+        }
+        nextReadAt = relay.home.nowMillis() + PATIENCE_MILLIS;
+    }
+
+    /** Every address that a present or former member is known to have had. */
+    public static Stream<String> addressesIn(ClusterMap map) {
+        return map.membersAndRemoved().stream()
+                .flatMap(member -> Stream.concat(Stream.of(member.address()), member.formerAddresses().stream()));
+    }
+
+    private void drop(Stream<String> members) {
+        Set<String> own = members.flatMap(MemberAddresses::spellingsOf).collect(Collectors.toSet());
         strangers.removeIf(address -> spellingsOf(address).anyMatch(own::contains));
     }
 

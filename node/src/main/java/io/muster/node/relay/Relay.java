@@ -79,7 +79,7 @@ public final class Relay {
         admission = new Admission(home, tasks, staleStampMillis);
         runner = new CallRunner(this, admission);
         eras = new RelayEras(batchers.sources);
-        eraJudge = new EraJudge(tasks);
+        eraJudge = new EraJudge(tasks, counters);
         eraWitness = new EraWitness(eraJudge);
         replies = new ReplyQueue(runner, eras);
     }

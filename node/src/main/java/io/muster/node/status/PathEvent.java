@@ -2,7 +2,7 @@ package io.muster.node.status;
 
 import java.util.Locale;
 
-/** What a node counts of combining and of shared results. Each is a metric. */
+/** What a node counts of combining, shared results and eras. Each is a metric. */
 public enum PathEvent {
     CALLS_COMBINED("Calls of this node's clients whose arguments went into a combined call."),
     COMBINED_CALLS_SENT("The combined calls that carried them."),
@@ -13,7 +13,9 @@ public enum PathEvent {
     MEMBERS_SENT_BACK("Members of combined calls that their clients had to send again."),
     CALLS_KEPT_APART("Calls that were not combined, as their client is being rerun or was sent back."),
     SHARED_RESULTS_REUSED("Batches of replies whose result this node already had from a peer."),
-    SHARED_RESULTS_MISSED("Batches of replies whose result this node lacked, and asked for again.");
+    SHARED_RESULTS_MISSED("Batches of replies whose result this node lacked, and asked for again."),
+    ERA_QUESTIONS("Times that a client asked whether a new primary has all that it saw."),
+    ERA_READS("Reads of groups that those questions took.");
 
     private final String description;
 

@@ -325,6 +325,11 @@ public enum LogRules {
         return isSince(5);
     }
 
+    /** Before, no namespace could be marked as gone back in time. */
+    public boolean hasEras() {
+        return isSince(5);
+    }
+
     /** Before, a named client's calls were known by their positions, and any run of it could make a new one. */
     public boolean hasTurns() {
         return isSince(5);

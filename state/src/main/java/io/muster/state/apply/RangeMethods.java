@@ -66,6 +66,10 @@ record RangeMethods(GroupNamespaces spaces, int slot, int end, OperatorMethods o
         try {
             return switch (method) {
                 case "seal", "drop", "over-quota" -> restrict(method, generations(in), logged);
+                case GoneBackMethods.MARK, GoneBackMethods.REOPEN ->
+                    logged != null && others.loader().host().rules().hasEras()
+                            ? GoneBackMethods.run(method, lastNumber(in), spaces, end, logged)
+                            : others.run(call, full);
                 case "usage" ->
                     Values.result(new Usage(spaces, end).byNamespace(in.hasMore() ? generations(in) : null));
                 case "clients" -> Values.result(new Usage(spaces, end).byClient(number(in), lastNumber(in)));

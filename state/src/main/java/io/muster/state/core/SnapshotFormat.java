@@ -62,6 +62,9 @@ public final class SnapshotFormat {
     /** After a client, if it has any: its replaced withdrawals. */
     public static final int WITHDRAWALS = 22;
 
+    /** Before any object, if there are any: the generations that have gone back in time. */
+    public static final int GONE_BACK = 30;
+
     private SnapshotFormat() {}
 
     /** Checks how a chunk starts, and returns its entries. */

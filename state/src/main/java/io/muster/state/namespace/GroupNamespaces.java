@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
@@ -23,11 +24,19 @@ import org.jspecify.annotations.Nullable;
  * namespace last changed only when they are asked for or another is changed, so a run of calls pays once.
  */
 public final class GroupNamespaces {
+    public static final String GONE_BACK =
+            "the namespace has gone back in time: a client saw calls confirmed that the nodes'"
+                    + " disks no longer hold. Start the run again in a new namespace, or accept the loss with `muster namespace reopen`";
+
+    /** As many as a cluster may have, and the default one. */
+    private static final int MOST_GONE_BACK = 10_001;
+
     public final GroupClocks clocks;
     public final CopyOnWrite snapshots;
 
     private final Long2ObjectOpenHashMap<NamespaceState> byGeneration = new Long2ObjectOpenHashMap<>();
     private final IntervalSet dropped = new IntervalSet();
+    private final SortedSet<Long> goneBack = new TreeSet<>();
     private final TreeSet<NamespaceState> schedule =
             new TreeSet<>(Comparator.<NamespaceState>comparingLong(space -> space.scheduledAt)
                     .thenComparingLong(space -> space.generation));
@@ -52,6 +61,9 @@ public final class GroupNamespaces {
 
     /** Why the namespace takes no calls, or null if it does. */
     public byte @Nullable [] refusal(long generation) {
+        if (hasGoneBack(generation)) {
+            return Status.NO_NAMESPACE.result(GONE_BACK);
+        }
         NamespaceState space = find(generation);
         if (space != null) {
             return space.sealed ? Status.LATER.result("namespace " + generation + " is being dropped") : null;
@@ -85,6 +97,29 @@ public final class GroupNamespaces {
         }
     }
 
+    /** Refuses its calls from now on. Its waiters are told so, but stay, in case it is reopened. */
+    public void markGoneBack(long generation, Replies replies) {
+        NamespaceState space = find(generation);
+        if (!dropped.contains(generation)
+                && goneBack.size() < MOST_GONE_BACK
+                && goneBack.add(generation)
+                && space != null) {
+            answerWaiters(space, Status.DROPPED.result(GONE_BACK), replies);
+        }
+    }
+
+    public void reopen(long generation) {
+        goneBack.remove(generation);
+    }
+
+    public boolean hasGoneBack(long generation) {
+        return !goneBack.isEmpty() && goneBack.contains(generation);
+    }
+
+    public long[] goneBack() {
+        return goneBack.stream().mapToLong(Long::longValue).toArray();
+    }
+
     public long[] overQuota() {
         return QuotaSteps.list(quotaSteps);
     }
@@ -101,16 +136,20 @@ public final class GroupNamespaces {
     public void drop(long generation, Replies replies) {
         settle();
         dropped.add(generation);
+        goneBack.remove(generation);
         quotaSteps.remove(generation);
         NamespaceState space = byGeneration.remove(generation);
         if (space != null) {
             snapshots.onDropped(generation, space.countedBytes);
             count(space, 0, 0, 0);
             schedule.remove(space);
-            byte[] result = wasDropped(generation);
-            for (Waits waits : space.room.byObject()) {
-                waits.waiters().forEach(waiter -> waiter.answer(result, replies));
-            }
+            answerWaiters(space, wasDropped(generation), replies);
+        }
+    }
+
+    private static void answerWaiters(NamespaceState space, byte[] result, Replies replies) {
+        for (Waits waits : space.room.byObject()) {
+            waits.waiters().forEach(waiter -> waiter.answer(result, replies));
         }
     }
 
@@ -150,6 +189,7 @@ public final class GroupNamespaces {
     public GroupNamespaces splitOff(int firstSlot) {
         GroupNamespaces upper = new GroupNamespaces(clocks.copy(), snapshots.forChild());
         dropped.copyTo(upper.dropped);
+        upper.goneBack.addAll(goneBack);
         upper.quotaSteps.putAll(quotaSteps);
         for (NamespaceState space : all()) {
             change(space.generation).splitOff(firstSlot, upper.change(space.generation));

@@ -96,6 +96,9 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
         if (namespaces.overQuota().length > 0) {
             PackedLongs.write(out.u8(SnapshotFormat.OVER_QUOTA), namespaces.overQuota());
         }
+        if (namespaces.goneBack().length > 0) {
+            PackedLongs.write(out.u8(SnapshotFormat.GONE_BACK), namespaces.goneBack());
+        }
         if (namespaces.clocks.retiredNumber > 0) {
             out.u8(SnapshotFormat.RETIRED_NUMBER).varint(namespaces.clocks.retiredNumber);
         }

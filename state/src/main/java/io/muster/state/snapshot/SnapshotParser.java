@@ -9,6 +9,7 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.PackedLongs;
 import io.muster.state.apply.Gate;
 import io.muster.state.core.GroupClocks;
+import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.core.SnapshotFormat;
 import io.muster.state.namespace.GroupNamespaces;
@@ -105,6 +106,9 @@ final class SnapshotParser {
                 case SnapshotFormat.FAULTS -> namespaces.clocks.faults = readNumber(in);
                 case SnapshotFormat.OVERDRAWN -> namespaces.clocks.overdrawn = true;
                 case SnapshotFormat.OVER_QUOTA -> namespaces.setOverQuota(PackedLongs.read(in));
+                case SnapshotFormat.GONE_BACK ->
+                    Arrays.stream(PackedLongs.read(in))
+                            .forEach(generation -> namespaces.markGoneBack(generation, Replies.NONE));
                 case SnapshotFormat.RETIRED_NUMBER -> {
                     namespaces.clocks.retire(readNumber(in));
                     visitor.retiredNumber(namespaces.clocks.retiredNumber);

@@ -1,0 +1,265 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.client.Muster;
+import io.muster.client.Namespace;
+import io.muster.node.relay.Connection;
+import io.muster.node.relay.Relay;
+import io.muster.node.relay.Role;
+import io.muster.node.status.PathEvent;
+import io.muster.node.wire.EraTable;
+import io.muster.node.wire.SystemCall;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Frames;
+import io.muster.protocol.Operation;
+import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.RunningNode;
+import io.muster.simulation.cluster.Setup;
+import io.muster.state.apply.GoneBackMethods;
+import io.muster.state.core.Slots;
+import io.muster.storage.memory.MemoryDisk;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Groups go back in time, or only change their primaries, while the clients' home runs on. */
+class EraStoriesTest extends Story {
+    private static final String TREES = TAG + "trees";
+    private static final String ELSEWHERE = tagIn(0, Slots.COUNT / 2);
+
+    private final List<Machine> holders = cluster.newestMap().nodesOf(groupOfObjects()).stream()
+            .map(cluster::machineOf)
+            .toList();
+    private final Machine home = cluster.members().reversed().stream()
+            .filter(one -> !holders.contains(one))
+            .findFirst()
+            .orElseThrow();
+
+    @Override
+    Setup setup() {
+        return new Setup(7).groups(2, 3).logBytes(LOG_BYTES);
+    }
+
+    @Test
+    void aWitnessClosesItsNamespaceInEveryGroupUntilItIsReopened() {
+        Namespace night = valueOf(client(null).namespaces().createAsync("night"));
+        Muster witness = client(night);
+        CompletableFuture<?> waiter = client(night).latch(ELSEWHERE + "done").awaitAsync();
+        lose(() -> valueOf(witness.counter(TREES).addAndGetAsync(1)));
+
+        assertGoneBack(witness.counter(TREES).getAsync());
+        assertGoneBack(client(night).counter(TREES).addAndGetAsync(1));
+        assertGoneBack(waiter);
+        assertGoneBack(client(night).counter(ELSEWHERE).getAsync());
+        assertGoneBack(cluster.connectAs("ada", night).muster().counter(TREES).addAndGetAsync(1));
+        assertThat(valueOf(client(null).counter(TREES).addAndGetAsync(1))).isEqualTo(1);
+
+        for (int group : List.of(0, groupOfObjects())) {
+            valueOf(client(null)
+                    .callAsync(Operation.RANGE_TYPE, "" + group, GoneBackMethods.REOPEN, night.generation()));
+        }
+        assertThat(valueOf(client(night).counter(TREES).getAsync())).isZero();
+    }
+
+    @Test
+    void theDefaultNamespaceStaysClosedThroughSplitsAndMovesWhileOthersCanBeCreated() {
+        Muster witness = client(null);
+        lose(() -> valueOf(witness.counter(TREES).addAndGetAsync(1)));
+        assertGoneBack(witness.counter(TREES).getAsync());
+
+        replaceTheHolders();
+
+        assertGoneBack(client(null).counter(TREES).getAsync());
+        Namespace next = valueOf(client(null).namespaces().createAsync("next"));
+        assertThat(valueOf(client(next).counter(TREES).addAndGetAsync(1))).isEqualTo(1);
+    }
+
+    /** A long result travels between nodes by another way than a short one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 32 << 10})
+    void aClientThatHasOnlyReadIsAWitness(int bytes) {
+        Muster witness = client(null);
+        lose(() -> {
+            valueOf(client(null).value(TAG + "model").setAsync(new byte[bytes]));
+            valueOf(witness.value(TAG + "model").getAsync());
+        });
+
+        assertGoneBack(witness.value(TAG + "model").getAsync());
+    }
+
+    @Test
+    void soIsOneWhoseChainEndedInAnotherGroup() {
+        Muster witness =
+                cluster.connect("ada", builder().clientName("ada"), null).muster();
+        lose(() -> valueOf(witness.chainAsync(next -> {
+            var _ = next.counter(TREES).addAndGetAsync(1);
+            return next.counter(ELSEWHERE).getAsync();
+        })));
+
+        assertGoneBack(witness.counter(TREES).getAsync());
+    }
+
+    @Test
+    void soIsOneWhoseTaskWroteThere() {
+        Muster witness = client(null);
+        lose(() -> valueOf(witness.tasks(ELSEWHERE + "level", 1).runAsync(task -> {
+            task.counter(TREES).add(1);
+            return CompletableFuture.completedFuture(task);
+        })));
+
+        assertGoneBack(witness.counter(TREES).getAsync());
+    }
+
+    @Test
+    void aLossIsSeenAfterTheGroupHasWrittenMoreThanItLost() {
+        Muster witness = client(null);
+        valueOf(witness.counter(TREES).getAsync());
+        lose(() -> valueOf(witness.counter(TREES).addAndGetAsync(1)));
+        Muster newcomer = client(null);
+        for (int i = 0; i < 100; i++) {
+            valueOf(newcomer.counter(TREES).addAndGetAsync(1));
+        }
+        replaceTheHolders();
+
+        assertGoneBack(witness.counter(TREES).getAsync());
+    }
+
+    @Test
+    void aLostEraIsNotMistakenForTheOneThatHasItsTermNow() {
+        Muster witness = client(null);
+        lose(() -> {
+            restart(primary());
+            valueOf(witness.counter(TREES).addAndGetAsync(1));
+        });
+
+        assertGoneBack(witness.counter(TREES).getAsync());
+    }
+
+    @Test
+    void aNodeIsTheWitnessForItsRedisClients() {
+        RunningNode node = Objects.requireNonNull(home.running());
+        Relay relay = node.node().newRelay(node::execute);
+        assertThat(readThrough(relay)).isEqualTo(Status.OK);
+        restart(primary());
+        assertThat(readThrough(relay)).isEqualTo(Status.OK);
+        untilHealthy();
+        lose(() -> {
+            valueOf(client(null).counter(TREES).addAndGetAsync(1));
+            assertThat(readThrough(relay)).isEqualTo(Status.OK);
+        });
+
+        assertThat(readThrough(relay)).isEqualTo(Status.DROPPED);
+        assertThat(readThrough(relay)).isEqualTo(Status.NO_NAMESPACE);
+    }
+
+    @Test
+    void aClientThatSleepsThroughFailoversSplitsAndMovesIsNotAlarmed() {
+        Muster sleeper = client(null);
+        valueOf(sleeper.counter(TREES).addAndGetAsync(1));
+        restart(primary());
+        replaceTheHolders();
+        cluster.members().forEach(this::restart);
+
+        assertThat(valueOf(sleeper.counter(TREES).addAndGetAsync(1))).isEqualTo(2);
+        assertThat(counted(PathEvent.ERA_QUESTIONS)).isEqualTo(1);
+    }
+
+    /** This is the price of a bounded table. */
+    @Test
+    void aLossIsMissedByAClientThatSleepsThroughMoreErasThanAGroupRemembers() {
+        Muster sleeper = client(null);
+        lose(() -> valueOf(sleeper.counter(TREES).addAndGetAsync(1)));
+        for (int i = 0; i < EraTable.MOST_ERAS; i++) {
+            restart(primary());
+            world.runFor(SECOND);
+        }
+
+        assertThat(valueOf(sleeper.counter(TREES).getAsync())).isZero();
+    }
+
+    @Test
+    void aFailoverCostsTheGroupAReadForEachRelayAndNotForEachClient() {
+        List<Muster> fleet = Stream.generate(() -> client(null)).limit(300).toList();
+        Function<Muster, CompletableFuture<Long>> add =
+                worker -> worker.counter(TREES).addAndGetAsync(1);
+        fleet.stream().map(add).toList().forEach(this::valueOf);
+        primary().crash();
+        fleet.stream().limit(200).map(add).toList().forEach(this::valueOf);
+        fleet.stream().skip(200).map(add).forEach(this::valueOf);
+
+        assertThat(counted(PathEvent.ERA_QUESTIONS)).isEqualTo(300);
+        assertThat(counted(PathEvent.ERA_READS)).isBetween(1L, 4L);
+    }
+
+    private Muster.Builder builder() {
+        return cluster.builder().addresses(home.address()).pinned();
+    }
+
+    private Muster client(@Nullable Namespace namespace) {
+        return cluster.connect("client", builder(), namespace).muster();
+    }
+
+    /** All machines but the home boot from snapshots that were taken just before the calls. */
+    private void lose(Runnable calls) {
+        List<Machine> others =
+                cluster.members().stream().filter(one -> !one.equals(home)).toList();
+        List<MemoryDisk.Copy> snapshots =
+                others.stream().map(machine -> machine.drive().disk().copy()).toList();
+        calls.run();
+        others.forEach(Machine::cutPower);
+        others.forEach(machine -> machine.drive().disk().restoreSnapshot(snapshots.get(others.indexOf(machine))));
+        cluster.forgetReplicas();
+        others.forEach(Machine::start);
+    }
+
+    private void replaceTheHolders() {
+        int group = groupOfObjects();
+        Stream.generate(cluster.operator()::join).limit(3).forEach(_ -> within(MINUTE, cluster.operator()::isIdle));
+        holders.forEach(cluster.operator()::drain);
+        assertThat(world.pollUntil(() -> holders.stream().noneMatch(Machine::isMember), SECOND, 5 * MINUTE))
+                .isTrue();
+        assertThat(groupOfObjects()).as("a split has moved the objects").isNotEqualTo(group);
+    }
+
+    /** As the Redis port does. */
+    private Status readThrough(Relay relay) {
+        CompletableFuture<Status> status = new CompletableFuture<>();
+        Connection connection = new Connection() {
+            @Override
+            public void send(byte[] frames, int length) {
+                ByteReader reply = new ByteReader(frames, Integer.BYTES + 2, length - Integer.BYTES - 2);
+                reply.varint();
+                status.complete(Status.of(reply.u8()));
+            }
+
+            @Override
+            public void close() {}
+        };
+        ByteWriter frame = new SystemCall("counter", TREES, "get", List.of(), false)
+                .write(new ByteWriter().u8(Frames.CALL).varint(0));
+        relay.openTrusted(connection, Role.CLIENT).take(frame.toArray());
+        within(MINUTE, () -> !relay.turn() && status.isDone());
+        return status.resultNow();
+    }
+
+    private long counted(PathEvent event) {
+        return Objects.requireNonNull(home.running()).status().events().getOrDefault(event, 0L);
+    }
+
+    private void assertGoneBack(CompletableFuture<?> call) {
+        within(MINUTE, call::isDone);
+        assertThat(call).isCompletedExceptionally();
+        assertThat(call.exceptionNow()).hasMessageContaining("gone back in time");
+    }
+}
