@@ -39,6 +39,7 @@ def test_no_packages_import_each_other():
     imports = {module: set(imports_of(path)) for module, path in MODULES.items()}
     shared = {module for module, used in imports.items() if not used and package_of(module) == "muster"}
     packages = {package_of(module): set() for module in MODULES}
+    del imports["muster"]  # It only exports, and lies above them all.
     for module, used in imports.items():
         packages[package_of(module)] |= {package_of(other) for other in used - shared} - {package_of(module)}
     order = list(graphlib.TopologicalSorter(packages).static_order())

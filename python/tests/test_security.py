@@ -183,3 +183,14 @@ def test_a_wait_ends_when_its_token_is_withdrawn(secured, worker, monkeypatch):
         tokens.write_text(before)
         with pytest.raises(muster.OutcomeUnknownError, match="no longer let this client in"):
             wait.result(60)
+
+
+def test_a_runs_workers_get_only_a_run_token_and_not_in_their_arguments(secured, worker):
+    def secrets():
+        import os
+        import sys
+
+        return os.environ["MUSTER_TOKEN"], sys.argv[1:]
+
+    with muster.Run("secured", workers=1, cluster=secured.nodes, credentials=worker) as run:
+        assert run.executor.submit(secrets).result() == (run.client.run_token(run.namespace), ["--with-parent"])

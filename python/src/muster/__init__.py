@@ -15,6 +15,7 @@ from ._namespaces import Namespace, NamespaceLimits, Namespaces
 from ._objects import Allreduce, Barrier, Counter, Latch, Map, Object, Page, Queue, Semaphore, Value
 from ._task import Task
 from ._tasks import Tasks
+from ._typing import TYPE_CHECKING
 from ._wire.vectors import Sparse
 
 __all__ = [
@@ -48,3 +49,17 @@ __all__ = [
     "Tasks",
     "Value",
 ]
+
+if TYPE_CHECKING:
+    from ._run.run import Run as Run
+else:
+
+    def __getattr__(name):
+        """`Run` needs cloudpickle, and takes longer to import than all the rest."""
+        if name != "Run":
+            raise AttributeError(f"module 'muster' has no attribute {name!r}")
+        try:
+            from ._run.run import Run
+        except ModuleNotFoundError as error:
+            raise ImportError(f"muster.Run needs {error.name}: install the extra muster[run]") from error
+        return Run

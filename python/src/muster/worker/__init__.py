@@ -1,0 +1,54 @@
+"""A worker of a `muster.Run`: the program `python -m muster.worker`, or the Lambda handler `muster.worker.handler`."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Mapping
+from typing import Any
+
+from .._client import Client
+from .._run.board import Board, patiently
+from .._run.serving import Worker
+
+__all__ = ["client", "handler", "seconds_left"]
+
+IDLE_SECONDS = 5.0
+
+
+def handler(event: Mapping[str, Any], context: Any = None) -> dict[str, int]:
+    """Makes the run's calls until it is idle or short of time, and returns how many.
+
+    Args:
+        event: What the run gave to `launch`. You may add `seconds`, its time limit, and `idle`, in seconds too.
+        context: Lambda's, which gives the time limit.
+    """
+    if not event.get("namespace"):
+        raise ValueError("a worker needs its run's token, as `namespace` in its event or as MUSTER_NAMESPACE")
+    seconds = float(event.get("seconds", math.inf))
+    if hasattr(context, "get_remaining_time_in_millis"):
+        seconds = min(seconds, context.get_remaining_time_in_millis() / 1000)
+    settings = {"nodes": event.get("nodes", "any"), "token": event.get("token"), "tls": event.get("tls_ca") or None}
+    with Client(event.get("cluster") or None, namespace=event["namespace"], **settings) as own:
+        board = Board(own)
+        worker = Worker(board, event.get("storage"), seconds)
+        patiently(own.ready)
+        has_place = "ticket" not in event or board.places(int(event["workers"])).try_acquire() is not None
+        if "ticket" in event:
+            board.launches.remove(event["ticket"])
+        return {"calls": worker.serve(float(event.get("idle", IDLE_SECONDS))) if has_place else 0}
+
+
+def client() -> Client:
+    """For a function that a worker is running: a client in its run's namespace, which it must not close."""
+    return _current().board.client
+
+
+def seconds_left() -> float:
+    """For a function that a worker is running: how long it has before the worker's time limit, which may be inf."""
+    return _current().seconds_left()
+
+
+def _current() -> Worker:
+    if Worker.current is None:
+        raise RuntimeError("this process is not a worker of a run")
+    return Worker.current

@@ -1,0 +1,268 @@
+import concurrent.futures
+import os
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+import uuid
+from concurrent.futures import BrokenExecutor
+from pathlib import Path
+from types import SimpleNamespace
+
+import cloudpickle
+import joblib
+import numpy
+import pytest
+from conftest import eventually, output_of, python
+
+import muster
+import muster.worker
+from muster._run import executor, fleet, serving
+
+cloudpickle.register_pickle_by_value(sys.modules[__name__])
+
+
+@pytest.fixture
+def name(run):
+    return uuid.uuid4().hex
+
+
+@pytest.fixture
+def night(name):
+    with muster.Run(name, workers=2) as night:
+        yield night
+
+
+def count(counter, seconds=0):
+    number = muster.worker.client().counter(counter).add()
+    time.sleep(seconds)
+    return number
+
+
+def wait_for(value):
+    return muster.worker.client().value(value).wait()
+
+
+def in_thread(event):
+    muster.worker.handler({**event, "idle": 0.3})
+
+
+def test_equal_calls_each_run_and_complete(night):
+    futures = [night.executor.submit(count, "calls") for _ in range(50)]
+    assert sorted(future.result() for future in concurrent.futures.as_completed(futures)) == list(range(1, 51))
+    assert list(night.executor.map(pow, [2, 3], [3, 2])) == [8, 9]
+
+
+def test_an_exception_comes_with_the_workers_traceback(night):
+    class Odd(Exception):
+        def __init__(self, first, second):
+            super().__init__(first)
+
+    def divide(n):
+        return 1 / n
+
+    def raise_odd():
+        raise Odd("\udc80", 2)
+
+    error = night.executor.submit(divide, 0).exception()
+    assert isinstance(error, ZeroDivisionError)
+    assert "in divide" in str(error.__cause__)
+    assert "Odd" in str(night.executor.submit(raise_odd).exception())
+    assert isinstance(night.executor.submit(sys.exit, 3).exception(), SystemExit)
+    assert "pickle" in str(night.executor.submit(threading.Lock).exception())
+    with pytest.raises(TypeError, match="pickle"):
+        night.executor.submit(print, threading.Lock())
+
+
+def test_only_a_call_that_has_not_begun_can_be_cancelled(night):
+    running = [night.executor.submit(wait_for, "go") for _ in range(2)]
+    eventually(lambda: all(future.running() for future in running))
+    queued = night.executor.submit(count, "cancelled")
+    assert queued.cancel()
+    assert not running[0].cancel()
+    assert concurrent.futures.wait([queued]).done == {queued}
+    night.client.value("go").set(1)
+    assert night.executor.submit(count, "cancelled").result() == 1
+
+
+@pytest.mark.parametrize("in_files", [False, True])
+def test_large_data_is_stored_once_cached_and_freed(name, tmp_path, in_files):
+    rows = numpy.arange(1_000_000.0).reshape(1000, -1).T
+    with muster.Run(name, workers=1, storage=tmp_path if in_files else None) as night:
+        shared, index = night.share(rows), night.client.map("run/data")
+        night.share({"again": rows})
+        assert index.size() == 1
+        assert len(list(tmp_path.glob("*/*"))) == in_files
+        doubled = night.executor.submit(lambda given: given["rows"] * 2, {"rows": shared}).result()
+        assert numpy.array_equal(doubled, rows * 2)
+        assert doubled.flags.writeable
+        night._store.free(shared.pickled)
+        assert night.executor.submit(numpy.sum, shared).result() == rows.sum()
+        assert "read-only" in str(night.executor.submit(lambda given: given.fill(0), shared).exception())
+    with muster.Client(namespace=night.namespace) as client:
+        assert client.map("run/data").size() == client.map("run/states").size() == 0
+    assert not list(tmp_path.glob("*/*"))
+
+
+def test_results_past_the_bound_are_freed_once_delivered(night, monkeypatch):
+    monkeypatch.setattr(executor, "_KEPT_BYTES", 1 << 20)
+    assert list(night.executor.map(bytes, [400_000] * 6)) == [bytes(400_000)] * 6
+    assert night.client.map("run/states").size() == night.client.map("run/data").size() == 2
+
+
+def test_joblib_sends_each_array_once_and_sees_later_changes(night):
+    rows = numpy.ones(100_000)
+    with joblib.parallel_config(backend="muster"), joblib.Parallel() as parallel:
+        for round in (1, 2):
+            results = parallel(joblib.delayed(lambda rows: (rows.sum(), os.getpid()))(rows) for _ in range(10))
+            assert {total for total, _ in results} == {100_000 * round}
+            assert os.getpid() not in {pid for _, pid in results}
+            assert night.client.map("run/data").size() == round
+            rows += 1
+
+
+def test_a_frozen_worker_and_a_killed_one_leave_one_result_each(name):
+    def once(how):
+        attempt = count(how.name)
+        if attempt == 1:
+            muster.worker.client().value(f"pid-{how.name}").set(os.getpid())
+            os.kill(os.getpid(), how)
+            count("woke")
+        return attempt
+
+    with muster.Run(name, workers=2) as night:
+        assert list(night.executor.map(once, [signal.SIGSTOP, signal.SIGKILL])) == [2, 2]
+        stored = night.client.map("run/states").all()
+        frozen = night.client.value("pid-SIGSTOP").get()
+        os.kill(frozen, signal.SIGCONT)
+        eventually(lambda: night.executor.submit(os.getpid).result() == frozen)
+        assert night.client.counter("woke").get() == 1
+        assert all(night.client.map("run/states").get(key) == outcome for key, outcome in stored.items())
+
+
+def test_a_call_that_kills_its_workers_fails_alone(name):
+    def deadly():
+        count("deaths")
+        raise KeyboardInterrupt
+
+    with muster.Run(name, workers=1) as night:
+        assert "10 workers died during a call of" in str(night.executor.submit(deadly).exception())
+        assert night.executor.submit(count, "deaths").result() == serving.MAX_ATTEMPTS + 1
+
+
+DRIVER = """
+import os, sys, muster, muster.worker
+
+def square(n):
+    muster.worker.client().counter("made").add()
+    return n * n, os.getpid()
+
+with muster.Run(sys.argv[1], workers=1) as run:
+    results = [run.executor.submit(square, n).result() for n in range(int(sys.argv[2]))]
+    if len(results) == 3:
+        print(results[0][1], flush=True)
+        os.kill(os.getpid(), 9)
+    print([square for square, _ in results], run.client.counter("made").get())
+"""
+
+
+def test_a_killed_driver_takes_its_workers_along_and_carries_on_when_started_again(name):
+    killed = python("-c", DRIVER, name, 3)
+    assert killed.communicate(timeout=120)[0].strip().isdigit()  # Its worker has the same output, so it has ended too.
+    assert output_of(python("-c", DRIVER, name, 5)) == "[0, 1, 4, 9, 16] 5\n"
+
+
+def test_a_later_driver_takes_over_and_makes_failed_calls_again(name):
+    def needs_mending():
+        return 1 / muster.worker.client().counter("mended").get()
+
+    with muster.Run(name, workers=1) as first:
+        assert first.executor.submit(needs_mending).exception()
+        left = first.executor.submit(wait_for, "never")
+        eventually(left.running)
+        with muster.Run(name, workers=1) as second:
+            second.client.counter("mended").add()
+            assert second.executor.submit(needs_mending).result() == 1
+            assert "another driver" in str(left.exception())
+
+
+def test_dropping_the_namespace_fails_the_futures(night):
+    future = night.executor.submit(time.sleep, 600)
+    night.client.namespaces.drop(night.namespace)
+    assert isinstance(future.exception(), BrokenExecutor)
+
+
+def test_a_platform_may_start_workers_late_or_twice_and_kill_them_at_a_time_limit(name):
+    processes, dice = [], random.Random(1)
+
+    def invoke(event):
+        variables = {f"MUSTER_{key.upper()}": value for key, value in event.items()}
+        environment = {**os.environ, **variables, "PYTHONPATH": str(Path(muster.__file__).parents[1])}
+        process = subprocess.Popen([sys.executable, "-m", "muster.worker", "--idle", "1"], env=environment)
+        processes.append(process)
+        try:
+            process.wait(timeout=4)
+        except subprocess.TimeoutExpired:
+            process.kill()
+
+    def launch(event):
+        time.sleep(dice.random())
+        threading.Thread(target=invoke, args=(event,)).start()
+        invoke(event)
+
+    def timed(n):
+        start = time.time()
+        time.sleep(0.5)
+        return n, start, time.time()
+
+    with muster.Run(name, workers=2, launch=launch) as night:
+        time.sleep(0.3)
+        assert not night.client.map("run/launches").size()
+        results = list(night.executor.map(timed, range(18)))
+    assert [n for n, _, _ in results] == list(range(18))
+    assert max(sum(start <= instant < end for _, start, end in results) for _, instant, _ in results) <= 2
+    assert {process.wait() for process in processes} == {0, -signal.SIGKILL}
+
+
+def test_a_worker_begins_no_call_that_it_cannot_finish(name):
+    with muster.Run(name, workers=0) as night:
+        night.client.map("run/durations").set("count", 500.0)
+        quick, slow = night.executor.submit(abs, -1), night.executor.submit(count, "slow")
+        event = {**night.event, "idle": 0.3}
+        assert muster.worker.handler(event, SimpleNamespace(get_remaining_time_in_millis=lambda: 600_000)) == {
+            "calls": 1
+        }
+        assert quick.result() == 1
+        assert not slow.running()
+        assert muster.worker.handler({**event, "seconds": 600}) == {"calls": 1}
+        assert slow.result() == 1
+        assert night.client.map("run/durations").get("abs") > 0
+
+
+def test_a_call_for_which_no_worker_has_time_fails(name):
+    with muster.Run(name, workers=1, launch=lambda event: in_thread({**event, "seconds": 100})) as night:
+        night.client.map("run/durations").set("count", 500.0)
+        assert "too little time" in str(night.executor.submit(count, "slow").exception())
+
+
+def test_a_launch_that_raises_is_repeated_and_at_last_fails_the_futures(name, monkeypatch):
+    monkeypatch.setattr(fleet, "_FIRST_PAUSE_SECONDS", 0.001)
+    outcomes = iter([False, False, True])
+
+    def launch(event):
+        if not next(outcomes, False):
+            raise PermissionError("throttled")
+        in_thread(event)
+
+    with muster.Run(name, workers=1, launch=launch) as night:
+        assert night.executor.submit(abs, -1).result() == 1
+        eventually(lambda: night.client.semaphore("run/places/1").available())
+        with pytest.raises(BrokenExecutor, match="throttled"):
+            night.executor.submit(abs, -1).result()
+
+
+def test_plain_workers_import_nothing_of_runs():
+    program = "import sys, muster; print({'cloudpickle', 'muster._run', 'concurrent'} & set(sys.modules))"
+    assert output_of(python("-c", program)) == "set()\n"
