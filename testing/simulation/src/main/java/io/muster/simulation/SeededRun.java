@@ -1,5 +1,6 @@
 package io.muster.simulation;
 
+import io.muster.state.core.Room;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
@@ -148,13 +149,14 @@ public final class SeededRun {
         world.runFor(turmoil);
         world.note("nemesis", "stops");
         nemesis.stop();
+        StatusAdvice advice = new StatusAdvice(cluster, nemesis);
         if (!world.pollUntil(() -> !nemesis.isSoleVoterHarmed(), 100 * MILLISECOND, REFUSAL_WATCHED_FOR)) {
             world.count("cluster", "refused calls after its only voter's disk was harmed");
-            cluster.history().check();
-            cluster.compareReplicas();
-            return;
+            if (!advice.mendSoleVoter()) {
+                salvage(advice, "salvaged after a sole voter's wrong folder had counted");
+                return;
+            }
         }
-        StatusAdvice advice = new StatusAdvice(cluster, nemesis);
         if (shortOfMemory) {
             await(
                     "a primary for every group that has room",
@@ -169,10 +171,7 @@ public final class SeededRun {
                     () -> !nemesis.areTwoDisksHarmed() || advice.isToSalvage());
         }
         if (nemesis.areTwoDisksHarmed()) {
-            world.count("cluster", "salvaged after two lost disks");
-            cluster.history().check();
-            cluster.compareReplicas();
-            advice.salvage();
+            salvage(advice, "salvaged after two lost disks");
             return;
         }
         finishWork();
@@ -198,6 +197,13 @@ public final class SeededRun {
             nemesis.dismissOperator();
             new OldFolders(cluster, dice.split()).play();
         }
+    }
+
+    private void salvage(StatusAdvice advice, String outcome) {
+        world.count("cluster", outcome);
+        cluster.history().check();
+        cluster.compareReplicas();
+        advice.salvage();
     }
 
     /** The new cluster is drawn afresh, and has faults of its own. */
@@ -231,12 +237,17 @@ public final class SeededRun {
         stateBytes = Setup.USUAL_STATE_BYTES;
     }
 
+    /** A node holds several copies of a call, and keeps a quarter of its free room for other groups. */
+    private long roomForLargestCall() {
+        return (long) cluster.network().largestClientFrameBytes() * Room.PER_BYTE_OF_LONG_CALL * 4 / 3;
+    }
+
     private long shortages() {
         return world.tally().of("answer FULL") + world.tally().of("answer NO_ROOM (unknown)");
     }
 
-    /** Whether some node holds more than its limit, or would once it had caught up with its groups. */
-    private boolean isAnyNodeFull() {
+    /** Whether some node is full, or would lack these bytes once it had caught up with its groups. */
+    private boolean isAnyNodeShortOf(long wantedBytes) {
         ClusterHealth health = cluster.health();
         return cluster.members().stream().anyMatch(machine -> {
             RunningNode node = machine.running();
@@ -244,7 +255,7 @@ public final class SeededRun {
                     .filter(group -> group.nodes().contains(machine.id()))
                     .mapToLong(group -> health.bytesOf(group.id()))
                     .sum();
-            return node != null && (node.status().full() || due > stateBytes * setup.heapFactorOf(machine));
+            return node != null && (node.status().full() || Math.max(due, node.status().pressure().stateBytes()) + wantedBytes > stateBytes * setup.heapFactorOf(machine));
         });
     }
 
@@ -297,19 +308,22 @@ public final class SeededRun {
         });
     }
 
+    private long extraTime() {
+        return workloads.stream().filter(work -> !work.isFinished()).mapToLong(Workload::extraTime).sum();
+    }
+
     private void await(String what, BooleanSupplier goal) {
         long end = world.now() + PROGRESS_LIMIT + (mayGiveMoreRoom ? STALL : 0);
         while (mayGiveMoreRoom && world.now() < end) {
             long before = shortages();
             if (world.pollUntil(goal, 100 * MILLISECOND, STALL)) {
                 return;
-            } else if (shortages() > before || isAnyNodeFull()) {
+            } else if (isAnyNodeShortOf(shortages() > before ? roomForLargestCall() : 0)) {
                 giveMoreRoom();
             }
         }
-        while (!world.pollUntil(goal, 100 * MILLISECOND, end - world.now())) {
-            end = workloads.stream().mapToLong(Workload::advancedAt).max().orElse(0) + MINUTE;
-            if (end > world.now()) {
+        while (!world.pollUntil(goal, 100 * MILLISECOND, end + extraTime() - world.now())) {
+            if (end + extraTime() > world.now()) {
                 continue;
             }
             cluster.history().check(); // A wrong answer matters more, and may be the cause.

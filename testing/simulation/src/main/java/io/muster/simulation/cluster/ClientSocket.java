@@ -76,6 +76,7 @@ public final class ClientSocket implements Link {
     public boolean send(byte[] frame, boolean alone) {
         if (!closedAtClient) {
             world.witness(frame);
+            cluster.network().noteClientFrame(frame.length);
             cluster.history().sentFrame(client.toString(), frame);
             for (int sent = PACKET_BYTES; nanosPerCallByte > 0 && sent < frame.length; sent += PACKET_BYTES) {
                 toNode.send(this::receivePacket);

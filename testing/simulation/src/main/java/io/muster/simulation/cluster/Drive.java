@@ -1,5 +1,7 @@
 package io.muster.simulation.cluster;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.simulation.kernel.World;
@@ -15,6 +17,7 @@ public final class Drive {
     private final MemoryDisk disk;
     private final long latency;
     private final List<Runnable> underWay = new ArrayList<>();
+    private final Map<Integer, Long> loggedAloneAt = new TreeMap<>();
     private long stalledUntil;
     private long slowness;
 
@@ -27,6 +30,21 @@ public final class Drive {
 
     public MemoryDisk disk() {
         return disk;
+    }
+
+    /** By group, when this folder last held it whole while it logged an entry as some group's only voter. */
+    public Map<Integer, Long> loggedAloneAt() {
+        return new TreeMap<>(loggedAloneAt);
+    }
+
+    void noteLoggingAlone(int group) {
+        loggedAloneAt.put(group, world.now());
+    }
+
+    /** For a folder that has been put here. */
+    public void setLoggedAloneAt(Map<Integer, Long> times) {
+        loggedAloneAt.clear();
+        loggedAloneAt.putAll(times);
     }
 
     /** No write or sync ends in this time, while the rest of the node runs on. */

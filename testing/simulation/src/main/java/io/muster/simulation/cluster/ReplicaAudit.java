@@ -42,10 +42,10 @@ final class ReplicaAudit {
                 .forEach(Map::clear);
     }
 
-    /** Two logs agree wherever index and term do. An entry that never left its machine may be lost, and replaced. */
+    /** Two logs agree wherever index and term do. An entry that never left its folder may be lost, and replaced. */
     void appended(EntryId id, Copy copy) {
         List<Copy> copies = entries.computeIfAbsent(id, _ -> new ArrayList<>(3));
-        copies.removeIf(other -> other.machine.equals(copy.machine) && !Arrays.equals(other.bytes, copy.bytes));
+        copies.removeIf(other -> isSameFolder(other.machine, copy.machine) && !Arrays.equals(other.bytes, copy.bytes));
         for (Copy other : copies) {
             if (!Arrays.equals(other.bytes, copy.bytes)) {
                 throw new Violation(copy.machine + " and " + other.machine + " logged different bytes as " + id);
@@ -53,6 +53,10 @@ final class ReplicaAudit {
         }
         copies.add(copy);
         firstOfTerm.putIfAbsent(List.of((long) id.group, id.term), id);
+    }
+
+    private static boolean isSameFolder(Machine earlier, Machine later) {
+        return earlier.equals(later) || (earlier.id() == later.id() && !earlier.isMember());
     }
 
     /** Entries that wait their turn are checked when they commit, as the voters and the primary may change meanwhile. */

@@ -27,6 +27,7 @@ public final class SimulatedNetwork {
     private final List<Cut> cuts = new ArrayList<>();
     private final Long2LongMap lastArrivalByLane = new Long2LongOpenHashMap();
     private Weather weather = Weather.FAIR;
+    private int largestClientFrameBytes;
     private long bulkNanosPerByte;
 
     /** The chances that a packet is lost, that it breaks its link, that it comes twice and that it comes late. */
@@ -63,6 +64,14 @@ public final class SimulatedNetwork {
         this.world = world;
         this.dice = world.newDice();
         this.latency = latency;
+    }
+
+    public int largestClientFrameBytes() {
+        return largestClientFrameBytes;
+    }
+
+    void noteClientFrame(int bytes) {
+        largestClientFrameBytes = Math.max(largestClientFrameBytes, bytes);
     }
 
     public void setWeather(Weather weather) {

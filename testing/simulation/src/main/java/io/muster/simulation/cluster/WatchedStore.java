@@ -1,5 +1,6 @@
 package io.muster.simulation.cluster;
 
+import io.muster.node.replica.GroupReplica;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.storage.Store;
@@ -39,10 +40,23 @@ final class WatchedStore implements Store {
                         () -> !life.isAlive()
                                 || (store.synced() >= ticket
                                         && (trustedThrough.get(group) >= ticket || !isRecovering(group)))));
+        noteIfLoggingAlone(group);
         if (lastIndexByGroup.put(group, index) >= index) {
             machine.reached(Moment.LOG_CUT_BACK);
         }
         machine.reached(lastTermByGroup.put(group, term) < term ? Moment.NEW_TERM_LOGGED : Moment.ENTRY_LOGGED);
+    }
+
+    /** A folder that a fault has touched can do that only by its mark, which holds for all its sound replicas. */
+    private void noteIfLoggingAlone(int group) {
+        RunningNode running = machine.running();
+        if (machine.id() == 0 && running != null && running.node().replicas().stream().anyMatch(held -> held.id == group && isTrustedSoleVoter(held))) {
+            running.node().replicas().stream().filter(held -> held.replica.isMarked()).forEach(held -> machine.drive().noteLoggingAlone(held.id));
+        }
+    }
+
+    private boolean isTrustedSoleVoter(GroupReplica held) {
+        return !held.replica.isRecovering() && held.replica.log().membership().voters().equals(List.of(machine.id()));
     }
 
     private boolean isRecovering(int group) {

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * hold. With two, or if it is a group's only voter, the cluster may refuse calls for good, but must still give no wrong answer.
  */
 final class DiskLosses {
+    final SoleVoterFolders soleVoterFolders;
+
     private final Cluster cluster;
     private final Dice dice;
     private final Map<Integer, List<MemoryDisk.Copy>> backups = new HashMap<>();
@@ -42,10 +44,7 @@ final class DiskLosses {
 
     private List<Integer> harmed = List.of();
     private boolean isSoleVoterHarmed;
-
-    /** Unlike one that was only moved, copied or refused. */
-    private boolean hasHarmedDiskLostData;
-
+    private boolean isSoleVoterMended;
     private boolean isFounded;
     private boolean keepsRepairable;
     private boolean reserved;
@@ -55,6 +54,7 @@ final class DiskLosses {
     DiskLosses(Cluster cluster, Dice dice) {
         this.cluster = cluster;
         this.dice = dice;
+        soleVoterFolders = new SoleVoterFolders(cluster);
         this.foundedWithThree = cluster.members().size() >= ClusterMap.REPLICAS;
         foundedAlone = cluster.members().size() == 1;
         harmsSoleVoters = foundedAlone && dice.chance(0.3);
@@ -74,9 +74,19 @@ final class DiskLosses {
         return isFounded;
     }
 
-    /** The disk that has been claimed is emptied, damaged or rolled back. */
-    void noteLossOfData() {
-        hasHarmedDiskLostData = true;
+    /** Empties, damages or rolls back the disk that has been claimed. Its machine must be down. */
+    void loseData(Machine machine, Runnable loss) {
+        if (isSoleVoterHarmed) {
+            soleVoterFolders.keepThrough(machine, loss);
+        } else {
+            loss.run();
+        }
+    }
+
+    /** Returns false if it cannot be done. Otherwise the operator vouches for that folder from now on. */
+    boolean startSoleVotersCurrentFolder() {
+        isSoleVoterMended = soleVoterFolders.startCurrentOne();
+        return isSoleVoterMended;
     }
 
     /** Null if no disk may be lost now. The node that is still recovering can always lose its disk again. */
@@ -187,7 +197,7 @@ final class DiskLosses {
     /** The operator runs {@code trust-disk} wherever {@code status} names it and it is the truth. */
     void vouchForSoundDisks() {
         cluster.members().stream()
-                .filter(machine -> !harmed.contains(machine.id()))
+                .filter(machine -> isSoleVoterMended || !harmed.contains(machine.id()))
                 .forEach(cluster.operator()::trustDisk);
     }
 
@@ -254,7 +264,8 @@ final class DiskLosses {
                 cluster.world()
                         .count(harmed, areTwoHarmed() ? "recovered from two lost disks" : "recovered from a lost disk");
                 harmed = List.of();
-                isSoleVoterHarmed = hasHarmedDiskLostData = false;
+                isSoleVoterHarmed = isSoleVoterMended = false;
+                soleVoterFolders.forget();
                 writtenAtRecovery.clear();
                 onceNoneIsHarmed(nextInLine);
             } else {

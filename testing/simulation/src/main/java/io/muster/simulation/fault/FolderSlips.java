@@ -43,7 +43,7 @@ final class FolderSlips {
                 old.cutPower();
             }
             old.abandon();
-            injector.undoLater(cluster.copyToNewMachine(old)::start);
+            injector.undoLater(copyToNewMachine(old)::start);
             if (dice.chance(0.5)) {
                 losses.onceNoneIsHarmed(() -> {
                     losses.endReservation();
@@ -61,7 +61,7 @@ final class FolderSlips {
             if (dice.chance(0.6)) {
                 original.crash();
             }
-            List<Machine> both = List.of(original, cluster.copyToNewMachine(original));
+            List<Machine> both = List.of(original, copyToNewMachine(original));
             boolean together = dice.chance(0.5);
             both.forEach(machine ->
                     injector.undoAfter(dice.nextLong(together ? 5 * MILLISECOND : 2 * SECOND), machine::start));
@@ -176,7 +176,7 @@ final class FolderSlips {
             }
             if (dice.chance(0.5) && canBeCopied(machine) && machine.equals(losses.claim(machine))) {
                 world.count(machine, "folder of a cleanly stopped node started twice");
-                Machine copy = cluster.copyToNewMachine(machine);
+                Machine copy = copyToNewMachine(machine);
                 injector.undoAfter(dice.nextLong(2 * SECOND), copy::start);
                 injector.undoAfter(
                         dice.nextLong(3 * SECOND, 5 * SECOND),
@@ -203,6 +203,14 @@ final class FolderSlips {
         for (int i = 0; i < machines.size(); i++) {
             cluster.readdress(machines.get(i), addresses.get(i));
         }
+    }
+
+    private Machine copyToNewMachine(Machine original) {
+        Machine copy = cluster.copyToNewMachine(original);
+        if (original.running() == null) { // Or some of that may not have reached its files.
+copy.drive().setLoggedAloneAt(original.drive().loggedAloneAt());
+}
+        return copy;
     }
 
     private boolean canBeCopied(Machine machine) {

@@ -150,9 +150,8 @@ final class Injector {
         Machine machine = diskLosses.claim(wanted);
         if (machine != null) {
             world.count(machine, "disk lost, rolled back or damaged");
-            diskLosses.noteLossOfData();
             takeDown(machine, dice.chance(0.5) ? Machine::crash : Machine::cutPower);
-            loss.accept(machine);
+            diskLosses.loseData(machine, () -> loss.accept(machine));
         }
     }
 
@@ -232,9 +231,8 @@ final class Injector {
             resume.run();
             cut(SimulatedNetwork.around(sleeper, companion));
             if (dice.chance(0.5) && wasFounded && companion.equals(diskLosses.claim(companion))) {
-                diskLosses.noteLossOfData();
                 companion.crash();
-                companion.drive().disk().restore(beforeElection);
+                diskLosses.loseData(companion, () -> companion.drive().disk().restore(beforeElection));
                 companion.start();
             }
         });

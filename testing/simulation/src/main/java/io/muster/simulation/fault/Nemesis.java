@@ -76,7 +76,7 @@ public final class Nemesis {
         return harmedNodes().size() > 1;
     }
 
-    /** If so, it may refuse calls for good, and nothing need be left to salvage. */
+    /** If so, it may refuse calls until the operator has started that node's current folder. */
     public boolean isSoleVoterHarmed() {
         return injector.diskLosses.isSoleVoterHarmed();
     }
@@ -84,6 +84,10 @@ public final class Nemesis {
     /** From now on, it harms no more disks than the cluster must recover from. */
     public void keepRepairable() {
         injector.diskLosses.keepRepairable();
+    }
+
+    DiskLosses diskLosses() {
+        return injector.diskLosses;
     }
 
     List<Integer> harmedNodes() {

@@ -36,6 +36,21 @@ public final class StatusAdvice {
         this.nemesis = nemesis;
     }
 
+    /**
+     * Starts a harmed sole voter on its current folder. Returns false if a wrong one has counted meanwhile, and
+     * {@code status} then leads to a salvage.
+     */
+    public boolean mendSoleVoter() {
+        if (nemesis.diskLosses().startSoleVotersCurrentFolder()) {
+            return true;
+        }
+        List<StuckGroup> stuck = cluster.health().stuckGroups();
+        if (stuck.stream().noneMatch(group -> group.advice().contains("muster salvage") || isToRestore(group))) {
+            throw new Violation("a sole voter's current folder is refused, and no salvage is advised: " + stuck);
+        }
+        return false;
+    }
+
     /** Whether some group is stuck, each of those is on both harmed disks, and a truthful operator is left with salvage. */
     public boolean isToSalvage() {
         ClusterHealth health = cluster.health();
@@ -65,6 +80,9 @@ public final class StatusAdvice {
         cluster.members()
                 .forEach(machine ->
                         folders.put(machine.toString(), machine.drive().disk()));
+        if (nemesis.isSoleVoterHarmed()) {
+            folders.putAll(nemesis.diskLosses().soleVoterFolders.others());
+        }
         BitSet missing = new BitSet();
         missing.set(0, Slots.DIRECTORY + 1);
         try {

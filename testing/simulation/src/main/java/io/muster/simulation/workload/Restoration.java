@@ -22,12 +22,15 @@ public final class Restoration implements Workload {
     private static final long ATTEMPT = 1;
     private static final int FEW_PARTS = 4;
 
+    /** The tiniest queue logs 4 KiB in each commit, which takes up to an eighth of a second. */
+    private static final long SLOWEST_BYTES_PER_SECOND = 32 << 10;
+
     private final Cluster cluster;
     private final SimulatedBackup backup;
     private final Dice dice;
     private final NavigableMap<Integer, Lane> lanes = new TreeMap<>();
     private int lanesLoaded;
-    private long advancedAt;
+    private long repeatedBytes;
     private boolean restored;
     private boolean finishing;
     private int compared;
@@ -68,7 +71,7 @@ public final class Restoration implements Workload {
             Set<Integer> reached = new HashSet<>();
             IntFunction<List<Object>> arguments = slot -> {
                 if (reached.add(slot) && reached.size() > FEW_PARTS) {
-                    advancedAt = cluster.world().now();
+                    repeatedBytes += lane.batches.get(sent).size();
                 }
                 return List.of(ATTEMPT, sent + 1, lane.batches.get(sent).toArray(), true);
             };
@@ -94,10 +97,10 @@ public final class Restoration implements Workload {
         cluster.operator().changeGroups(0, Slots.DIRECTORY + 1, method, _ -> arguments, then);
     }
 
-    /** Only many parts on a tiny queue take minutes, so a few earn no time. A call that is made again is no advance. */
+    /** Only many parts on a tiny queue take minutes, so a few earn no time. A call that is made again earns none. */
     @Override
-    public long advancedAt() {
-        return advancedAt;
+    public long extraTime() {
+        return repeatedBytes * SECOND / SLOWEST_BYTES_PER_SECOND;
     }
 
     @Override

@@ -7,8 +7,8 @@ public interface Workload {
 
     boolean isFinished();
 
-    /** For work of a fixed size that can outlast any limit: when it last got further. */
-    default long advancedAt() {
+    /** What the work's size adds to the time in which it must finish. */
+    default long extraTime() {
         return 0;
     }
 }
