@@ -1,5 +1,6 @@
 package io.muster.cli.admin;
 
+import java.util.Optional;
 import io.muster.cli.common.ClusterView;
 import io.muster.cli.common.CommandFailure;
 import io.muster.cli.common.Polling;
@@ -29,6 +30,7 @@ import picocli.CommandLine.Parameters;
         })
 public final class TrustDiskCommand implements Runnable {
     private static final Duration POLL = Duration.ofMillis(200);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     @Parameters(paramLabel = "NODE", arity = "0..1", description = "The node's address or id, as `status` shows them.")
     private @Nullable String node;
@@ -46,13 +48,13 @@ public final class TrustDiskCommand implements Runnable {
     public void run() {
         CommandFailure.requireUsage(all == (node == null), "give either NODE or --all");
         Survey survey = options.survey();
-        ClusterView view = survey.take();
+        ClusterView view = surveyPatiently(survey);
         ClusterHealth health = view.health();
         List<Member> members = node == null ? namedByStatus(view) : List.of(view.member(node));
         for (Member member : members) {
             String objection = health.whyNotTrustDisk(member.id());
             if (objection != null) {
-                throw refusal(member, objection);
+                throw refusal(member, objection + noteOnSilence(view));
             }
         }
         long[] absent = health.absentWitnesses().stream().mapToLong(id -> id).toArray();
@@ -64,12 +66,46 @@ public final class TrustDiskCommand implements Runnable {
         members.forEach(member -> awaitRecovery(member, health, survey));
     }
 
-    private static List<Member> namedByStatus(ClusterView view) {
-        Set<Integer> named = view.health().stuckGroups().stream()
+    /** A node that is only slow, or is just starting, looks dead, and its groups would then seem beyond help. */
+    private ClusterView surveyPatiently(Survey survey) {
+        return Polling.find(PATIENCE, POLL, () -> Optional.of(survey.take()).filter(this::isConclusive))
+                .orElseGet(survey::take);
+    }
+
+    private boolean isConclusive(ClusterView view) {
+        ClusterHealth health = view.health();
+        if (silentIn(view).isEmpty() || health.stuckGroups().isEmpty()) {
+            return true;
+        } else if (node == null) {
+            return !disksToTrust(view).isEmpty();
+        }
+        int id = view.member(node).id();
+        return disksToTrust(view).contains(id) || health.hasLostItsData(id);
+    }
+
+    private static List<Integer> silentIn(ClusterView view) {
+        return view.health().nodes().stream()
+                .filter(summary -> !summary.answered())
+                .map(summary -> summary.member().id())
+                .filter(id -> !view.map().hasRemoved(id))
+                .toList();
+    }
+
+    private static String noteOnSilence(ClusterView view) {
+        List<String> silent = view.addressesOf(silentIn(view));
+        return silent.isEmpty() ? "" : ". There is no answer from " + String.join(", ", silent);
+    }
+
+    private static Set<Integer> disksToTrust(ClusterView view) {
+        return view.health().stuckGroups().stream()
                 .flatMap(stuck -> stuck.disksToTrust().stream())
                 .collect(Collectors.toSet());
+    }
+
+    private static List<Member> namedByStatus(ClusterView view) {
+        Set<Integer> named = disksToTrust(view);
         if (named.isEmpty()) {
-            throw CommandFailure.refused("no stuck group would get a majority by it. See `muster status`");
+            throw CommandFailure.refused("no stuck group would get a majority by it" + noteOnSilence(view) + ". See `muster status`");
         }
         return view.map().members().stream()
                 .filter(member -> named.contains(member.id()))

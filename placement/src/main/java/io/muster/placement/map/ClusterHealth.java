@@ -168,12 +168,16 @@ public final class ClusterHealth {
         return null;
     }
 
+    public boolean hasLostItsData(int node) {
+        List<ReplicaReport> replicas = answers.get(node);
+        return replicas != null && holdsNothing(replicas);
+    }
+
     /** Why the operator's word for the node's disk cannot be taken, or null if it can. */
     public @Nullable String whyNotTrustDisk(int node) {
-        List<ReplicaReport> replicas = answers.get(node);
-        if (replicas == null) {
+        if (!answers.containsKey(node)) {
             return "that node does not answer";
-        } else if (holdsNothing(replicas)) {
+        } else if (hasLostItsData(node)) {
             return "its folder is blank or damaged, or lacks writes that it is known to have made";
         }
         boolean wouldHelp =

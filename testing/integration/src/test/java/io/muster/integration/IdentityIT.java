@@ -1,5 +1,6 @@
 package io.muster.integration;
 
+import io.muster.cli.local.NodeProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,6 +46,11 @@ class IdentityIT extends LocalClusterFixture {
         Leftovers.clear(scratch);
     }
 
+    private static void signal(String signal, NodeProcess node) throws Exception {
+        String pid = Long.toString(node.process().orElseThrow().pid());
+        assertThat(new ProcessBuilder("kill", signal, pid).start().waitFor()).isZero();
+    }
+
     private void killNodes() {
         started.forEach(Shell.Started::close);
     }
@@ -74,7 +80,12 @@ class IdentityIT extends LocalClusterFixture {
         node(moved, copyToAnotherMachine(cluster.node(2).data(), "current"));
         await(cluster, view -> view.health().whyNotTrustDisk(2) == null);
         assertThat(shell.run("status").succeeds()).contains("`muster trust-disk " + moved + "`");
-        shell.run("trust-disk", moved).succeeds();
+        signal("-STOP", cluster.node(1));
+        try (Shell.Started vouching = shell.start("trust-disk", moved, "--cluster", moved)) {
+            Thread.sleep(Survey.USUAL_TIMEOUT.multipliedBy(2)); // Its first survey takes the partner for dead.
+            signal("-CONT", cluster.node(1));
+            vouching.finish().succeeds();
+        }
         assertNothingIsLost(cluster);
     }
 
