@@ -1,6 +1,5 @@
 package io.muster.cli.admin;
 
-import java.util.Optional;
 import io.muster.cli.common.ClusterView;
 import io.muster.cli.common.CommandFailure;
 import io.muster.cli.common.Polling;
@@ -13,6 +12,7 @@ import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.Operation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +105,8 @@ public final class TrustDiskCommand implements Runnable {
     private static List<Member> namedByStatus(ClusterView view) {
         Set<Integer> named = disksToTrust(view);
         if (named.isEmpty()) {
-            throw CommandFailure.refused("no stuck group would get a majority by it" + noteOnSilence(view) + ". See `muster status`");
+            throw CommandFailure.refused(
+                    "no stuck group would get a majority by it" + noteOnSilence(view) + ". See `muster status`");
         }
         return view.map().members().stream()
                 .filter(member -> named.contains(member.id()))

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 /**
  * What earlier runs were doing when they died. A process that runs out of heap ends with no warning, so each step is noted
  * before it is taken. A kill looks the same, so one death proves nothing, and it takes a second of the same kind straight after it.
+ * Even two may have been kills, so the start after a clean stop tries every step again.
  */
 public final class FailedStarts {
     private static final int DEATHS_THAT_PROVE = 2;
@@ -44,13 +45,14 @@ public final class FailedStarts {
 
         List<Step> earlier = takeSteps(DEATHS_AT, MOST_DEATHS);
         // A step is noted twice while one thread hands it to another.
-        List<Step> last = takeSteps(UNDER_WAY_AT, MOST_UNDER_WAY).stream()
-                .distinct()
-                .filter(_ -> !wasStopped)
-                .toList();
+        List<Step> last =
+                takeSteps(UNDER_WAY_AT, MOST_UNDER_WAY).stream().distinct().toList();
         List<Step> deaths = new ArrayList<>(earlier);
         deaths.removeIf(death -> !last.contains(death) && Collections.frequency(earlier, death) < DEATHS_THAT_PROVE);
         deaths.addAll(last);
+        if (wasStopped) {
+            deaths.clear();
+        }
         List<Step> latest = deaths.subList(Math.max(0, deaths.size() - MOST_DEATHS), deaths.size());
         for (int row = 0; row < latest.size(); row++) {
             Step death = latest.get(row);

@@ -12,13 +12,14 @@ class FailedStartsTest {
     private final ByteBuffer note = ByteBuffer.allocate(Disk.START_NOTE_BYTES);
 
     @Test
-    void twoDeathsInARowAtOneStepHoldForLaterStarts() {
+    void twoDeathsInARowAtOneStepHoldUntilACleanStop() {
         die();
         die();
 
         assertThat(start().isFatal(GROUP)).isTrue();
-        FailedStarts.noteStop(note);
         assertThat(start().isFatal(GROUP)).isTrue();
+        FailedStarts.noteStop(note);
+        assertThat(start().isFatal(GROUP)).isFalse();
     }
 
     @Test

@@ -46,6 +46,7 @@ public final class FileDisk implements Disk, Closeable {
     private final @Nullable MarkFile mark;
     private final Set<FileHandle> handles = ConcurrentHashMap.newKeySet();
     private volatile long checkedAt = System.nanoTime();
+    private @Nullable ByteBuffer startNote;
 
     /** Creates the folder if it is missing, and fails if another node is using it. */
     public FileDisk(Path folder) throws IOException {
@@ -223,8 +224,11 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
-    public ByteBuffer startNote() {
-        return StartNote.open(folder.resolve(FileNames.START_NOTE), StartNote.BOOT_ID);
+    public synchronized ByteBuffer startNote() {
+        if (startNote == null) { // Opening it replaces the file, which would cut off an earlier caller's bytes.
+            startNote = StartNote.open(folder.resolve(FileNames.START_NOTE), StartNote.BOOT_ID);
+        }
+        return startNote;
     }
 
     /** Closes every file and unlocks the folder. The store's executors must have ended first. */

@@ -3,6 +3,7 @@ package io.muster.storage.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -19,6 +20,21 @@ class StartNoteTest {
 
         Files.writeString(bootId, new UUID(0, 2) + "\n");
         assertThat(StartNote.open(file, bootId).getLong(8)).isZero();
+    }
+
+    @Test
+    void whatAnEarlierCallerWritesIsKeptToo(@TempDir Path folder) throws IOException {
+        try (var disk = new FileDisk(folder)) {
+            ByteBuffer first = disk.startNote();
+            disk.startNote().put(0, (byte) 1);
+            first.put(1, (byte) 2);
+        }
+
+        try (var disk = new FileDisk(folder)) {
+            assertThat(disk.startNote().slice(0, 2)).isEqualTo(ByteBuffer.wrap(new byte[] {1, 2}));
+        } finally {
+            FileDisk.removeMark(folder);
+        }
     }
 
     @Test

@@ -1,12 +1,12 @@
 package io.muster.integration;
 
-import io.muster.cli.local.NodeProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.cli.common.Polling;
 import io.muster.cli.common.Survey;
 import io.muster.cli.local.LocalCluster;
+import io.muster.cli.local.NodeProcess;
 import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
 import io.muster.node.identity.NodeIdentity;

@@ -1,6 +1,5 @@
 package io.muster.simulation;
 
-import io.muster.state.core.Room;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
@@ -34,6 +33,7 @@ import io.muster.simulation.workload.TaskRun;
 import io.muster.simulation.workload.TrainingRun;
 import io.muster.simulation.workload.UserTypeCalls;
 import io.muster.simulation.workload.Workload;
+import io.muster.state.core.Room;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -255,7 +255,10 @@ public final class SeededRun {
                     .filter(group -> group.nodes().contains(machine.id()))
                     .mapToLong(group -> health.bytesOf(group.id()))
                     .sum();
-            return node != null && (node.status().full() || Math.max(due, node.status().pressure().stateBytes()) + wantedBytes > stateBytes * setup.heapFactorOf(machine));
+            return node != null
+                    && (node.status().full()
+                            || Math.max(due, node.status().pressure().stateBytes()) + wantedBytes
+                                    > stateBytes * setup.heapFactorOf(machine));
         });
     }
 
@@ -309,7 +312,10 @@ public final class SeededRun {
     }
 
     private long extraTime() {
-        return workloads.stream().filter(work -> !work.isFinished()).mapToLong(Workload::extraTime).sum();
+        return workloads.stream()
+                .filter(work -> !work.isFinished())
+                .mapToLong(Workload::extraTime)
+                .sum();
     }
 
     private void await(String what, BooleanSupplier goal) {

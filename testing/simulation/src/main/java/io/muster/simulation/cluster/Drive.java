@@ -1,13 +1,13 @@
 package io.muster.simulation.cluster;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.simulation.kernel.World;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 
 /** A machine's disk, and the time that its work takes. */

@@ -50,13 +50,18 @@ final class WatchedStore implements Store {
     /** A folder that a fault has touched can do that only by its mark, which holds for all its sound replicas. */
     private void noteIfLoggingAlone(int group) {
         RunningNode running = machine.running();
-        if (machine.id() == 0 && running != null && running.node().replicas().stream().anyMatch(held -> held.id == group && isTrustedSoleVoter(held))) {
-            running.node().replicas().stream().filter(held -> held.replica.isMarked()).forEach(held -> machine.drive().noteLoggingAlone(held.id));
+        if (machine.id() == 0
+                && running != null
+                && running.node().replicas().stream().anyMatch(held -> held.id == group && isTrustedSoleVoter(held))) {
+            running.node().replicas().stream()
+                    .filter(held -> held.replica.isMarked())
+                    .forEach(held -> machine.drive().noteLoggingAlone(held.id));
         }
     }
 
     private boolean isTrustedSoleVoter(GroupReplica held) {
-        return !held.replica.isRecovering() && held.replica.log().membership().voters().equals(List.of(machine.id()));
+        return !held.replica.isRecovering()
+                && held.replica.log().membership().voters().equals(List.of(machine.id()));
     }
 
     private boolean isRecovering(int group) {

@@ -208,8 +208,8 @@ final class FolderSlips {
     private Machine copyToNewMachine(Machine original) {
         Machine copy = cluster.copyToNewMachine(original);
         if (original.running() == null) { // Or some of that may not have reached its files.
-copy.drive().setLoggedAloneAt(original.drive().loggedAloneAt());
-}
+            copy.drive().setLoggedAloneAt(original.drive().loggedAloneAt());
+        }
         return copy;
     }
 

@@ -1,7 +1,5 @@
 package io.muster.simulation.fault;
 
-import java.util.Arrays;
-import java.util.TreeMap;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 
@@ -12,10 +10,12 @@ import io.muster.simulation.kernel.Violation;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -35,7 +35,9 @@ final class SoleVoterFolders {
         }
 
         boolean hasTheFilesOf(Folder other) {
-            return Arrays.deepEquals(files.files().values().toArray(), other.files.files().values().toArray());
+            return Arrays.deepEquals(
+                    files.files().values().toArray(),
+                    other.files.files().values().toArray());
         }
     }
 
@@ -70,7 +72,9 @@ final class SoleVoterFolders {
                 .toList();
         Map<Integer, Long> last = new TreeMap<>();
         folders.forEach(folder -> folder.loggedAloneAt.forEach((group, time) -> last.merge(group, time, Math::max)));
-        List<Folder> current = folders.stream().filter(folder -> folder.loggedAloneAt.equals(last)).toList();
+        List<Folder> current = folders.stream()
+                .filter(folder -> folder.loggedAloneAt.equals(last))
+                .toList();
         if (current.stream().anyMatch(this::isAcceptedOnceStarted)) {
             return true;
         } else if (!current.isEmpty() && cluster.members().size() == 1) {
@@ -89,13 +93,16 @@ final class SoleVoterFolders {
         }
         cluster.machinesOf(FOUNDER).stream()
                 .filter(machine -> !machine.isMember())
-                .forEach(machine -> disks.put(machine.toString(), machine.drive().disk()));
+                .forEach(
+                        machine -> disks.put(machine.toString(), machine.drive().disk()));
         return disks;
     }
 
     private boolean isAcceptedOnceStarted(Folder folder) {
         Machine machine = folder.machine;
-        cluster.machinesOf(FOUNDER).stream().filter(other -> !other.equals(machine)).forEach(Machine::abandon);
+        cluster.machinesOf(FOUNDER).stream()
+                .filter(other -> !other.equals(machine))
+                .forEach(Machine::abandon);
         if (setAside.contains(folder)) {
             cluster.world().count(machine, "sole voter's folder put back");
             machine.cutPower();
@@ -104,6 +111,10 @@ final class SoleVoterFolders {
         }
         machine.comeOutOfRetirement();
         cluster.world().runFor(TIME_TO_OBJECT);
-        return cluster.world().pollUntil(() -> !machine.replicas().stream().allMatch(ReplicaReport::lost), 100 * MILLISECOND, TIME_TO_OBJECT);
+        return cluster.world()
+                .pollUntil(
+                        () -> !machine.replicas().stream().allMatch(ReplicaReport::lost),
+                        100 * MILLISECOND,
+                        TIME_TO_OBJECT);
     }
 }

@@ -6,6 +6,7 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.muster.node.replica.FailedStarts;
 import io.muster.node.replica.GroupReplica;
 import io.muster.node.status.Absence;
 import io.muster.node.status.NodeStatus;
@@ -55,16 +56,15 @@ class LeftOutGroupsTest extends Story {
                         List.of(NodeStatus.decode(c.running().status().encode()))))
                 .singleElement()
                 .asString()
-                .contains("runs without group " + group, "failed-starts");
+                .contains("runs without group " + group, "SIGTERM");
         assertThat(c.replica(group)).isEmpty();
         b.crash();
         assertReturns(clientOnlyOf(c).call(ADD_LOW), 1L);
         assertThat(deathsUntilStart()).isZero();
         b.start();
 
-        c.crash();
-        c.drive().disk().deleteStartNote();
-        c.start();
+        FailedStarts.noteStop(c.running().store().startNote());
+        restart(c);
         untilHealthy();
         assertThat(c.drive().disk().list()).noneMatch(name -> name.startsWith("damaged-"));
         assertReturns(clientOnlyOf(c).call(GET), 3L);
