@@ -1,16 +1,12 @@
 package io.muster.faults.record;
 
 import io.muster.client.Muster;
-import io.muster.client.MusterException;
-import io.muster.protocol.Status;
 import io.muster.simulation.check.Exchange;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelRequest;
-import io.muster.simulation.model.ModelResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -58,7 +54,13 @@ public final class RecordingCaller implements AutoCloseable {
         long sent = recorder.begin();
         return submit(request, step != null).handle((value, failure) -> {
             Exchange exchange = new Exchange(
-                    name, probe, identity, request, sent, recorder.now(), resultOf(request, value, failure));
+                    name,
+                    probe,
+                    identity,
+                    request,
+                    sent,
+                    recorder.now(),
+                    Exchange.resultOf(value, failure, request.isNamedArrival()));
             recorder.end(exchange);
             return exchange;
         });
@@ -89,16 +91,6 @@ public final class RecordingCaller implements AutoCloseable {
     @Override
     public void close() {
         muster.close();
-    }
-
-    private static ModelResult resultOf(ModelRequest request, @Nullable Object value, @Nullable Throwable failure) {
-        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-        ModelResult result = Exchange.resultOf(value, failure, request.isNamedArrival());
-        return result.equals(ModelResult.NO_ANSWER)
-                        && cause instanceof MusterException told
-                        && told.status() != Status.NO_ANSWER
-                ? ModelResult.unknownAfter(told.status())
-                : result;
     }
 
     private CompletableFuture<@Nullable Object> submit(ModelRequest request, boolean named) {

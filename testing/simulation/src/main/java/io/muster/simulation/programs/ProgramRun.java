@@ -274,6 +274,7 @@ public final class ProgramRun {
         Mark proof = markOfTask(loop, 0);
         String name = worker.scenery.tasks(loop.label());
         CompletableFuture<?> run = client.muster()
+                .unrecorded()
                 .tasks(name, TASKS)
                 .withLease(Duration.ofMillis(500))
                 .withMaxAttempts(1000)

@@ -3,6 +3,7 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.client.DidNotHappenException;
 import io.muster.client.OutcomeUnknownException;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Setup;
@@ -21,13 +22,16 @@ class RefusedRepeatTest extends Story {
     }
 
     @Test
-    void anArrivalWhoseRepeatMeetsAFullDiskIsSaidToBeUnknownAndStillCounts() {
+    void anArrivalStillCountsThoughItsRepeatMeetsAFullDisk() {
         SimulatedClient ada = clientOnlyOf(a);
         assertUnknown(gather(ada, 0), Status.WAIT_LIMIT);
         c.drive().disk().setCapacity(c.drive().disk().usedBytes() + MIB / 4);
         world.runFor(SECOND);
 
-        assertUnknown(gather(ada, 0), Status.FULL);
+        assertThat(gather(ada, 0).exceptionNow())
+                .isInstanceOfSatisfying(
+                        DidNotHappenException.class,
+                        told -> assertThat(told.status()).isEqualTo(Status.FULL));
 
         c.drive().disk().setCapacity(1024 * MIB);
         world.runFor(SECOND);
