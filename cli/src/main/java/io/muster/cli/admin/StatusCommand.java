@@ -96,6 +96,10 @@ public final class StatusCommand implements Callable<Integer> {
         if (view.hasFaultyLinks()) {
             problems.add("links between nodes are faulty");
         }
+        // An upgrade needs every member, so trusting the others' disks would not help.
+        boolean isBeyondAdvice = health.isClosedByUpgrade()
+                && (view.statuses().size() < view.map().members().size()
+                        || view.statuses().values().stream().anyMatch(status -> status.upgrade().isRefused()));
         return new Report(
                 problems.isEmpty(),
                 view.map().clusterId(),
@@ -106,7 +110,7 @@ public final class StatusCommand implements Callable<Integer> {
                 problems,
                 NodeStatus.warningsOf(view.statuses().values()),
                 NodeStatus.upgradeNoticesOf(view.statuses().values()),
-                health.stuckGroups().stream()
+                health.stuckGroups().stream().filter(_ -> !isBeyondAdvice)
                         .map(stuck -> new Stuck(
                                 stuck.group(),
                                 view.addressesOf(stuck.waitingFor()),

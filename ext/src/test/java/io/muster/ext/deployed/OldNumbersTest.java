@@ -33,7 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Entries of 0.3.0 follow holds that its restart decided otherwise, so their numbers are off by some slip. */
+/** Entries of 0.3.0 follow holds that its restart decided otherwise, so their numbers are off by some slip. Only a salvage gets this far. */
 class OldNumbersTest extends StagingStory {
     private static final Map<String, String> METHODS = Map.of("add", "changes", "take", "waits", "get", "reads");
 
@@ -248,13 +248,7 @@ class OldNumbersTest extends StagingStory {
     }
 
     @Test
-    @ExpectedToFail("nothing before it in the log says which of the two it means")
-    void soDoesOneThatIsTheFirstToShowIt() {
-        assertThat(takenBehindALapsedTake()).isEqualTo("item");
-    }
-
-    @Test
-    void suchALapseIsReported() {
+    void oneThatIsTheFirstToShowItIsReportedAsAGuess() {
         takenBehindALapsedTake();
         assertThat(restsOnGuess()).isTrue();
     }

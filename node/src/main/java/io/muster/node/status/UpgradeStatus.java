@@ -12,6 +12,12 @@ import io.muster.protocol.ByteWriter;
 public record UpgradeStatus(String problem, String notice) {
     public static final UpgradeStatus NONE = new UpgradeStatus("", "");
 
+    public static final String REFUSED = "is refused: ";
+
+    public boolean isRefused() {
+        return problem.contains(REFUSED);
+    }
+
     ByteWriter write(ByteWriter out) {
         return out.text(problem).text(notice);
     }

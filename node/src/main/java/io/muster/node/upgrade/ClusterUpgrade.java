@@ -159,7 +159,7 @@ public final class ClusterUpgrade {
     }
 
     public UpgradeStatus status() {
-        String stage = standing.refusal() != null ? "is refused: " + standing.refusal() : summary;
+        String stage = standing.refusal() != null ? UpgradeStatus.REFUSED + standing.refusal() : summary;
         return new UpgradeStatus(standing.trial.isOn() ? "the upgrade " + stage : "", standing.notice());
     }
 

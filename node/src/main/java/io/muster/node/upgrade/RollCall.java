@@ -1,5 +1,6 @@
 package io.muster.node.upgrade;
 
+import io.muster.node.status.UpgradeStatus;
 import io.muster.node.upgrade.UpgradeMessage.Poll;
 import io.muster.node.upgrade.UpgradeMessage.Report;
 import io.muster.placement.map.ClusterMap;
@@ -71,6 +72,9 @@ final class RollCall {
     /** Returns every member's report once all have told one poll that they are ready, and until then none. */
     Map<Integer, Report> onReport(int node, Report report, long now) {
         heard.put(node, new Heard(report, now));
+        if (!report.obstacle().isEmpty()) {
+            nextPollAt = Math.min(nextPollAt, now + POLL_MILLIS);
+        }
         Map<Integer, Report> ready = new TreeMap<>();
         for (Member member : members()) {
             Heard last = heard.get(member.id());
@@ -103,7 +107,7 @@ final class RollCall {
                 .findFirst()
                 .orElse(null);
         if (refusal != null) {
-            return "is refused: " + refusal;
+            return UpgradeStatus.REFUSED + refusal;
         } else if (!emptied.isEmpty()) {
             return "waits for the data folders that release %s left on %s. If one is lost, go back to that release, and let it refill the node on an empty folder"
                     .formatted(earlierRelease, name(emptied));

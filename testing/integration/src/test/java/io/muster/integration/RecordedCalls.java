@@ -36,6 +36,9 @@ final class RecordedCalls {
             List.of("semaphore", "busy", "acquire", 1),
             List.of("tally", "poll", "awaitWinner", 2));
 
+    /** Since 0.5.0 these are other calls, which cannot ask for an older result. */
+    private static final List<String> ON_LEASES = List.of("take", "poll", "acquire", "renew", "release");
+
     private final String addresses;
     private final String namespace;
     private final List<String> transcript = new ArrayList<>();
@@ -62,7 +65,7 @@ final class RecordedCalls {
     }
 
     /**
-     * Runs the named clients again, reads every object, and ends the waits.
+     * Repeats the steps and chosen numbers, reads every object, and ends the waits that an upgrade keeps.
      *
      * @param byNumber for the data of 0.1.0, whose programs are refused, but whose results can be asked for
      */
@@ -71,7 +74,13 @@ final class RecordedCalls {
         for (String namespace : NAMESPACES) {
             RecordedCalls calls = new RecordedCalls(addresses, namespace);
             calls.byNumber = byNumber;
-            calls.runNamedClients();
+            if (byNumber) {
+                calls.runNamedClients();
+            } else {
+                calls.as("counting", calls::addUnderChosenNumber);
+                calls.as("merging", calls::mergeInSteps);
+                calls.as("saving", calls::reportInStep);
+            }
             calls.as(null, calls::readEverything);
             calls.endWaits();
             calls.as(null, calls::readEverything);
@@ -135,6 +144,10 @@ final class RecordedCalls {
                 return next.callAsync("counter", "chained", "add", 2);
             });
         });
+        addUnderChosenNumber();
+    }
+
+    private void addUnderChosenNumber() {
         note("sequence 1000", () -> caller.withSequence(1000).call("counter", "n", "add", 1000));
     }
 
@@ -174,7 +187,11 @@ final class RecordedCalls {
         call("map", "sums", "merge", "longs", new SparseLongs(3, new int[] {0}, new long[] {5}));
         call("map", "sums", "merge", "longs", new long[] {1, 1, 1});
         call("map", "sums", "merge", "longs", new double[] {1, 1, 1});
-        // Sent at once, so that the primary folds them.
+        mergeInSteps();
+    }
+
+    /** Sent at once, so that the primary folds them. */
+    private void mergeInSteps() {
         long[] terms = new Random(2).longs(600, 0, 200).toArray();
         IntStream.range(0, 40)
                 .mapToObj(i -> caller.step("fold " + i).callAsync("map", "sums", "merge", "folded", terms))
@@ -234,6 +251,10 @@ final class RecordedCalls {
             number = 2;
         }
         call("counter", "saved", "add", 10);
+        reportInStep();
+    }
+
+    private void reportInStep() {
         note("step", () -> caller.step("report").call("counter", "saved", "add", 100));
     }
 
@@ -249,7 +270,6 @@ final class RecordedCalls {
             note("barrier " + name, () -> Arrays.asList(status.get("round"), status.get("waiting")));
         }
         call("semaphore", "busy", "available");
-        call("checkpoint", "$checkpoint/saving", "get");
         call("tally", "poll", "votes");
     }
 
@@ -264,13 +284,12 @@ final class RecordedCalls {
             call("latch", "closed", "count-down", 8);
             call("value", "unset", "set", "first");
             call("value", "unset", "set", "second");
-            call("queue", "idle", "put", "item");
-            call("queue", "idle", "size");
-            call("semaphore", "busy", "release", 1);
-            call("semaphore", "busy", "available");
             call("tally", "poll", "vote", "red");
         });
         for (List<Object> wait : WAITS) {
+            if (!byNumber || ON_LEASES.contains((String) wait.get(2))) {
+                continue;
+            }
             as(
                     (String) wait.get(1),
                     () -> note(
@@ -303,6 +322,10 @@ final class RecordedCalls {
     }
 
     private void call(String type, String name, String method, Object... arguments) {
+        if (byNumber && ON_LEASES.contains(method)) {
+            number++;
+            return;
+        }
         note(type + " " + name + " " + method, () -> next().call(type, name, method, arguments));
     }
 

@@ -53,12 +53,11 @@ final class RecordedRounds {
         System.exit(0); // The waits stay open, and a task stays held.
     }
 
-    /** Runs the named workers again, finishes what was unfinished, and reads it all. */
+    /** Finishes what was unfinished, and reads it all. */
     static List<String> question(String addresses) {
         List<String> answers = new ArrayList<>();
         for (String namespace : NAMESPACES) {
             RecordedRounds rounds = new RecordedRounds(addresses, namespace);
-            rounds.runNamedWorkers();
             try (Muster muster = rounds.builder().connect()) {
                 rounds.questionSums(muster);
                 rounds.questionAllreduces(muster);
@@ -138,11 +137,10 @@ final class RecordedRounds {
         task.allreduce(set + "-total", TASKS).contribute(0, longs(task.index()));
     }
 
-    /** The results are in the workers' records, so a rerun gets each round's total as it was then. */
     private void runNamedWorkers() {
         for (int i = 0; i < ROUNDS; i++) {
             int round = i;
-            List<Object> results = together(true, (muster, worker) -> {
+            together(true, (muster, worker) -> {
                 CompletableFuture<Object> last = CompletableFuture.completedFuture(null);
                 for (int next = 0; next <= round; next++) {
                     int again = next;
@@ -150,9 +148,6 @@ final class RecordedRounds {
                 }
                 return last;
             });
-            note(
-                    "round " + round,
-                    () -> results.stream().map(RecordedRounds::text).toList().hashCode());
         }
     }
 

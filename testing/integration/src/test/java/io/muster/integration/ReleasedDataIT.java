@@ -1,5 +1,9 @@
 package io.muster.integration;
 
+import java.io.IOException;
+import java.util.Map;
+import io.muster.protocol.Status;
+import io.muster.client.MusterException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,12 +63,16 @@ class ReleasedDataIT {
             return Address.parse(addresses.formatted(node + 1));
         }
 
-        void assertAnswers(String cluster, String name) {
+        /** The recordings also have the answers to named workers' reruns, which are now refused. */
+        void assertAnswers(String cluster, String name) throws IOException {
             List<String> answers = new ArrayList<>(RecordedCalls.question(cluster, this == V0_1_0));
             if (this != V0_1_0) {
                 answers.addAll(RecordedRounds.question(cluster));
             }
-            assertThat(file(name + ".txt")).hasContent(String.join("\n", answers));
+            assertThat(Files.readAllLines(file(name + ".txt"))).containsAll(answers).containsSubsequence(answers);
+            assertKeepsLeasesAndNoTakers(cluster);
+            // Those of 0.1.0 have just used chosen numbers.
+            assertRefusesHalfDoneWorkers(cluster, this == V0_1_0 ? Status.CONFLICT : Status.EXPIRED);
         }
     }
 
@@ -89,7 +97,7 @@ class ReleasedDataIT {
                 Muster ada = clientOf(node).clientName("ada").connect();
                 Muster bob = clientOf(node).clientName("bob").connect()) {
             assertThat(ada.withSequence(1).call("counter", "trees", "add", 41)).isEqualTo(41L);
-            assertThatThrownBy(() -> ada.call("counter", "trees", "add", 41)).hasMessageContaining("release 0.1.0");
+            assertThatThrownBy(() -> ada.call("counter", "trees", "add", 41)).hasMessageContaining("chosen numbers");
             assertThat(muster.counter("trees").get()).isEqualTo(42);
             assertThat(night.counter("trees").get()).isEqualTo(5);
             assertThat(muster.map("stats").getLongs("root")).containsExactly(11, 22, 33);
@@ -133,8 +141,7 @@ class ReleasedDataIT {
                             StandardCopyOption.REPLACE_EXISTING);
                     ReleasedFolders.giveOwnMark(node);
                 }
-                IOStream.adapt(nodes.parallelStream())
-                        .forEach(node -> node.start(JvmFlags.forOneOf(size, false), List.of()));
+                startAll(nodes, release == Release.FORMAT_4);
                 if (release.compareTo(Release.FORMAT_3) >= 0) {
                     vouchForCopies(addresses);
                 }
@@ -183,6 +190,22 @@ class ReleasedDataIT {
         assertRestores(release, file);
     }
 
+    private void startAll(List<NodeProcess> nodes, boolean lastIsLate) throws IOException {
+        Path data = nodes.getFirst().data();
+        Map<Path, Integer> before = ReleasedFolders.hashesOf(data);
+        IOStream.adapt(nodes.subList(0, nodes.size() - (lastIsLate ? 1 : 0)).parallelStream())
+                .forEach(node -> node.start(JvmFlags.forOneOf(nodes.size(), false), List.of()));
+        if (lastIsLate) {
+            BooleanSupplier isNamed = () -> Assertions.assertDoesNotThrow(() -> new Shell(folder)
+                    .run("status --cluster", nodes.getFirst().address())
+                    .out()
+                    .contains("the upgrade waits for " + nodes.getLast().address()));
+            assertThat(Polling.await(Duration.ofMinutes(1), Duration.ofMillis(200), isNamed)).isTrue();
+            assertThat(ReleasedFolders.hashesOf(data)).isEqualTo(before);
+            nodes.getLast().start(JvmFlags.forOneOf(nodes.size(), false), List.of());
+        }
+    }
+
     private void assertRestores(Release release, Path backup) throws Exception {
         Shell shell = new Shell(folder);
         Path home = folder.resolve("new");
@@ -195,6 +218,35 @@ class ReleasedDataIT {
             release.assertAnswers(address, "restored");
         } finally {
             cluster.delete();
+        }
+    }
+
+    private static void assertRefusesHalfDoneWorkers(String cluster, Status status) {
+        for (String namespace : List.of("early", "late")) {
+            for (String name : List.of("mapping", "saving")) {
+                try (Muster worker = Muster.builder().addresses(cluster).namespace(namespace).clientName(name).connect()) {
+                    assertThatThrownBy(() -> {
+                                worker.resume();
+                                worker.call("counter", "saved", "add", 10);
+                            })
+                            .as("%s in %s", name, namespace)
+                            .isInstanceOfSatisfying(
+                                    MusterException.class, refusal -> assertThat(refusal.status()).isEqualTo(status));
+                }
+            }
+        }
+    }
+
+    /** Both permits were held, and a take and an acquire were waiting. */
+    private static void assertKeepsLeasesAndNoTakers(String cluster) {
+        for (String namespace : List.of("early", "late")) {
+            try (Muster muster = Muster.builder().addresses(cluster).namespace(namespace).connect()) {
+                muster.call("queue", "idle", "put", "item");
+                assertThat(muster.queue("idle").poll()).isEqualTo("item");
+                assertThat(muster.read("semaphore", "busy", "available")).isEqualTo(0L);
+                assertThat(muster.semaphore("busy").release(1)).isTrue();
+                assertThat(muster.read("semaphore", "busy", "available")).isEqualTo(1L);
+            }
         }
     }
 

@@ -1,5 +1,8 @@
 package io.muster.integration;
 
+import java.util.Arrays;
+import java.util.TreeMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.cli.common.Polling;
@@ -26,6 +29,16 @@ final class ReleasedFolders {
                 Files.copy(file, Path.of(into.toString() + file));
             }
         }
+    }
+
+    static Map<Path, Integer> hashesOf(Path folder) throws IOException {
+        Map<Path, Integer> hashes = new TreeMap<>();
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file : files.filter(file -> !file.getFileName().toString().startsWith("trial-")).toList()) {
+                hashes.put(file, Arrays.hashCode(Files.readAllBytes(file)));
+            }
+        }
+        return hashes;
     }
 
     /** Otherwise another build's run of the same folder on this machine would make this one an old copy. */

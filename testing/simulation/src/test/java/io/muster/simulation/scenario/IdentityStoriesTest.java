@@ -447,6 +447,7 @@ class IdentityStoriesTest extends Story {
         for (byte[] packet : packets) {
             ByteReader header = new ByteReader(packet);
             header.varint(); // The sender's time.
+            header.u8(); // It is in no upgrade.
             header.i64(); // Its epoch, which the receiver's follows.
             byte[] misdirected = packet.clone();
             misdirected[header.position()] ^= 1;

@@ -308,37 +308,6 @@ class OldPipelinesTest extends TrialStory {
         upgradeAll();
     }
 
-    private static void stopAndAppend(Machine machine, List<byte[]> committed) {
-        LogPosition last = machine.running()
-                .node()
-                .replicas()
-                .iterator()
-                .next()
-                .replica
-                .log()
-                .last();
-        machine.crash();
-        Queue<Runnable> tasks = new ArrayDeque<>();
-        StoreThreads threads = new StoreThreads(tasks::add, tasks::add, tasks::add, tasks::add, e -> {
-            throw new UncheckedIOException(e);
-        });
-        Store store = new LogStore(
-                machine.drive().disk(), StoreSettings.defaults(), threads, new SplittableRandom(machine.id()));
-        GroupRecord record = GroupRecord.decode(store.load().records().get(GROUP));
-        long index = last.index();
-        for (byte[] entry : committed) {
-            store.append(GROUP, ++index, last.term(), entry);
-        }
-        HardState was = record.hardState();
-        HardState now =
-                new HardState(was.term(), was.votedFor(), index, was.trustedLineage(), was.trustedAfter(), false);
-        store.saveRecord(GROUP, record.with(now).encode());
-        store.flush();
-        while (!tasks.isEmpty()) {
-            tasks.remove().run();
-        }
-    }
-
     private static ByteWriter hold(Wave wave) {
         return hold(wave, "SET " + COUNTER + " 10");
     }

@@ -182,6 +182,17 @@ class TrialStoriesTest extends TrialStory {
         untilCommitted();
     }
 
+    @Test
+    void nodesThatComeBackAtOtherAddressesAreUpgraded() {
+        add(5);
+        stopEarlierRelease(cluster.members());
+        cluster.members().forEach(machine -> cluster.readdress(machine, "new-" + machine.id() + ":1"));
+
+        cluster.members().forEach(Machine::start);
+
+        assertReturns(send(GET), 5);
+    }
+
     /** It is down from the moment of its join, so the others can elect and compare without it. */
     private Machine joinNodeThatHoldsNothing() {
         Machine spare = cluster.operator().join();

@@ -1,5 +1,16 @@
 package io.muster.simulation.scenario;
 
+import java.util.SplittableRandom;
+import java.util.Queue;
+import java.util.ArrayDeque;
+import java.io.UncheckedIOException;
+import io.muster.storage.log.LogStore;
+import io.muster.storage.StoreThreads;
+import io.muster.storage.StoreSettings;
+import io.muster.storage.Store;
+import io.muster.replication.LogPosition;
+import io.muster.replication.HardState;
+import io.muster.node.identity.GroupRecord;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
@@ -42,6 +53,37 @@ abstract class TrialStory extends Story {
 
     static boolean isEarlierReleases(Machine machine) {
         return EarlierRelease.startsOn(machine.drive().disk());
+    }
+
+    static void stopAndAppend(Machine machine, List<byte[]> committed) {
+        LogPosition last = machine.running()
+                .node()
+                .replicas()
+                .iterator()
+                .next()
+                .replica
+                .log()
+                .last();
+        machine.crash();
+        Queue<Runnable> tasks = new ArrayDeque<>();
+        StoreThreads threads = new StoreThreads(tasks::add, tasks::add, tasks::add, tasks::add, e -> {
+            throw new UncheckedIOException(e);
+        });
+        Store store = new LogStore(
+                machine.drive().disk(), StoreSettings.defaults(), threads, new SplittableRandom(machine.id()));
+        GroupRecord record = GroupRecord.decode(store.load().records().get(GROUP));
+        long index = last.index();
+        for (byte[] entry : committed) {
+            store.append(GROUP, ++index, last.term(), entry);
+        }
+        HardState was = record.hardState();
+        HardState now =
+                new HardState(was.term(), was.votedFor(), index, was.trustedLineage(), was.trustedAfter(), false);
+        store.saveRecord(GROUP, record.with(now).encode());
+        store.flush();
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
+        }
     }
 
     static String problemOn(Machine machine) {
