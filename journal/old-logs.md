@@ -19,6 +19,11 @@ snapshot, and its own digest of that is compared with its digest of the replayed
 The files were made with two random logs each, and the simulator's seeds 1,3,4,9,12 (format 1), 2,4,9,11,12 (format 2) and 2,4,6,9,11,12
 (format 3). Those were chosen from the first twelve for the kinds of entry that they have.
 
+Format 4 has the seeds 4,11,14,17,19,25,26,28, chosen from the first thirty. None of those thirty had a fence or a read after a step, so it
+also has two random logs of few objects, with workers that are run again and again (`RandomWorkers`). By JaCoCo, the recordings then reached 60 of
+61 lines of `EqualReads`, 82 of 83 of `KnownCalls`, 73 of 77 of `Withdrawals`, 243 of 249 of the semaphore, 42 of 52 of `Fences` and 84 of 108 of
+`PositionalClient`. Format 4 has no log that begins with an earlier release's entries.
+
 **What it found** beyond the known bugs: [a set's `forget`](bugs/upgrade-records-forget-as-failed.md). Formats 1 and 2 also answered some
 repeats in other words. A repeat changes nothing, and no caller of an old entry is left after an upgrade, so those answers are not compared.
 

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * state was restored from a snapshot on the way. One thread owns it. No call's bytes can make it throw.
  */
 public interface GroupState {
-    long NOT_COUNTED = -1;
 
     /** The first slot owned, which is the group's id. */
     int start();
@@ -34,19 +33,13 @@ public interface GroupState {
         allow(Room.UNLIMITED.under(rules));
     }
 
-    /** Comes before an entry of release 0.3.0 that has holds of Redis pipelines, with what its log shows of each. */
+    /** In a salvage, comes before an entry of release 0.3.0 that has holds of Redis pipelines, with what its log shows of each. */
     void foreseeHolds(Map<Long, HoldEvidence> byId);
 
     /** A wave's id is random, so no two holds share this. */
     static long holdId(long wave, int slot) {
         return wave ^ ((long) slot << Integer.SIZE);
     }
-
-    /**
-     * How many pieces of tasks' writes were unmade when this copy applied the first entry after an upgrade, or {@link
-     * #NOT_COUNTED} if it did not apply that. It is not replicated: a replica that counts more than its peer has skipped some.
-     */
-    long unmadePiecesAtUpgrade();
 
     /**
      * Begins a log entry: moves the group's clock on, ends waits whose limits have passed and forgets a bounded number

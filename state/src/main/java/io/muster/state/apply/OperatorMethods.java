@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
+    /** Release 0.4.0 logged this on upgraded folders. Only replayed. */
     public static final String ALIGN_NUMBERS = "align-numbers";
 
     byte[] run(CallView call, boolean full) {

@@ -73,8 +73,6 @@ public final class Staging {
     /** At the last search, which a state that is new to this replica has yet to have. It is not replicated. */
     private boolean foundAbandonedBatches = true;
 
-    /** Since this state was loaded. It is not replicated. */
-    private long wrongTickets;
 
     Staging(TypeTable types, GroupNamespaces namespaces, ObjectHost host, Dispatcher dispatcher) {
         this.types = types;
@@ -146,7 +144,6 @@ public final class Staging {
                 if (isMeant(space, key, found, arguments.integer("TICKET"))) {
                     return apply(space, key, found, replies);
                 }
-                wrongTickets++;
                 return CommonResults.NULL;
             }
             host.delete(space, key, found, replies);
@@ -331,17 +328,6 @@ public final class Staging {
                 space.objects.reweigh(waits.key, waits.object);
             }
         }
-    }
-
-    /** One that was skipped before the last snapshot is still there, and one that was then discarded had a wrong ticket. */
-    long unmadePieces() {
-        long pieces = wrongTickets;
-        for (NamespaceState space : namespaces.all()) {
-            for (Waits waits : space.room.byObject()) {
-                pieces += waits.object.live instanceof StagedWrites ? 1 : 0;
-            }
-        }
-        return pieces;
     }
 
     /** Both kinds belong to objects that have timers, and arise only when one rings or is restored. */

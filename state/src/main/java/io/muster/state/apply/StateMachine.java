@@ -56,7 +56,6 @@ public final class StateMachine implements GroupState {
     private final Staging staging;
     private final StateView view;
     private final Prefetcher prefetcher = new Prefetcher();
-    private long unmadePiecesAtUpgrade = NOT_COUNTED;
 
     public StateMachine(
             int start, int end, TypeTable types, GroupNamespaces namespaces, Gate gate, Extension extension) {
@@ -104,11 +103,7 @@ public final class StateMachine implements GroupState {
             envelope.answer(staging.run(envelope, full, replies), replies);
         } else if (RangeMethods.handles(call)) {
             host.letGo();
-            boolean wereAligned = clocks.areNumbersAligned();
             envelope.answer(rangeMethods(envelope).apply(call, host.account.refusesRestore(full), replies), replies);
-            if (!wereAligned && clocks.areNumbersAligned()) {
-                unmadePiecesAtUpgrade = staging.unmadePieces();
-            }
         } else if (call.kind() != CallHeader.UNRECORDED) {
             once.apply(envelope, full, replies);
         } else if (call.isSystem()) {
@@ -224,10 +219,6 @@ public final class StateMachine implements GroupState {
         dispatcher.foreseenHolds = byId;
     }
 
-    @Override
-    public long unmadePiecesAtUpgrade() {
-        return unmadePiecesAtUpgrade;
-    }
 
     @Override
     public void advance(long elapsedMillis, long clusterTime, Replies replies) {

@@ -95,18 +95,6 @@ class StagingTest extends StagingStory {
     }
 
     @Test
-    void aPieceThatWasSkippedAndThenDiscardedCountsAsUnmadeAtTheUpgrade() {
-        apply((Long) stage(write("counter", "add", 1)) + 1);
-        replica.call(Caller.logged().call("$range", SLOT, Staging.DISCARD, BATCH, 0));
-        assertThat(replica.state.unmadePiecesAtUpgrade()).isEqualTo(GroupState.NOT_COUNTED);
-
-        replica.call(Caller.logged().call("$range", SLOT, OperatorMethods.ALIGN_NUMBERS));
-        stage(write("counter", "add", 2));
-        replica.call(Caller.logged().call("$range", SLOT, OperatorMethods.ALIGN_NUMBERS));
-        assertThat(replica.state.unmadePiecesAtUpgrade()).isEqualTo(1);
-    }
-
-    @Test
     void roomIsTakenWhenStagingSoAFullNodeStillApplies() {
         Room none = new Room(0, 0, 0, false);
         replica.state.allow(none);

@@ -342,10 +342,6 @@ final class WatchedStates implements GroupState.Factory {
             state.foreseeHolds(byId);
         }
 
-        @Override
-        public long unmadePiecesAtUpgrade() {
-            return state.unmadePiecesAtUpgrade();
-        }
 
         @Override
         public void allow(Room room) {
