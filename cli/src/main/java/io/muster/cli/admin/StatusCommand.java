@@ -99,7 +99,8 @@ public final class StatusCommand implements Callable<Integer> {
         // An upgrade needs every member, so trusting the others' disks would not help.
         boolean isBeyondAdvice = health.isClosedByUpgrade()
                 && (view.statuses().size() < view.map().members().size()
-                        || view.statuses().values().stream().anyMatch(status -> status.upgrade().isRefused()));
+                        || view.statuses().values().stream()
+                                .anyMatch(status -> status.upgrade().isRefused()));
         return new Report(
                 problems.isEmpty(),
                 view.map().clusterId(),
@@ -110,7 +111,8 @@ public final class StatusCommand implements Callable<Integer> {
                 problems,
                 NodeStatus.warningsOf(view.statuses().values()),
                 NodeStatus.upgradeNoticesOf(view.statuses().values()),
-                health.stuckGroups().stream().filter(_ -> !isBeyondAdvice)
+                health.stuckGroups().stream()
+                        .filter(_ -> !isBeyondAdvice)
                         .map(stuck -> new Stuck(
                                 stuck.group(),
                                 view.addressesOf(stuck.waitingFor()),

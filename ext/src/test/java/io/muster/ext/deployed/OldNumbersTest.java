@@ -31,7 +31,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Entries of 0.3.0 follow holds that its restart decided otherwise, so their numbers are off by some slip. Only a salvage gets this far. */
 class OldNumbersTest extends StagingStory {

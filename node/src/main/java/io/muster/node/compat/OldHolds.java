@@ -55,8 +55,8 @@ public final class OldHolds {
     private long steps;
 
     /** In one group's log, since the snapshot of a split's child may hide what ended a hold in its parent's. */
-    private record Slot(OldCalls log, long namespace, int number) {
-        static Slot of(OldCalls log, Envelope call) {
+    private record Slot(Format3Calls log, long namespace, int number) {
+        static Slot of(Format3Calls log, Envelope call) {
             return new Slot(log, call.call().namespace(), Slots.ofKey(call.objectKey()));
         }
     }
@@ -77,7 +77,7 @@ public final class OldHolds {
     private static final class Hold {
         final long id;
         final long firstPlace;
-        final OldCalls.Clock clock;
+        final Format3Calls.Clock clock;
         final long heldAt;
 
         /** The slot's last hold that had not ended when this one came. */
@@ -93,7 +93,7 @@ public final class OldHolds {
         final long step;
         long givenUpAt = Long.MAX_VALUE;
 
-        Hold(long id, long firstPlace, long step, OldCalls.Clock clock) {
+        Hold(long id, long firstPlace, long step, Format3Calls.Clock clock) {
             this.step = step;
             this.id = id;
             this.firstPlace = firstPlace;
@@ -109,7 +109,7 @@ public final class OldHolds {
     /** The holds of an entry that follows these pieces. */
     public static List<Long> in(Entry entry, List<Entry> piecesBefore) {
         List<Long> ids = new ArrayList<>();
-        new OldCalls(piecesBefore).read(entry, envelope -> {
+        new Format3Calls(piecesBefore).read(entry, envelope -> {
             CallView call = envelope.call();
             if (call.type().is(TYPE)
                     && call.method().toString().equals("hold")
@@ -121,7 +121,7 @@ public final class OldHolds {
     }
 
     /** Takes the next entry of that log. */
-    public void read(Entry entry, OldCalls log) {
+    public void read(Entry entry, Format3Calls log) {
         log.read(entry, envelope -> {
             CallView call = envelope.call();
             try {
@@ -151,7 +151,7 @@ public final class OldHolds {
                 : HoldEvidence.NONE;
     }
 
-    private void onStep(Envelope step, OldCalls log) {
+    private void onStep(Envelope step, Format3Calls log) {
         ByteReader in = argumentsOf(step.call());
         Slot slot = Slot.of(log, step);
         long id = GroupState.holdId(in.i64(), slot.number);
@@ -185,7 +185,7 @@ public final class OldHolds {
         }
     }
 
-    private void onCall(Envelope envelope, OldCalls log) {
+    private void onCall(Envelope envelope, Format3Calls log) {
         Call call = Call.of(envelope);
         for (Hold hold : List.copyOf(followed.getOrDefault(call.sender, List.of()))) {
             onSendersLaterCall(hold, call, envelope.call());

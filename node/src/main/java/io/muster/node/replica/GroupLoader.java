@@ -1,6 +1,6 @@
 package io.muster.node.replica;
 
-import io.muster.node.compat.OldCalls;
+import io.muster.node.compat.Format3Calls;
 import io.muster.node.compat.OldHolds;
 import io.muster.node.identity.GroupRecord;
 import io.muster.node.status.Absence;
@@ -120,10 +120,10 @@ final class GroupLoader {
     private OldHolds oldHolds() {
         if (oldHolds == null) {
             OldHolds found = new OldHolds();
-            Map<Integer, OldCalls> logs = new HashMap<>();
+            Map<Integer, Format3Calls> logs = new HashMap<>();
             contents.readEntries(entry -> found.read(
                     new Entry(entry.term(), entry.bytes()),
-                    logs.computeIfAbsent(entry.group(), _ -> new OldCalls(List.of()))));
+                    logs.computeIfAbsent(entry.group(), _ -> new Format3Calls(List.of()))));
             oldHolds = found;
         }
         return oldHolds;
@@ -144,7 +144,7 @@ final class GroupLoader {
         Entry next = new Entry(entry.term(), entry.bytes());
         long commit = recordOf(id).hardState().commit();
         group.replica.restore(next, commit);
-        if (commit == HardState.ALL_COMMITTED && OldCalls.areIn(next)) {
+        if (commit == HardState.ALL_COMMITTED && Format3Calls.areIn(next)) {
             foreseeHolds(group, next);
         }
         group.applier.watchThrough(entry.index());

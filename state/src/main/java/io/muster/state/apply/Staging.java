@@ -73,7 +73,6 @@ public final class Staging {
     /** At the last search, which a state that is new to this replica has yet to have. It is not replicated. */
     private boolean foundAbandonedBatches = true;
 
-
     Staging(TypeTable types, GroupNamespaces namespaces, ObjectHost host, Dispatcher dispatcher) {
         this.types = types;
         this.namespaces = namespaces;

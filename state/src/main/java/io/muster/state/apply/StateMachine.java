@@ -219,7 +219,6 @@ public final class StateMachine implements GroupState {
         dispatcher.foreseenHolds = byId;
     }
 
-
     @Override
     public void advance(long elapsedMillis, long clusterTime, Replies replies) {
         if (types.takeFormat2Sets()) {

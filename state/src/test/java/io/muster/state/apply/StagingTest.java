@@ -9,7 +9,6 @@ import io.muster.protocol.Status;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
 import io.muster.state.api.AbandonedBatch;
-import io.muster.state.api.GroupState;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import java.util.List;

@@ -1,9 +1,5 @@
 package io.muster.integration;
 
-import java.io.IOException;
-import java.util.Map;
-import io.muster.protocol.Status;
-import io.muster.client.MusterException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,8 +9,11 @@ import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
 import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
+import io.muster.client.MusterException;
+import io.muster.protocol.Status;
 import io.muster.server.net.Address;
 import io.muster.storage.disk.FileDisk;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
@@ -24,6 +23,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -69,7 +69,9 @@ class ReleasedDataIT {
             if (this != V0_1_0) {
                 answers.addAll(RecordedRounds.question(cluster));
             }
-            assertThat(Files.readAllLines(file(name + ".txt"))).containsAll(answers).containsSubsequence(answers);
+            assertThat(Files.readAllLines(file(name + ".txt")))
+                    .containsAll(answers)
+                    .containsSubsequence(answers);
             assertKeepsLeasesAndNoTakers(cluster);
             // Those of 0.1.0 have just used chosen numbers.
             assertRefusesHalfDoneWorkers(cluster, this == V0_1_0 ? Status.CONFLICT : Status.EXPIRED);
@@ -200,7 +202,8 @@ class ReleasedDataIT {
                     .run("status --cluster", nodes.getFirst().address())
                     .out()
                     .contains("the upgrade waits for " + nodes.getLast().address()));
-            assertThat(Polling.await(Duration.ofMinutes(1), Duration.ofMillis(200), isNamed)).isTrue();
+            assertThat(Polling.await(Duration.ofMinutes(1), Duration.ofMillis(200), isNamed))
+                    .isTrue();
             assertThat(ReleasedFolders.hashesOf(data)).isEqualTo(before);
             nodes.getLast().start(JvmFlags.forOneOf(nodes.size(), false), List.of());
         }
@@ -224,14 +227,19 @@ class ReleasedDataIT {
     private static void assertRefusesHalfDoneWorkers(String cluster, Status status) {
         for (String namespace : List.of("early", "late")) {
             for (String name : List.of("mapping", "saving")) {
-                try (Muster worker = Muster.builder().addresses(cluster).namespace(namespace).clientName(name).connect()) {
+                try (Muster worker = Muster.builder()
+                        .addresses(cluster)
+                        .namespace(namespace)
+                        .clientName(name)
+                        .connect()) {
                     assertThatThrownBy(() -> {
                                 worker.resume();
                                 worker.call("counter", "saved", "add", 10);
                             })
                             .as("%s in %s", name, namespace)
                             .isInstanceOfSatisfying(
-                                    MusterException.class, refusal -> assertThat(refusal.status()).isEqualTo(status));
+                                    MusterException.class,
+                                    refusal -> assertThat(refusal.status()).isEqualTo(status));
                 }
             }
         }
@@ -240,7 +248,8 @@ class ReleasedDataIT {
     /** Both permits were held, and a take and an acquire were waiting. */
     private static void assertKeepsLeasesAndNoTakers(String cluster) {
         for (String namespace : List.of("early", "late")) {
-            try (Muster muster = Muster.builder().addresses(cluster).namespace(namespace).connect()) {
+            try (Muster muster =
+                    Muster.builder().addresses(cluster).namespace(namespace).connect()) {
                 muster.call("queue", "idle", "put", "item");
                 assertThat(muster.queue("idle").poll()).isEqualTo("item");
                 assertThat(muster.read("semaphore", "busy", "available")).isEqualTo(0L);

@@ -1,8 +1,5 @@
 package io.muster.integration;
 
-import java.util.Arrays;
-import java.util.TreeMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.cli.common.Polling;
@@ -13,6 +10,9 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -34,7 +34,8 @@ final class ReleasedFolders {
     static Map<Path, Integer> hashesOf(Path folder) throws IOException {
         Map<Path, Integer> hashes = new TreeMap<>();
         try (Stream<Path> files = Files.list(folder)) {
-            for (Path file : files.filter(file -> !file.getFileName().toString().startsWith("trial-")).toList()) {
+            for (Path file : files.filter(file -> !file.getFileName().toString().startsWith("trial-"))
+                    .toList()) {
                 hashes.put(file, Arrays.hashCode(Files.readAllBytes(file)));
             }
         }

@@ -342,7 +342,6 @@ final class WatchedStates implements GroupState.Factory {
             state.foreseeHolds(byId);
         }
 
-
         @Override
         public void allow(Room room) {
             onTwin(other -> other.allow(room));

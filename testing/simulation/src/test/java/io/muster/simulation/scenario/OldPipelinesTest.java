@@ -7,10 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.ext.redis.RedisCommand;
 import io.muster.ext.redis.RedisScript;
 import io.muster.ext.redis.Wave;
-import io.muster.node.compat.OldCalls;
+import io.muster.node.compat.Format3Calls;
 import io.muster.node.compat.OldHolds;
 import io.muster.node.entry.Commands;
-import io.muster.node.identity.GroupRecord;
 import io.muster.node.salvage.SalvageFindings.Verdict;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteWriter;
@@ -18,24 +17,14 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Values;
 import io.muster.replication.Entry;
-import io.muster.replication.HardState;
-import io.muster.replication.LogPosition;
 import io.muster.simulation.cluster.Machine;
 import io.muster.state.api.GroupState;
 import io.muster.state.api.HoldEvidence;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
-import io.muster.storage.Store;
-import io.muster.storage.StoreSettings;
-import io.muster.storage.StoreThreads;
-import io.muster.storage.log.LogStore;
-import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
-import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -153,9 +142,9 @@ class OldPipelinesTest extends TrialStory {
     @Test
     void butNotInTheLogOfASplitsChildWhoseSnapshotMayCoverTheFirstHoldsEnd() {
         OldHolds holds = new OldHolds();
-        holds.read(new Entry(1, entry(envelope(hold(WAVE)))), new OldCalls(List.of()));
+        holds.read(new Entry(1, entry(envelope(hold(WAVE)))), new Format3Calls(List.of()));
         Wave later = new Wave(2, SLOT);
-        OldCalls child = new OldCalls(List.of());
+        Format3Calls child = new Format3Calls(List.of());
         for (ByteWriter step : List.of(hold(later), later.run(SLOT, 2))) {
             holds.read(new Entry(1, entry(envelope(step))), child);
         }

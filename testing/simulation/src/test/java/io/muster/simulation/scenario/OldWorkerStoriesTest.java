@@ -8,8 +8,8 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.simulation.model.ModelResult;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.ModelResult;
 import io.muster.state.core.Room;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +59,9 @@ class OldWorkerStoriesTest extends TrialStory {
     }
 
     private List<String> notices() {
-        return cluster.members().stream().map(machine -> machine.running().status().upgrade().notice()).toList();
+        return cluster.members().stream()
+                .map(machine -> machine.running().status().upgrade().notice())
+                .toList();
     }
 
     private ModelResult addAsRerun() {
@@ -82,7 +84,13 @@ class OldWorkerStoriesTest extends TrialStory {
 
     private void addAndSave() {
         logAdd(1, 1, 1);
-        logCall(header(1, 2, 1).varint(0), "checkpoint", "$checkpoint/ada", "save", SAVED_FLOORS_BEGIN + 3, new byte[1]);
+        logCall(
+                header(1, 2, 1).varint(0),
+                "checkpoint",
+                "$checkpoint/ada",
+                "save",
+                SAVED_FLOORS_BEGIN + 3,
+                new byte[1]);
     }
 
     private void logAdd(long floor, long sequence, long count) {
@@ -92,14 +100,24 @@ class OldWorkerStoriesTest extends TrialStory {
     /** An envelope as far as the count of its position. */
     private static ByteWriter header(long floor, long sequence, long count) {
         ByteWriter out = new ByteWriter().i32(0).i32(0).i64(0).i64(sequence);
-        return out.u8(POSITIONAL).varint(0).varint(0).text("ada").varint(sequence).varint(sequence - floor).varint(count);
+        return out.u8(POSITIONAL)
+                .varint(0)
+                .varint(0)
+                .text("ada")
+                .varint(sequence)
+                .varint(sequence - floor)
+                .varint(count);
     }
 
     private void logCall(ByteWriter call, String type, String name, String method, Object... arguments) {
         Operation.begin(call, type, name, method);
         List.of(arguments).forEach(argument -> Values.write(call, argument));
         Envelopes.end(call, 0);
-        ByteWriter entry = new ByteWriter().u8(Commands.CALLS).varint(1).varint(0).u8(4);
-        log.add(new Room(1 << 20, 1 << 20, 1 << 20, false).write(entry).raw(call.toArray()).toArray());
+        ByteWriter entry =
+                new ByteWriter().u8(Commands.CALLS).varint(1).varint(0).u8(4);
+        log.add(new Room(1 << 20, 1 << 20, 1 << 20, false)
+                .write(entry)
+                .raw(call.toArray())
+                .toArray());
     }
 }

@@ -1,24 +1,24 @@
 package io.muster.simulation.scenario;
 
-import java.util.SplittableRandom;
-import java.util.Queue;
-import java.util.ArrayDeque;
-import java.io.UncheckedIOException;
-import io.muster.storage.log.LogStore;
-import io.muster.storage.StoreThreads;
-import io.muster.storage.StoreSettings;
-import io.muster.storage.Store;
-import io.muster.replication.LogPosition;
-import io.muster.replication.HardState;
-import io.muster.node.identity.GroupRecord;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.identity.GroupRecord;
+import io.muster.replication.HardState;
+import io.muster.replication.LogPosition;
 import io.muster.simulation.cluster.Machine;
+import io.muster.storage.Store;
+import io.muster.storage.StoreSettings;
+import io.muster.storage.StoreThreads;
+import io.muster.storage.log.LogStore;
 import io.muster.storage.memory.EarlierRelease;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
 
 /** The stage for upgrades. Whatever a story does before {@link #stopEarlierRelease} counts as that release's doing. */
 abstract class TrialStory extends Story {

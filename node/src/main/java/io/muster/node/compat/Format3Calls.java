@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads the calls in one group's entries of release 0.3.0, without applying them. */
-public final class OldCalls {
+public final class Format3Calls {
     private final Pieces pieces = new Pieces();
 
     /** Each stops at a split, after which a slot's calls may be in another log. */
@@ -23,7 +23,7 @@ public final class OldCalls {
         long millis;
     }
 
-    public OldCalls(List<Entry> piecesBefore) {
+    public Format3Calls(List<Entry> piecesBefore) {
         pieces.restore(piecesBefore);
     }
 
