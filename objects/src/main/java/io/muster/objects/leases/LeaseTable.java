@@ -1,6 +1,7 @@
 package io.muster.objects.leases;
 
 import io.muster.objects.core.RecordRuns;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,17 +20,19 @@ final class LeaseTable {
 
     static final int LEASE = 17;
 
-    private static final int EMPTY_HEAP_BYTES = 288;
+    private static final int EMPTY_HEAP_BYTES = 40;
+    private static final int HEAP_BYTES_OF_TABLES = 288;
     private static final int HEAP_BYTES_PER_LEASE = 240;
 
     private static final Comparator<LeaseEntry> BY_EXPIRY = Comparator.comparingLong(LeaseEntry::expiry)
             .thenComparingLong(LeaseEntry::number)
             .thenComparingLong(LeaseEntry::waiter);
 
-    private final Map<UUID, LeaseEntry> byKey = new HashMap<>();
-    private final NavigableMap<Long, LeaseEntry> granted = new TreeMap<>();
-    private final NavigableMap<Long, LeaseEntry> waiting = new TreeMap<>();
-    private final NavigableSet<LeaseEntry> byExpiry = new TreeSet<>(BY_EXPIRY);
+    // A cluster may have millions of idle queues, so these are made only while there are leases.
+    private Map<UUID, LeaseEntry> byKey = Collections.emptyMap();
+    private NavigableMap<Long, LeaseEntry> granted = Collections.emptyNavigableMap();
+    private NavigableMap<Long, LeaseEntry> waiting = Collections.emptyNavigableMap();
+    private NavigableSet<LeaseEntry> byExpiry = Collections.emptyNavigableSet();
     private long lastNumber;
 
     int size() {
@@ -89,6 +92,12 @@ final class LeaseTable {
     }
 
     void add(LeaseEntry lease) {
+        if (size() == 0) {
+            byKey = new HashMap<>();
+            granted = new TreeMap<>();
+            waiting = new TreeMap<>();
+            byExpiry = new TreeSet<>(BY_EXPIRY);
+        }
         if (lease.key() != null) {
             byKey.put(lease.key(), lease);
         }
@@ -108,6 +117,12 @@ final class LeaseTable {
             waiting.remove(lease.waiter());
         }
         byExpiry.remove(lease);
+        if (size() == 0) {
+            byKey = Collections.emptyMap();
+            granted = Collections.emptyNavigableMap();
+            waiting = Collections.emptyNavigableMap();
+            byExpiry = Collections.emptyNavigableSet();
+        }
     }
 
     void setExpiry(LeaseEntry lease, long expiry, boolean isChosen) {
@@ -131,6 +146,6 @@ final class LeaseTable {
     }
 
     long heapBytes() {
-        return EMPTY_HEAP_BYTES + (long) HEAP_BYTES_PER_LEASE * size();
+        return EMPTY_HEAP_BYTES + (size() == 0 ? 0 : HEAP_BYTES_OF_TABLES + (long) HEAP_BYTES_PER_LEASE * size());
     }
 }

@@ -84,7 +84,7 @@ public final class LiveQueue extends Lessor {
     }
 
     /** The result {@code [NUMBER, ITEM]}, for an item in one of the forms of {@link StoredValues}. */
-    public static byte[] numbered(long number, Object item) {
+    private static byte[] numbered(long number, Object item) {
         ByteWriter head = CommonResults.begin(16)
                 .u8(Values.LIST)
                 .varint(2)
