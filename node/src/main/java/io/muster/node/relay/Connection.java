@@ -47,4 +47,9 @@ public interface Connection {
 
     /** Closes once what was sent has been written. */
     void close();
+
+    /** How much has come of a frame that is still arriving, or 0. */
+    default int unfinishedFrameBytes() {
+        return 0;
+    }
 }

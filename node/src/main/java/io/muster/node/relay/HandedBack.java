@@ -27,11 +27,18 @@ final class HandedBack {
     /** Longer than a client pauses before it sends a call again. */
     private static final long DRAINED_AFTER_MILLIS = 1000;
 
+    /** By then a client has begun to send its call again, or has sent more of it. */
+    private static final long UPLOAD_PATIENCE_MILLIS = 3000;
+
+    /** Until when each may be sending a recalled call. Left without pongs, it would give that up and begin on a new connection. */
+    private final Map<Session, Long> uploadingUntil = new LinkedHashMap<>();
+
     private final Map<Session, Drain> draining = new HashMap<>();
     private final SequencedMap<Session, LongArrayFIFOQueue> requestIds = new LinkedHashMap<>();
     private final RelayBudget budget;
     private final RelayNode home;
     private long nextRecallAt;
+    private long nextPongsAt;
 
     /** A session whose calls are not recalled for now. */
     private static final class Drain {
@@ -44,7 +51,11 @@ final class HandedBack {
         this.home = home;
     }
 
-    boolean isEmpty() {
+    boolean isIdle() {
+        return isEmpty() && uploadingUntil.isEmpty();
+    }
+
+    private boolean isEmpty() {
         return requestIds.isEmpty();
     }
 
@@ -58,7 +69,7 @@ final class HandedBack {
             budget.waiting.take(BYTES_EACH);
             requestIds.computeIfAbsent(session, _ -> new LongArrayFIFOQueue()).enqueue(requestId);
         } else {
-            session.turnBack(requestId, ASK_AGAIN);
+            askAgain(session, requestId);
         }
     }
 
@@ -98,6 +109,20 @@ final class HandedBack {
         }
     }
 
+    void reassureUploaders(long now) {
+        if (now >= nextPongsAt) {
+            nextPongsAt = now + Session.REASSURE_EVERY_MILLIS;
+            uploadingUntil.replaceAll(
+                    (session, until) -> session.reassureIfUploading() ? now + UPLOAD_PATIENCE_MILLIS : until);
+            uploadingUntil.values().removeIf(until -> until < now);
+        }
+    }
+
+    private void askAgain(Session session, long requestId) {
+        uploadingUntil.put(session, home.nowMillis() + UPLOAD_PATIENCE_MILLIS);
+        session.turnBack(requestId, ASK_AGAIN);
+    }
+
     void forget(Session session) {
         draining.remove(session);
         LongArrayFIFOQueue ids = requestIds.remove(session);
@@ -126,6 +151,6 @@ final class HandedBack {
             requestIds.put(session, ids);
         }
         budget.waiting.giveBack(BYTES_EACH);
-        session.turnBack(requestId, ASK_AGAIN);
+        askAgain(session, requestId);
     }
 }

@@ -66,11 +66,11 @@ final class Resender {
 
     /** Whether all calls are waiting, and none of them is about to be sent. */
     boolean onlyWaits() {
-        return pending.isEmpty() ? handedBack.isEmpty() : pending.size() == pending.waitingCount() && !isHurried();
+        return pending.isEmpty() ? handedBack.isIdle() : pending.size() == pending.waitingCount() && !isHurried();
     }
 
     private boolean isHurried() {
-        return sender.hasPutOff || slow || waiting.isInMidSweep() || !handedBack.isEmpty();
+        return sender.hasPutOff || slow || waiting.isInMidSweep() || !handedBack.isIdle();
     }
 
     void scanIfDue(long now) {
@@ -100,6 +100,7 @@ final class Resender {
 
     private void scan(long now) {
         handedBack.recallSome(now);
+        handedBack.reassureUploaders(now);
         if (pending.isEmpty()) {
             pending.shrinkIfIdle();
             return;

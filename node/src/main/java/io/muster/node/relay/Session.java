@@ -49,6 +49,7 @@ public final class Session {
 
     private @Nullable ByteWriter gathered;
     private @Nullable Loan unsentBulk;
+    private int unfinishedFrameBytes;
     private int unanswered;
     private boolean closed;
     private boolean toldToMove;
@@ -175,6 +176,16 @@ public final class Session {
     void grantRoom() {
         wantsRoom = false;
         sendFrame(Frames.ROOM, _ -> {});
+    }
+
+    /** Answers for the pings that lie behind an unfinished frame. Returns whether more of that has come since it last looked. */
+    boolean reassureIfUploading() {
+        int before = unfinishedFrameBytes;
+        unfinishedFrameBytes = connection.unfinishedFrameBytes();
+        if (unfinishedFrameBytes > 0) {
+            pong(false);
+        }
+        return unfinishedFrameBytes != before;
     }
 
     private void pong(boolean inLine) {

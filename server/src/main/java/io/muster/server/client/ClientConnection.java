@@ -206,6 +206,11 @@ final class ClientConnection extends FrameReader implements Connection {
     }
 
     @Override
+    public int unfinishedFrameBytes() {
+        return filled();
+    }
+
+    @Override
     public boolean isBehind() {
         return backlogBytes > 0;
     }

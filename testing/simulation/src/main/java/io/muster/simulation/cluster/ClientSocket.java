@@ -83,7 +83,7 @@ public final class ClientSocket implements Link {
             }
             toNode.send(() -> {
                 if (nodeEnd != null) {
-
+                    nodeEnd.unfinishedFrameBytes = 0;
                     nodeEnd.receive(frame);
                 }
             });
@@ -119,6 +119,9 @@ public final class ClientSocket implements Link {
 
     private void receivePacket() {
         toNode.stall(PACKET_BYTES * nanosPerCallByte);
+        if (nodeEnd != null) {
+            nodeEnd.unfinishedFrameBytes += PACKET_BYTES;
+        }
     }
 
     private void closeAtNode() {
@@ -139,6 +142,7 @@ public final class ClientSocket implements Link {
         private final RunningNode node;
         private final RunningNode.RelayThread relay;
         private @Nullable Session session;
+        private int unfinishedFrameBytes;
 
         NodeEnd(RunningNode node) {
             this.node = node;
@@ -178,6 +182,11 @@ public final class ClientSocket implements Link {
                     tellClient(() -> listener.received(bytes, cut + 1, length - cut - 1));
                 }
             }
+        }
+
+        @Override
+        public int unfinishedFrameBytes() {
+            return unfinishedFrameBytes;
         }
 
         @Override
