@@ -22,6 +22,9 @@ public final class LeaseCalls {
     /** A grant may go to its caller for so long after a call that began or renewed its lease was first sent. */
     public static final long FRESH_MILLIS = 7000;
 
+    /** In place of a lease, it has a named confirm record that the queue was deleted while its client waited. */
+    public static final String DELETED = "deleted";
+
     public static final String NAMED_ACQUIRE = "a named client cannot acquire, because its rerun would mix reads from "
             + "one lease with writes under another: use compare-and-set for shared state, or an unnamed client for "
             + "permits";

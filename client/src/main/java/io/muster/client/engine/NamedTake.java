@@ -1,6 +1,7 @@
 package io.muster.client.engine;
 
 import io.muster.client.MusterException;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +27,8 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
 
     /** Whether the queue has answered: with {@link #grant}, or else with no item. */
     private boolean isAnswered;
+
+    private boolean wasDeleted;
 
     private @Nullable OwnLease grant;
     private @Nullable Object numberAndItem;
@@ -91,14 +94,17 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
 
     @Override
     public void notGranted(Result result, long now) {
+        wasDeleted = result.status() == Status.DELETED;
         // The confirm meets a wrong type too, and records that.
-        if (result.isOk() || result.status() == Status.WAIT_LIMIT || result.status() == Status.WRONG_TYPE) {
+        if (result.isOk()
+                || wasDeleted
+                || result.status() == Status.WAIT_LIMIT
+                || result.status() == Status.WRONG_TYPE) {
             isAnswered = true;
             confirmIfAnswered(now);
         } else {
-            open.end(
-                    request,
-                    result.status() == Status.FULL ? new Result(Status.NO_ROOM, null, result.message()) : result);
+            boolean lacksRoom = result.status() == Status.FULL || result.status() == Status.TOO_LARGE;
+            open.end(request, lacksRoom ? new Result(Status.NO_ROOM, null, result.message()) : result);
             place.leave(Place.Use.IN_DOUBT, now);
         }
     }
@@ -108,7 +114,7 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
             return;
         }
         if (grant == null) {
-            place.send(terms.namedConfirm(), this::end, now);
+            place.send(wasDeleted ? terms.namedConfirm(LeaseCalls.DELETED) : terms.namedConfirm(), this::end, now);
         } else if (!terms.isForCaller()) {
             place.send(terms.namedConfirm(grant.number), this::confirmed, now);
         } else if (terms.isFresh(grant, leases.readClocks(now))) {

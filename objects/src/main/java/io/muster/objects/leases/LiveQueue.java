@@ -160,11 +160,18 @@ public final class LiveQueue extends Lessor {
         }
     }
 
-    /** The item moves to the record of a named client's call. With no argument, the record says that there was none. */
+    /** The item moves to the record of a named client's call. Without a lease, the record says why there was none. */
     private byte[] confirmForRecord(Arguments arguments, Invocation call) {
         if (!arguments.hasMore()) {
             arguments.end();
             return CommonResults.NULL;
+        }
+        if (arguments.at("LEASE").peek() == Values.TEXT) {
+            boolean wasDeleted = arguments.text("LEASE").equals(LeaseCalls.DELETED);
+            arguments.end();
+            throw wasDeleted
+                    ? new Refusal(Status.DELETED, "the object was deleted")
+                    : arguments.bad("LEASE must not be text");
         }
         LeaseEntry lease = grantIn(arguments);
         byte[] result = call.reserveResult(resultOfGrant(lease.number()));

@@ -133,13 +133,21 @@ final class LeasedCall {
             onGranted(result);
         } else if (isLost(status)) {
             begin();
-        } else if (order.client() != null && (status == Status.OK || status == Status.WAIT_LIMIT)) {
-            forgetLease();
-            isConfirming = true;
-            confirmByName();
+        } else if (order.client() == null) {
+            end(status, result, null);
+        } else if (status == Status.OK || status == Status.WAIT_LIMIT) {
+            recordNoItem();
+        } else if (status == Status.DELETED) {
+            recordNoItem(LeaseCalls.DELETED);
         } else {
-            end(status == Status.FULL && order.client() != null ? Status.NO_ROOM : status, result, null);
+            end(status == Status.FULL || status == Status.TOO_LARGE ? Status.NO_ROOM : status, result, null);
         }
+    }
+
+    private void recordNoItem(Object... cause) {
+        forgetLease();
+        isConfirming = true;
+        confirmByName(cause);
     }
 
     private void onGranted(ByteReader grant) {

@@ -115,6 +115,17 @@ class GroupLeasesTest {
     }
 
     @Test
+    void aDeletionIsRecordedThoughTheQueueIsMadeAgain() {
+        Caller step = Caller.step("ada", "job");
+        assertThat(group.call(step.call("queue", "jobs", "confirm-take", "deleted")))
+                .isEqualTo(Status.DELETED);
+        assertThat(group.state.view().objectCount()).isZero();
+        put("later");
+
+        assertThat(group.call(step.call("queue", "jobs", "confirm-take", 0))).isEqualTo(Status.DELETED);
+    }
+
+    @Test
     void anOverfullNodeDrainsItemsOfAnySizeOneAtATime() {
         List<Object> items = List.of("x".repeat(20 * MIB), "y".repeat(20 * MIB), "small");
         items.forEach(this::put);
