@@ -188,15 +188,24 @@ class LeasesTest {
         assertThat(((OutcomeUnknownException) cluster.reported.get(0)).items()).containsExactly("job");
     }
 
-    @Test void aNamedTakeRecordsThatItsQueueWasDeleted() {
-SharedQueue named = threeNodes().clientName("ada").build(cluster).queue("jobs");
-var taken = named.takeAsync(); next("confirm-take").refuse(Status.LEASE_LOST); next("receive").refuse(Status.DELETED);
+    @Test
+    void aNamedTakeRecordsThatItsQueueWasDeleted() {
+        SharedQueue named = threeNodes().clientName("ada").build(cluster).queue("jobs");
+        var taken = named.takeAsync();
+        next("confirm-take").refuse(Status.LEASE_LOST);
+        next("receive").refuse(Status.DELETED);
 
-Received record = next("confirm-take"); assertThat(record.call().arguments()).containsExactly("deleted"); record.refuse(Status.DELETED);
-assertDidNotHappen(taken, Status.DELETED);
-var size = named.sizeAsync(); assertThat(next("size").call().identity()).isEqualTo("ada#2"); assertThat(size).isNotDone(); }
+        Received record = next("confirm-take");
+        assertThat(record.call().arguments()).containsExactly("deleted");
+        record.refuse(Status.DELETED);
+        assertDidNotHappen(taken, Status.DELETED);
+        var size = named.sizeAsync();
+        assertThat(next("size").call().identity()).isEqualTo("ada#2");
+        assertThat(size).isNotDone();
+    }
 
-@Test void aNamedReceiveWhoseTwinConfirmedFirstGetsTheTwinsItemNext() {
+    @Test
+    void aNamedReceiveWhoseTwinConfirmedFirstGetsTheTwinsItemNext() {
         SharedQueue named = threeNodes().clientName("ada").build(cluster).queue("jobs");
         var own = named.receiveAsync();
         next("confirm-take").refuse(Status.LEASE_LOST);

@@ -137,6 +137,7 @@ class RandomCallsTest {
             case "semaphore acquire" -> new Object[] {key(lease), small};
             case "queue confirm", "queue release", "semaphore release" -> new Object[] {small < 2 ? lease : key(lease)};
             case "queue renew", "semaphore renew" -> new Object[] {key(lease), small == 0 ? null : small};
+            case "checkpoint store" -> new Object[] {lease, 1 + small, new byte[0], new byte[small]};
             case "tasks await" -> new Object[] {4};
             default -> null;
         };

@@ -1,15 +1,16 @@
 package io.muster.node.tasks;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
-import java.util.List;
-import io.muster.protocol.Operation;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.muster.protocol.Values;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.muster.objects.core.Arguments;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Operation;
+import io.muster.protocol.Values;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AttemptWriteTest {
     @ParameterizedTest
