@@ -34,5 +34,9 @@ def test_the_page_on_runs(run):
     assert output_of(python("-c", examples("docs/runs.md"))) == "[0.0, 1000000.0, 2000000.0]\n[0, 1, 4]\n"
 
 
+def test_the_page_on_forests(run):
+    output_of(python("-c", examples("docs/forests.md")))
+
+
 def test_the_page_on_tasks(run):
     assert output_of(python("-c", examples("docs/tasks.md"))).strip() == "90"

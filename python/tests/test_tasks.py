@@ -1,12 +1,11 @@
 import asyncio
-import json
 import signal
 import time
 from array import array
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import ROOT, eventually, fails_with, output_of, python
+from conftest import eventually, fails_with, output_of, python
 
 import muster
 from muster import DidNotHappenError, Status
@@ -233,13 +232,6 @@ def test_a_named_coroutine_is_back_in_program_order_straight_after_a_break(run):
             return await ada.counter("c").add()
 
     assert [asyncio.run(main()) for _ in range(2)] == [1, 1]
-
-
-def test_the_example_forest_is_right_though_its_workers_are_killed(run):
-    result = json.loads(output_of(python(ROOT / "python/examples/forest.py", "--trees", 60, "--workers", 2)))
-    assert result["identical"]
-    assert result["workers_killed"] > 0
-    assert result["out_of_bag_accuracy"] > 0.93
 
 
 @pytest.mark.parametrize(("done_by_another", "left"), [(6, []), (4, [4, 5])])

@@ -72,12 +72,10 @@ class Executor(concurrent.futures.Executor):
             concurrent.futures.wait(futures)
 
     def _submit_pickled(self, function: str, pickled: list[Any]) -> Future[Any]:
-        digest = hashlib.sha256(pickle.dumps(pickled)).hexdigest()[:32]
+        key = self._numbered(hashlib.sha256(pickle.dumps(pickled)).hexdigest()[:32])
         with self._lock:
             if self._refusal is not None:
                 raise self._refusal
-            self._equal_calls[digest] += 1
-            key = f"{digest}-{self._equal_calls[digest]}"
             future = self._pending[key] = _RemoteFuture(self, key)
         try:
             earlier = patiently(self._board.states.put_if_absent, key, NOT_BEGUN)
@@ -91,6 +89,12 @@ class Executor(concurrent.futures.Executor):
             self._pending.pop(key, None)
             raise
         return future
+
+    def _numbered(self, digest: str) -> str:
+        """Tells this driver's equal pieces of work apart, as the next driver will."""
+        with self._lock:
+            self._equal_calls[digest] += 1
+            return f"{digest}-{self._equal_calls[digest]}"
 
     def _unfinished(self) -> int:
         return len(self._pending)

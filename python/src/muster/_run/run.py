@@ -107,6 +107,10 @@ class Run:
         """scikit-learn copies an estimator's parameters, and the copies must use the same workers."""
         return self
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """In a pickle it becomes None, so that a saved estimator holds no secret, and loads after the run."""
+        return type(None), ()
+
     def _leave(self) -> None:
         self.executor._end(BrokenExecutor("the run has been closed"))
         try:

@@ -1,0 +1,21 @@
+# Forests with scikit-learn's interface
+
+**Problem.** The model must not depend on the workers, and the estimators must pass `check_estimator`.
+
+**The bootstrap.** That check requires a whole weight to equal a repeated row, in any order of rows.
+
+| Option | Verdict |
+|---|---|
+| Draw by a row's position | It cannot pass the check. |
+| Draw by a hash of the row | It passes, but equal rows are drawn together. With a few distinct rows, each tree would lose over a third of them. |
+| **Draw by that hash and the row's number among its equals, with a weight as several rows** | Chosen. Without weights it is the usual Poisson bootstrap. Rows with large weights are hardly ever out of bag. |
+
+**Sums.** Muster adds doubles exactly, but a shard's own sum rounds, so the model would depend on the sharding. Each row's amounts are instead
+rounded once to 64-bit integers, scaled so that the whole table fits. Shards can then be as many as the workers, and one process gives the same model.
+An unweighted classifier counts in 32 bits.
+
+**Who drives the levels.** One long call for each worker would need no driver, but every time limit would count as a death of that call. So the
+driver submits short calls for each pass. Trees are never sent: each pass's decisions are stored, and the driver and every worker apply them to their own
+copies. A new worker or driver replays them.
+
+**Imports.** The code of levels lies outside `muster.sklearn`, so its workers do not import scikit-learn.

@@ -1,0 +1,120 @@
+"""Trees that grow together, and a worker's part in one pass over their rows."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Mapping, Sequence
+from functools import cache
+from typing import Any, Callable, NamedTuple
+
+from .. import worker
+from .._client import Client
+from .._handle import Blocking
+from .._objects import Map
+from .._run.data import Store
+from .._task import Task
+from .._tasks import Tasks
+from .binning import Binned, Binning
+from .recipe import Recipe
+from .rows import Array
+from .sapling import Sapling
+
+#: Of one shard's histograms in one pass. A level that needs more takes several.
+PASS_BYTES = 64 << 20
+_DECISION_BYTES = 8 << 20
+_KEPT_ROWS = 2_000_000
+
+
+class Plan(NamedTuple):
+    #: What its objects' names begin with.
+    name: str
+    recipe: Recipe
+    binning: Binning
+    shards: Sequence[Callable[[], Binned]]
+    pass_bytes: int
+
+    def decisions(self, client: Client, number: int) -> Map[Blocking]:
+        return client.map(f"{self.name}/{number}/decisions")
+
+    def totals(self, client: Client | Task, number: int, tree: int) -> Any:
+        """A map for each tree spreads them over the groups."""
+        return client.map(f"{self.name}/{number}/totals/{tree}")
+
+    def counting(self, client: Client, number: int) -> Tasks[Blocking]:
+        return client.tasks(f"{self.name}/{number}/count", len(self.shards))
+
+    def splitting(self, client: Client, number: int) -> Tasks[Blocking]:
+        return client.tasks(f"{self.name}/{number}/split", len(self.recipe.seeds))
+
+
+class Grove:
+    def __init__(self, plan: Plan) -> None:
+        self.plan = plan
+        self.passes = 0
+        binning, seeds = plan.binning, plan.recipe.seeds
+        nodes = min(
+            plan.pass_bytes // (math.prod(binning.shape) * binning.dtype.itemsize),
+            _DECISION_BYTES // (16 * binning.shape[2] + 24),
+        )
+        self.saplings = [Sapling(plan.recipe, binning, seed, max(1, nodes // len(seeds))) for seed in seeds]
+        self._shards: dict[int, Binned] = {}
+
+    def growing(self) -> dict[int, Sapling]:
+        return {tree: sapling for tree, sapling in enumerate(self.saplings) if sapling.is_growing()}
+
+    def shard(self, number: int) -> Binned:
+        if number not in self._shards:
+            while sum(len(shard.bins) for shard in self._shards.values()) > _KEPT_ROWS:
+                dropped, _ = self._shards.popitem()
+                for sapling in self.saplings:
+                    sapling.forget(dropped)
+            self._shards[number] = self.plan.shards[number]()
+        return self._shards[number]
+
+    def apply(self, decisions: Mapping[str, Array]) -> None:
+        for tree, sapling in self.growing().items():
+            sapling.apply(decisions[str(tree)])
+        self.passes += 1
+
+    def catch_up(self, client: Client, passes: int) -> bool:
+        """Returns false if the forest has been finished meanwhile, and its decisions deleted."""
+        while self.passes < passes and (decisions := self.plan.decisions(client, self.passes).all()):
+            self.apply(decisions)
+        return self.passes == passes
+
+
+_latest: list[Grove] = []
+
+
+def work_on_pass(plan: Plan, number: int) -> None:
+    client = worker.client()
+
+    @cache  # Only once there is a task, or a late worker would fetch every past level.
+    def grove() -> Grove | None:
+        own = _latest.pop() if _latest else None
+        if own is None or own.plan.name != plan.name or own.passes > number:
+            own = Grove(plan)
+        return own if own.catch_up(client, number) else None
+
+    def count(task: Task) -> None:
+        if own := grove():
+            for tree, sapling in own.growing().items():
+                plan.totals(task, number, tree).merge("sum", sapling.count(task.index, own.shard(task.index)))
+
+    def split(task: Task) -> None:
+        # None if the tree is grown, or if another attempt has won.
+        totals = plan.totals(client, number, task.index).get("sum")
+        if totals is not None and (own := grove()):
+            task.map(plan.decisions(client, number).name).set(str(task.index), own.saplings[task.index].decide(totals))
+            plan.totals(task, number, task.index).delete()
+
+    plan.counting(client, number).run(count)
+    plan.splitting(client, number).run(split)
+    if grove.cache_info().currsize and (kept := grove()):
+        _latest[:] = [kept]
+
+
+def fetch(pickled: list[Any]) -> Binned:
+    """A shard that the driver has shared. Among a call's arguments, every worker would fetch every one."""
+    shard: Binned = Store(worker.client()).load(pickled)
+    return shard

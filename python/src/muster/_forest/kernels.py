@@ -1,0 +1,107 @@
+"""The loops over rows and histograms."""
+
+from __future__ import annotations
+
+from typing import Any, Callable, TypeVar, cast
+
+import numba
+import numpy
+
+from .rows import Array
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+#: The columns of a split. A leaf's feature is negative. A right child follows its sibling.
+FEATURE, LAST_LEFT_BIN, GAPS_GO_LEFT, LEFT_CHILD = range(4)
+GAP = 255
+
+
+def _compiled(function: F) -> F:
+    return cast(F, numba.njit(nogil=True, cache=True)(function))
+
+
+@_compiled
+def find_bins(features: Array, edges: Array) -> Array:
+    bins = numpy.empty(features.shape, numpy.uint8)
+    for row in range(features.shape[0]):
+        for column in range(features.shape[1]):
+            value, below = features[row, column], 0
+            for edge in range(edges.shape[1]):
+                below += edges[column, edge] < value
+            bins[row, column] = GAP if numpy.isnan(value) else below
+    return bins
+
+
+@_compiled
+def add_rows(
+    shard: tuple[Array, Array, Array],
+    drawn: tuple[Array, Array, Array],
+    splits: Array,
+    places: Array,
+    tried: Array,
+    out: Array,
+) -> None:
+    """Moves each drawn row down to its leaf, and adds it to the leaf's histogram if that has a place."""
+    bins, channels, amounts = shard
+    rows, draws, nodes = drawn
+    for index in range(len(rows)):
+        row, node = rows[index], nodes[index]
+        while splits[node, FEATURE] >= 0:
+            own = bins[row, splits[node, FEATURE]]
+            goes_right = 1 - splits[node, GAPS_GO_LEFT] if own == GAP else own > splits[node, LAST_LEFT_BIN]
+            node = splits[node, LEFT_CHILD] + goes_right
+        nodes[index] = node
+        place = places[node]
+        if place >= 0:
+            for part in range(channels.shape[1]):
+                channel, amount = channels[row, part], amounts[row, part] * draws[index]
+                for k in range(tried.shape[1]):
+                    out[place, k, min(bins[row, tried[place, k]], out.shape[2] - 1), channel] += amount
+
+
+@_compiled
+def _merit(left: Array, whole: Array, classes: int, least_draws: int) -> float:
+    """The higher, the lower the children's impurity. It is negative if a child would be too small."""
+    if least_draws > 1 and min(left[-1], whole[-1] - left[-1]) < least_draws:
+        return -1.0
+    left_weight = right_weight = left_squares = right_squares = 0.0
+    for channel in range(max(classes, 1)):
+        left_weight += left[channel]
+        right_weight += whole[channel] - left[channel]
+        summed = channel if classes else 1
+        left_squares += float(left[summed]) ** 2
+        right_squares += float(whole[summed] - left[summed]) ** 2
+    return left_squares / left_weight + right_squares / right_weight if left_weight and right_weight else -1.0
+
+
+@_compiled
+def best_splits(histograms: Array, tried: Array, classes: int, has_gaps: bool, least_draws: int) -> Array:
+    """For each node, its split's first three columns, its left child's sums and its own."""
+    nodes, tries, bins, channels = histograms.shape
+    found = numpy.zeros((nodes, LEFT_CHILD + 2 * channels), numpy.int64)
+    left = numpy.zeros(channels, numpy.int64)
+    for node in range(nodes):
+        best, whole = -1.0, found[node, LEFT_CHILD + channels :]
+        found[node, FEATURE] = -1
+        for own in range(bins):
+            for channel in range(channels):
+                whole[channel] += histograms[node, 0, own, channel]
+        for k in range(tries):
+            sides = 2 if has_gaps and histograms[node, k, bins - 1].any() else 1
+            for gaps_go_left in range(sides):
+                for channel in range(channels):
+                    left[channel] = histograms[node, k, bins - 1, channel] * gaps_go_left
+                for own in range(bins - has_gaps):
+                    for channel in range(channels):
+                        left[channel] += histograms[node, k, own, channel]
+                    merit = _merit(left, whole, classes, least_draws)
+                    if merit > best:
+                        best, balance = merit, 0
+                        for channel in range(channels):
+                            found[node, LEFT_CHILD + channel] = left[channel]
+                        for channel in range(max(classes, 1)):
+                            balance += left[channel] - (whole[channel] - left[channel])
+                        found[node, FEATURE], found[node, LAST_LEFT_BIN] = tried[node, k], own
+                        # Where training saw no gap, one goes with most of the weight.
+                        found[node, GAPS_GO_LEFT] = gaps_go_left if sides == 2 else balance > 0
+    return found

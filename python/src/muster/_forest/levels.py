@@ -1,0 +1,114 @@
+"""The driver's part in growing a forest level by level."""
+
+from __future__ import annotations
+
+import uuid
+from collections.abc import Iterator, Sequence
+from concurrent.futures import FIRST_COMPLETED, BrokenExecutor, ThreadPoolExecutor, wait
+from functools import partial
+from typing import Any, Callable
+
+import joblib
+
+from .._errors import OutcomeUnknownError, Status
+from .._run.board import patiently
+from .._run.run import Run
+from . import grove
+from .binning import Binned, Binning, part_of
+from .crew import Crew
+from .grove import Grove, Plan, work_on_pass
+from .recipe import Recipe
+from .rows import Lots, Rows
+from .sapling import Sapling
+
+_TREES_TOGETHER = 32
+_FEWEST_SHARD_ROWS = 20_000
+_MOST_SHARD_ROWS = 500_000
+
+
+class Levels:
+    def __init__(self, crew: Crew, recipe: Recipe, binning: Binning) -> None:
+        self._crew = crew
+        self._recipe = recipe
+        self._binning = binning
+
+    def grow_on_rows(self, rows: Rows, lots: Lots, on_pass: Callable[[int], object]) -> Iterator[Sapling]:
+        total, run = len(rows.targets), self._crew.run
+        # Each shard sends whole histograms, so more of them than there are workers would only add bytes.
+        count = max(min(self._crew.size, total // _FEWEST_SHARD_ROWS), -(-total // _MOST_SHARD_ROWS))
+
+        def prepare(number: int) -> Callable[[], Binned]:
+            part = slice(total * number // count, total * (number + 1) // count)
+            binned = self._binning.apply(part_of(rows, part), Lots(lots.tickets[part], lots.copies[part]))
+            return (lambda: binned) if run is None else partial(grove.fetch, run.share(binned).pickled)
+
+        with ThreadPoolExecutor(min(count, 8)) as threads:
+            return self.grow(list(threads.map(prepare, range(count))), on_pass)
+
+    def grow(self, shards: Sequence[Callable[[], Binned]], on_pass: Callable[[int], object]) -> Iterator[Sapling]:
+        run, seeds = self._crew.run, self._recipe.seeds
+        whole = Plan("", self._recipe, self._binning, shards, grove.PASS_BYTES)
+        job = None if run is None else _Job(run, whole)
+        for first in range(0, len(seeds), _TREES_TOGETHER):
+            recipe = self._recipe._replace(seeds=seeds[first : first + _TREES_TOGETHER])
+            trees = Grove(whole._replace(name=f"{job and job.name}/{first}", recipe=recipe))
+            while trees.growing():
+                trees.apply(_pass_here(trees) if job is None else job.make_pass(trees))
+                on_pass(max(sapling.depth for sapling in trees.saplings))
+            yield from trees.saplings
+        if job is not None:
+            job.end()
+
+
+def _pass_here(trees: Grove) -> dict[str, Any]:
+    totals: dict[int, Any] = dict.fromkeys(trees.growing(), 0)
+    for number in range(len(trees.plan.shards)):
+        for tree in totals:
+            totals[tree] += trees.saplings[tree].count(number, trees.shard(number))
+    return {str(tree): trees.saplings[tree].decide(total) for tree, total in totals.items()}
+
+
+class _Job:
+    """A forest's objects in a run. A later driver finds them by the fingerprint of all that decides their contents."""
+
+    def __init__(self, run: Run, plan: Plan) -> None:
+        self._run = run
+        self._names = run.client.map("run/forests")
+        self._fingerprint = run.executor._numbered(joblib.hash(plan, "sha1"))
+        fresh = f"run/forest/{uuid.uuid4().hex[:12]}"  # A set is done only once, and an equal forest may follow.
+        self.name = patiently(self._names.put_if_absent, self._fingerprint, fresh) or fresh
+        self._passes: list[tuple[Plan, int]] = []
+
+    def make_pass(self, trees: Grove) -> dict[str, Any]:
+        plan, number, client = trees.plan, trees.passes, self._run.client
+        self._passes.append((plan, number))
+        try:
+            while not patiently(partial(plan.splitting(client, number).wait, limit=0)):
+                self._call_workers(plan, number)
+        except BrokenExecutor:
+            raise
+        except Exception:
+            self.end()
+            for tree in trees.growing():
+                plan.totals(client, number, tree).delete()
+            raise
+        return patiently(plan.decisions(client, number).all)
+
+    def end(self) -> None:
+        patiently(self._names.remove, self._fingerprint)
+        plan, number = self._passes[-1]
+        for tasks in (plan.counting, plan.splitting):
+            patiently(tasks(self._run.client, number).abort, "the forest has failed")  # Unless it is done.
+        for plan, number in self._passes:
+            patiently(plan.decisions(self._run.client, number).delete)
+
+    def _call_workers(self, plan: Plan, number: int) -> None:
+        """Each call returns when the whole pass is done, so the first is enough."""
+        shared = self._run.share(plan)
+        tasks = max(len(plan.shards), len(plan.recipe.seeds))
+        submit: Callable[..., Any] = self._run.executor.submit
+        futures = [submit(work_on_pass, shared, number) for _ in range(min(self._run.workers or tasks, tasks))]
+        for future in wait(futures, return_when=FIRST_COMPLETED).done:
+            error = future.exception()
+            if error is not None and not (isinstance(error, OutcomeUnknownError) and error.status is Status.NO_ANSWER):
+                raise error

@@ -1,0 +1,18 @@
+"""What decides a forest, besides its rows."""
+
+from __future__ import annotations
+
+from typing import NamedTuple
+
+
+class Recipe(NamedTuple):
+    #: One for each tree.
+    seeds: tuple[int, ...]
+    #: 0 for a regression.
+    classes: int
+    bootstrap: bool
+    max_depth: int | None
+    max_features: int
+    min_samples_split: int
+    min_samples_leaf: int
+    max_bins: int

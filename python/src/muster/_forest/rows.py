@@ -1,0 +1,67 @@
+"""Training rows, and each tree's sample of them."""
+
+from __future__ import annotations
+
+import math
+from typing import Any, NamedTuple
+
+import numpy
+from numpy.typing import NDArray
+
+Array = NDArray[Any]
+
+#: A heavy row is drawn as several lighter ones, so that a whole weight means the same as repeating the row.
+_MOST_COPIES = 16
+#: The most often that one copy is drawn.
+MOST_DRAWS = 8
+
+_POISSON = numpy.searchsorted(
+    numpy.cumsum([math.exp(-1) / math.factorial(k) for k in range(MOST_DRAWS)]), (numpy.arange(4096) + 0.5) / 4096
+).astype(numpy.uint8)
+
+
+class Rows(NamedTuple):
+    features: Array
+    #: Numbers of classes, or the values to predict.
+    targets: Array
+    weights: Array | None
+
+
+class Lots(NamedTuple):
+    """What decides how often a tree draws each row. It depends on the rows' contents, and not on where they are."""
+
+    tickets: Array
+    copies: Array
+
+    @staticmethod
+    def of(rows: Rows, salt: int = 0) -> Lots:
+        count = len(rows.targets)
+        weights = numpy.ones(count) if rows.weights is None else rows.weights
+        copies = numpy.minimum(numpy.ceil(weights), _MOST_COPIES).astype(numpy.uint8)
+        factors = scramble(numpy.arange(1, rows.features.shape[1] + 1, dtype=numpy.uint64))
+        hashes = numpy.einsum("ij,j->i", rows.features.view(numpy.uint32), factors)
+        hashes = scramble(scramble(hashes + numpy.uint64(salt)) + rows.targets.astype(float).view(numpy.uint64))
+        # The copies of equal rows are numbered on from each other, so that each is drawn by itself.
+        order = hashes.argsort(kind="stable")
+        before = copies[order].cumsum(dtype=numpy.uint64) - copies[order]
+        begins_run = numpy.diff(hashes[order], prepend=hashes[order[:1]]) != 0
+        hashes[order] += before - numpy.maximum.accumulate(before * begins_run)
+        return Lots(hashes, copies)
+
+    def draws(self, seed: int) -> Array:
+        """A Poisson sample, which needs no knowledge of other shards."""
+        tickets = self.tickets + scramble(numpy.array([seed], numpy.uint64))
+        drawn = numpy.zeros(len(tickets), numpy.uint8)
+        for copy in range(self.copies.max()):
+            drawn += _POISSON[(scramble(tickets + numpy.uint64(copy)) >> 52).view(numpy.int64)] * (self.copies > copy)
+        return drawn
+
+    def weight_of_a_copy(self, weights: Array | None) -> Array:
+        return numpy.ones(len(self.copies)) if weights is None else weights / numpy.maximum(self.copies, 1)
+
+
+def scramble(numbers: Array) -> Array:
+    for factor in (0x9E3779B97F4A7C15, 0xD6E8FEB86659FD93):
+        numbers = numbers * numpy.uint64(factor)
+        numbers ^= numbers >> 32
+    return numbers

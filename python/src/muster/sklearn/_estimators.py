@@ -1,0 +1,185 @@
+"""The estimators: their parameters, their inputs, and the plain forest that they become."""
+
+from __future__ import annotations
+
+import math
+import os
+import warnings
+from numbers import Integral
+from typing import Any, ClassVar
+
+import numpy
+from sklearn import ensemble, metrics
+from sklearn.base import BaseEstimator, ClassifierMixin, RegressorMixin, is_classifier
+from sklearn.utils import check_random_state, check_scalar
+from sklearn.utils.multiclass import check_classification_targets
+from sklearn.utils.validation import _check_sample_weight, check_is_fitted, validate_data
+
+from .._forest.binning import Summary
+from .._forest.crew import Crew
+from .._forest.recipe import Recipe
+from .._forest.rows import Array, Rows
+from .._run.run import Run
+from ._training import Training
+
+_OWN_PARAMETERS = ("growth", "max_bins", "run")
+
+
+class _Forest(BaseEstimator):  # type: ignore[misc]
+    _plain: ClassVar[Any]
+
+    def __init__(
+        self,
+        n_estimators: int = 100,
+        *,
+        max_depth: int | None = None,
+        min_samples_split: float = 2,
+        min_samples_leaf: float = 1,
+        max_features: str | float | None = "default",
+        bootstrap: bool = True,
+        oob_score: bool = False,
+        random_state: Any = None,
+        growth: str = "auto",
+        max_bins: int = 32,
+        run: Run | None = None,
+    ) -> None:
+        """The other parameters, and their defaults, are scikit-learn's.
+
+        Args:
+            growth: "trees" gives each worker all the rows and whole trees. "levels" bins the rows, shards them and
+                merges histograms. "auto" chooses by the table's size.
+            max_bins: Of a feature, for "levels". Up to 255.
+            run: Whose workers grow the trees. Without one, this process grows the same trees.
+        """
+        self.n_estimators = n_estimators
+        self.max_depth = max_depth
+        self.min_samples_split = min_samples_split
+        self.min_samples_leaf = min_samples_leaf
+        self.max_features = max_features
+        self.bootstrap = bootstrap
+        self.oob_score = oob_score
+        self.random_state = random_state
+        self.growth = growth
+        self.max_bins = max_bins
+        self.run = run
+
+    def fit(self, X: Any, y: Any, sample_weight: Any = None) -> Any:
+        """`X` may also be a list of Parquet or CSV files' fsspec URLs. `y` and `sample_weight` then name columns."""
+        self._check_parameters()
+        crew = Crew(self.run)
+        summary, data = (self._survey if isinstance(y, str) else self._validate)(X, y, sample_weight)
+        if not summary.total_weight:
+            raise ValueError("all sample weights are zero")
+        training = Training(crew, self._recipe(summary.row_count), self.growth, summary, data)
+        self.estimators_, self.growth_ = training.grow(), training.growth
+        if self.oob_score:
+            self._score_out_of_bag(*training.out_of_bag(self.estimators_))
+        return self
+
+    def predict(self, X: Any) -> Any:
+        return self.to_sklearn().predict(X)
+
+    @property
+    def feature_importances_(self) -> Any:
+        return self.to_sklearn().feature_importances_
+
+    def to_sklearn(self) -> Any:
+        """A forest of scikit-learn's own with these trees, whose pickle loads without Muster."""
+        check_is_fitted(self, "estimators_")
+        forest = self._unfitted()
+        vars(forest).update({name: value for name, value in vars(self).items() if name.endswith("_")})
+        forest.estimators_, forest.estimator_, forest.n_outputs_ = list(self.estimators_), forest.estimator, 1
+        return forest
+
+    def __sklearn_tags__(self) -> Any:
+        tags = super().__sklearn_tags__()
+        tags.input_tags.allow_nan = True
+        return tags
+
+    def _unfitted(self) -> Any:
+        given = {name: value for name, value in self.get_params(deep=False).items() if name not in _OWN_PARAMETERS}
+        if self.max_features == "default":
+            del given["max_features"]
+        return self._plain(**given)
+
+    def _check_parameters(self) -> None:
+        self._unfitted()._validate_params()
+        check_scalar(self.max_bins, "max_bins", Integral, min_val=2, max_val=255)
+        if self.growth not in ("auto", "trees", "levels"):
+            raise ValueError(f"growth must be 'auto', 'trees' or 'levels', not {self.growth!r}")
+        if not isinstance(self.run, (Run, type(None))):
+            raise TypeError(f"run must be a muster.Run or None, not {self.run!r}")
+        if self.oob_score and not self.bootstrap:
+            raise ValueError("an out-of-bag score needs bootstrap=True")
+
+    def _validate(self, X: Any, y: Any, sample_weight: Any) -> tuple[Summary, Any]:
+        X, y = validate_data(self, X, y, dtype=numpy.float32, order="C", ensure_all_finite="allow-nan")
+        if is_classifier(self):
+            check_classification_targets(y)
+            self.classes_, y = numpy.unique(y, return_inverse=True)
+            self.n_classes_ = len(self.classes_)
+        else:
+            y = numpy.asarray_chkfinite(y, numpy.float64)
+        if sample_weight is not None:
+            sample_weight = _check_sample_weight(sample_weight, X, dtype=numpy.float64, ensure_non_negative=True)
+        rows = Rows(X, y, sample_weight)
+        return Summary.of(rows), rows
+
+    def _survey(self, urls: Any, label: str, weight: Any) -> tuple[Summary, Any]:
+        from .._forest.files import Columns, Files
+
+        urls = [urls] if isinstance(urls, (str, os.PathLike)) else urls
+        if not isinstance(urls, (list, tuple)) or not urls or not isinstance(weight, (str, type(None))):
+            raise ValueError("if y names a column, X must list one or more files, and sample_weight may name a column")
+        files = Files(Crew(self.run), list(map(os.fspath, urls)), Columns(label, weight, is_classifier(self)))
+        self.feature_names_in_, self.n_features_in_ = numpy.array(files.features, object), len(files.features)
+        if files.classes is not None:
+            self.classes_, self.n_classes_ = files.classes, len(files.classes)
+            check_classification_targets(self.classes_[files.summary.sample.targets])
+        return files.summary, files.shards
+
+    def _recipe(self, rows: int) -> Recipe:
+        def of_rows(limit: float) -> int:
+            return int(limit) if isinstance(limit, Integral) else math.ceil(limit * rows)
+
+        features, tried = self.n_features_in_, self._unfitted().max_features
+        if tried is None or isinstance(tried, str):
+            tried = {None: features, "sqrt": math.sqrt(features), "log2": math.log2(features)}[tried]
+        elif not isinstance(tried, Integral):
+            tried *= features
+        return Recipe(
+            tuple(check_random_state(self.random_state).randint(2**31 - 1, size=self.n_estimators).tolist()),
+            self.n_classes_ if is_classifier(self) else 0,
+            bool(self.bootstrap),
+            self.max_depth,
+            max(1, min(int(tried), features)),
+            max(2, of_rows(self.min_samples_split)),
+            of_rows(self.min_samples_leaf),
+            self.max_bins,
+        )
+
+    def _score_out_of_bag(self, predictions: Array, targets: Array) -> None:
+        known = ~numpy.isnan(predictions[:, 0])
+        if not known.all():
+            warnings.warn(f"every tree drew {(~known).sum()} of the rows, which the score leaves out", stacklevel=3)
+        if is_classifier(self):
+            self.oob_decision_function_, guesses, score = predictions, predictions.argmax(1), metrics.accuracy_score
+        else:
+            self.oob_prediction_, guesses, score = predictions[:, 0], predictions[:, 0], metrics.r2_score
+        score = self.oob_score if callable(self.oob_score) else score
+        self.oob_score_ = score(targets[known], guesses[known]) if known.any() else math.nan
+
+
+class RandomForestClassifier(ClassifierMixin, _Forest):  # type: ignore[misc]
+    """A forest that splits by Gini impurity. One `random_state` gives one model, whichever workers grow it."""
+
+    _plain = ensemble.RandomForestClassifier
+
+    def predict_proba(self, X: Any) -> Any:
+        return self.to_sklearn().predict_proba(X)
+
+
+class RandomForestRegressor(RegressorMixin, _Forest):  # type: ignore[misc]
+    """A forest that splits by squared error. One `random_state` gives one model, whichever workers grow it."""
+
+    _plain = ensemble.RandomForestRegressor

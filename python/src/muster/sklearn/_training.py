@@ -1,0 +1,74 @@
+"""One forest's training, on rows in memory or in files, by whole trees or by levels."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from functools import partial
+from typing import TYPE_CHECKING, Any, Callable
+
+import numpy
+
+from .._forest.binning import Binning, Summary, joined
+from .._forest.crew import Crew
+from .._forest.recipe import Recipe
+from .._forest.rows import Array, Lots, Rows
+from . import _trees
+
+if TYPE_CHECKING:
+    from .._forest.files import File
+
+#: By default, a table with more cells is grown by levels, since each worker would have to hold it all.
+_MOST_CELLS_FOR_TREES = 64 << 20
+#: Trees on fewer rows are grown several to a call.
+_ROWS_PER_CALL = 50_000
+
+
+class Training:
+    def __init__(self, crew: Crew, recipe: Recipe, growth: str, summary: Summary, data: Rows | list[File]) -> None:
+        self._crew = crew
+        self._recipe = recipe
+        self._summary = summary
+        is_large = summary.row_count * summary.sample.features.shape[1] > _MOST_CELLS_FOR_TREES
+        self.growth = growth if growth != "auto" else "levels" if is_large else "trees"
+        if isinstance(data, list) and self.growth == "trees":
+            data = joined([file.rows() for file in data])
+        self._files = data if isinstance(data, list) else []
+        self._held = None if isinstance(data, list) else (data, Lots.of(data))
+
+    def grow(self) -> list[Any]:
+        from tqdm.auto import tqdm
+
+        trees = []
+        with tqdm(total=len(self._recipe.seeds), unit="tree", disable=None, leave=False) as bar:
+            by_levels = partial(self._by_levels, lambda depth: bar.set_postfix(level=depth))
+            for tree in by_levels() if self.growth == "levels" else self._whole():
+                trees.append(tree)
+                bar.update()
+        return trees
+
+    def out_of_bag(self, trees: list[Any]) -> tuple[Array, Array]:
+        """The rows' predictions, and their targets."""
+        if self._held is not None:
+            return _trees.out_of_bag(trees, *self._held), self._held[0].targets
+        predictions, targets = zip(*self._crew.map(_trees.out_of_bag_in_file, trees, self._files))
+        return numpy.concatenate(predictions), numpy.concatenate(targets)
+
+    def _whole(self) -> Iterator[Any]:
+        assert self._held is not None
+        seeds = self._recipe.seeds
+        step = max(1, min(_ROWS_PER_CALL // self._summary.row_count, len(seeds) // self._crew.size))
+        batches = [seeds[first : first + step] for first in range(0, len(seeds), step)]
+        for trees in self._crew.map(_trees.grow_whole, (self._recipe, *self._held), batches):
+            yield from trees
+
+    def _by_levels(self, on_pass: Callable[[int], object]) -> Iterator[Any]:
+        from .._forest.levels import Levels
+
+        binning = Binning(self._recipe, self._summary)
+        levels = Levels(self._crew, self._recipe, binning)
+        if self._held is None:
+            saplings = levels.grow([partial(file.binned, binning) for file in self._files], on_pass)
+        else:
+            saplings = levels.grow_on_rows(*self._held, on_pass)
+        for sapling in saplings:
+            yield _trees.from_sapling(sapling, self._recipe, binning, self._summary.sample)

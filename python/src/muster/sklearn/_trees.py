@@ -1,0 +1,90 @@
+"""scikit-learn's trees: grown by its own code, made from saplings, and tried on the rows that they did not draw."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Any
+
+import numpy
+from sklearn.tree import DecisionTreeClassifier, DecisionTreeRegressor
+from sklearn.tree._tree import NODE_DTYPE, TREE_LEAF, TREE_UNDEFINED, Tree
+
+from .._forest.binning import Binning
+from .._forest.recipe import Recipe
+from .._forest.rows import Array, Lots, Rows
+
+if TYPE_CHECKING:
+    from .._forest.files import File
+    from .._forest.sapling import Sapling
+
+
+def grow_whole(job: tuple[Recipe, Rows, Lots], seeds: Sequence[int]) -> list[Any]:
+    recipe, rows, lots = job
+    trees = []
+    for seed in seeds:
+        draws = lots.draws(seed) if recipe.bootstrap else lots.copies
+        weights = (draws if draws.any() else lots.copies) * lots.weight_of_a_copy(rows.weights)
+        trees.append(_unfitted(recipe, seed).fit(rows.features, rows.targets, weights))
+    return trees
+
+
+def from_sapling(sapling: Sapling, recipe: Recipe, binning: Binning, sample: Rows) -> Any:
+    features, last_left_bins, gaps_go_left, left_children = sapling.splits.T
+    is_leaf = features < 0
+    weights, predictions, impurities = binning.describe(sapling.sums)
+    if not weights[0]:  # It has drawn no row, so there are so few that the sample has them all.
+        return _stump(recipe, sapling.seed, sample)
+    nodes = numpy.zeros(len(features), NODE_DTYPE)
+    nodes["left_child"] = numpy.where(is_leaf, TREE_LEAF, left_children)
+    nodes["right_child"] = numpy.where(is_leaf, TREE_LEAF, left_children + 1)
+    nodes["feature"] = numpy.where(is_leaf, TREE_UNDEFINED, features)
+    nodes["threshold"] = numpy.where(is_leaf, TREE_UNDEFINED, binning.edges[features, last_left_bins])
+    nodes["missing_go_to_left"] = gaps_go_left > 0
+    nodes["impurity"], nodes["weighted_n_node_samples"] = impurities, weights
+    nodes["n_node_samples"] = sapling.sums[:, -1] if binning.counts_draws else numpy.ceil(weights.clip(max=2**62))
+    return _fitted(recipe, sapling.seed, len(binning.edges), sapling.depth, nodes, predictions)
+
+
+def out_of_bag(trees: Sequence[Any], rows: Rows, lots: Lots) -> Array:
+    """For each row, the mean prediction of the trees that did not draw it, or NaN."""
+    totals = numpy.zeros((len(rows.targets), trees[0].tree_.value.shape[2]))
+    votes = numpy.zeros((len(totals), 1))
+    for tree in trees:
+        left_out = numpy.flatnonzero(lots.draws(tree.random_state) == 0)
+        totals[left_out] += tree.tree_.value[tree.tree_.apply(rows.features[left_out]), 0]
+        votes[left_out] += 1
+    means: Array = totals / numpy.where(votes, votes, numpy.nan)
+    return means
+
+
+def out_of_bag_in_file(trees: Sequence[Any], file: File) -> tuple[Array, Array]:
+    rows = file.rows()
+    return out_of_bag(trees, rows, Lots.of(rows, file.number)), rows.targets
+
+
+def _stump(recipe: Recipe, seed: int, rows: Rows) -> Any:
+    nodes = numpy.zeros(1, NODE_DTYPE)
+    nodes["left_child"] = nodes["right_child"] = TREE_LEAF
+    targets = numpy.eye(recipe.classes)[rows.targets] if recipe.classes else rows.targets[:, None]
+    return _fitted(recipe, seed, rows.features.shape[1], 0, nodes, numpy.average(targets, 0, rows.weights)[None])
+
+
+def _fitted(recipe: Recipe, seed: int, features: int, depth: int, nodes: Array, predictions: Array) -> Any:
+    tree = _unfitted(recipe, seed)
+    tree.n_features_in_, tree.n_outputs_, tree.max_features_ = features, 1, recipe.max_features
+    if recipe.classes:
+        tree.n_classes_, tree.classes_ = recipe.classes, numpy.arange(recipe.classes)
+    tree.tree_ = Tree(features, numpy.array([recipe.classes or 1], numpy.intp), 1)
+    values = numpy.ascontiguousarray(predictions[:, None])
+    tree.tree_.__setstate__({"max_depth": depth, "node_count": len(nodes), "nodes": nodes, "values": values})
+    return tree
+
+
+def _unfitted(recipe: Recipe, seed: int) -> Any:
+    return (DecisionTreeClassifier if recipe.classes else DecisionTreeRegressor)(
+        max_depth=recipe.max_depth,
+        max_features=recipe.max_features,
+        min_samples_split=recipe.min_samples_split,
+        min_samples_leaf=recipe.min_samples_leaf,
+        random_state=seed,
+    )

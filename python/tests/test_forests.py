@@ -1,0 +1,176 @@
+import pickle
+import signal
+import subprocess
+import sys
+import uuid
+
+import numpy
+import pandas
+import pytest
+from conftest import output_of, python
+from sklearn import ensemble
+from sklearn.model_selection import GridSearchCV
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import StandardScaler
+from sklearn.utils.estimator_checks import check_estimator
+
+import muster
+from muster._forest import grove, levels
+from muster.sklearn import RandomForestClassifier, RandomForestRegressor
+
+each_growth = pytest.mark.parametrize("growth", ["trees", "levels"])
+each_kind = pytest.mark.parametrize("kind", [RandomForestClassifier, RandomForestRegressor])
+
+
+@pytest.fixture(scope="module")
+def night(cluster):
+    with muster.Run(uuid.uuid4().hex, workers=3, cluster=cluster.nodes) as night:
+        yield night
+
+
+def table(kind, rows=3000, seed=0):
+    """Only a, b and the gaps in c matter."""
+    random = numpy.random.default_rng(seed)
+    X = pandas.DataFrame(random.standard_normal((rows, 6)).astype(numpy.float32), columns=list("abcdef"))
+    X.loc[random.random(rows) < 0.3, "c"] = None
+    score = X.a + numpy.sin(2 * X.b) + 2 * X.c.isna() + random.standard_normal(rows) / 8
+    return X, 1e6 + score if kind is RandomForestRegressor else numpy.array(["ash", "élm", "oak"])[
+        numpy.digitize(score, [0, 1.5])
+    ]
+
+
+def nodes_of(model):
+    return [(tree.tree_.threshold.tobytes(), tree.tree_.value.tobytes()) for tree in model.estimators_]
+
+
+@each_growth
+@each_kind
+def test_scikit_learns_own_checks(kind, growth):
+    check_estimator(kind(10, growth=growth), on_skip=None)
+
+
+@each_growth
+@each_kind
+def test_workers_grow_this_processs_model_which_is_as_good_as_scikit_learns(night, kind, growth, monkeypatch):
+    monkeypatch.setattr(levels, "_FEWEST_SHARD_ROWS", 500)
+    monkeypatch.setattr(grove, "PASS_BYTES", 1 << 20)
+    (X, y), test = table(kind), table(kind, seed=1)
+    weights = numpy.random.default_rng(0).random(len(y))
+    settings = {"n_estimators": 40, "max_depth": 7, "min_samples_leaf": 3, "oob_score": True, "random_state": 0}
+    model = kind(**settings, growth=growth, run=night).fit(X, y, weights)
+
+    assert nodes_of(model) == nodes_of(kind(**settings, growth=growth).fit(X, y, weights))
+    theirs = getattr(ensemble, kind.__name__)(**settings).fit(X, y, weights)
+    assert model.score(*test) > theirs.score(*test) - 0.02
+    assert model.oob_score_ == pytest.approx(model.score(*test), abs=0.03)
+    assert model.feature_importances_ == pytest.approx(theirs.feature_importances_, abs=0.05)
+    assert min(tree.tree_.n_node_samples.min() for tree in model.estimators_) == 3
+    assert night.client.map("run/forests").size() == 0
+
+
+def test_levels_try_further_features_where_the_first_are_constant():
+    X, y = numpy.eye(40), numpy.arange(40) % 2
+    assert RandomForestClassifier(2, growth="levels", bootstrap=False, max_features=2).fit(X, y).score(X, y) == 1
+
+
+@each_growth
+def test_equal_rows_are_drawn_one_by_one(growth):
+    X, y = numpy.zeros((1000, 1)), numpy.arange(1000) < 100
+    model = RandomForestClassifier(20, growth=growth, random_state=0).fit(X, y)
+    assert [tree.predict_proba(X[:1])[0, 1] for tree in model.estimators_] == pytest.approx([0.1] * 20, abs=0.04)
+
+
+@each_growth
+def test_a_search_over_a_pipeline_uses_the_run_and_gives_a_forest_that_loads_without_muster(night, growth):
+    X, y = table(RandomForestClassifier, 600)
+    pipeline = make_pipeline(StandardScaler(), RandomForestClassifier(4, growth=growth, random_state=0, run=night))
+    search = GridSearchCV(pipeline, {"randomforestclassifier__max_depth": [1, 5, 5]}, cv=2).fit(X, y)
+    best = search.best_estimator_[-1]
+    assert (best.max_depth, best.run) == (5, night)
+    assert pickle.loads(pickle.dumps(best)).run is None
+    program = (
+        "import pickle, sys; sys.modules['muster'] = None;"
+        "print(pickle.load(sys.stdin.buffer).predict([[1, 0.5, float('nan'), 0, 0, 0]]))"
+    )
+    assert (
+        subprocess.check_output([sys.executable, "-c", program], input=pickle.dumps(best.to_sklearn())) == b"['oak']\n"
+    )
+
+
+@each_growth
+@each_kind
+def test_shards_may_differ_in_format_order_of_columns_and_labels(night, kind, growth, tmp_path):
+    X, y = table(kind)
+    rows = X.assign(label=y, weight=0.5).sort_values("label")
+    rows[:900].to_parquet(tmp_path / "0.parquet")
+    rows[900:2000].iloc[:, ::-1].to_csv(tmp_path / "1.csv", index=False, encoding="utf-8-sig", lineterminator="\r\n")
+    rows[2000:].to_csv(tmp_path / "2.csv.gz", index=False)
+    files = sorted(tmp_path.iterdir())
+    settings = {"n_estimators": 3, "max_depth": 5, "random_state": 0, "growth": growth}
+
+    model = kind(**settings, bootstrap=False, run=night).fit(files, "label", "weight")
+    assert nodes_of(model) == nodes_of(kind(**settings, bootstrap=False).fit(rows[X.columns], rows.label, rows.weight))
+    model.set_params(n_estimators=30, bootstrap=True, oob_score=True).fit(files, "label", "weight")
+    assert model.oob_score_ == pytest.approx(model.score(*table(kind, seed=1)), abs=0.05)
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("a,c,label\n1,2,x\n", "one column 'b'"),
+        ("a,b,c,label\n1,2,3,x\n", r"\['c'\], which the first shard lacks"),
+        ("a,b,label\n1,,x\n1,two,x\n", "column 'b' must hold numbers.*'two'"),
+        ("a,b,label\n1,2,x\n1,1e99,x\n", "'b' is infinite or too large in row 2"),
+        ("a,b,label\n1,2,\n", "'label' is missing in row 1"),
+        ("a,b,label\n1,2\n", "Expected 3 columns"),
+        ("a;b;label\n1;2;x\n", "its columns are .'a;b;label'"),
+        ("a,b,label\n", "no rows"),
+        ("", "Empty"),
+    ],
+)
+def test_a_bad_shard_is_named_with_the_cause(night, tmp_path, text, cause):
+    (tmp_path / "good.csv").write_text("a,b,label\n1,2,x\n")
+    (tmp_path / "bad.csv").write_text(text)
+    with pytest.raises(ValueError, match=f"bad.csv: .*{cause}"):
+        RandomForestClassifier(run=night).fit([tmp_path / "good.csv", tmp_path / "bad.csv"], "label")
+
+
+def test_a_csv_files_labels_are_numbers_only_if_all_shards_have_numbers(tmp_path):
+    (tmp_path / "0.csv").write_text("a,label\n1,10\n2,9\n")
+    (tmp_path / "1.csv").write_text("a,label\n3,x\n")
+    assert RandomForestClassifier(1).fit([tmp_path / "0.csv"], "label").classes_.tolist() == [9, 10]
+    assert RandomForestClassifier(1).fit(sorted(tmp_path.iterdir()), "label").classes_.tolist() == ["10", "9", "x"]
+
+
+DRIVER = """
+import hashlib, os, sys, muster, muster.sklearn, numpy
+from muster._forest import levels
+
+levels._FEWEST_SHARD_ROWS = 500
+random = numpy.random.default_rng(0)
+X = random.standard_normal((3000, 8))
+y = X[:, 0] * X[:, 1] + random.standard_normal(3000)
+call_workers, passes = levels._Job._call_workers, []
+
+def watch(job, plan, number):
+    passes.append(number)
+    if sys.argv[2] == "dies" and number == 2:
+        job._run._fleet.processes[0].kill()
+    if sys.argv[2] == "dies" and number == 4:
+        job._run.executor.submit(levels.work_on_pass, plan, number)
+        os.kill(os.getpid(), 9)
+    call_workers(job, plan, number)
+
+levels._Job._call_workers = watch
+forest = muster.sklearn.RandomForestRegressor(8, max_depth=6, random_state=0, growth="levels")
+with muster.Run("night", workers=2, cluster=sys.argv[1]) as run:
+    grown = forest.set_params(run=run).fit(X, y).predict(X)
+print(passes, numpy.array_equal(grown, forest.set_params(run=None).fit(X, y).predict(X)))
+"""
+
+
+def test_a_forest_carries_on_after_a_worker_the_driver_and_a_node_are_killed(doomed_cluster):
+    nodes = ",".join(doomed_cluster.nodes)
+    assert python("-c", DRIVER, nodes, "dies").wait(timeout=240) == -signal.SIGKILL
+    doomed_cluster.signal(doomed_cluster.nodes[0])
+    assert output_of(python("-c", DRIVER, nodes, "ends")) == "[4, 5] True\n"
