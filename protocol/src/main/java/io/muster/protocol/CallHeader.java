@@ -143,15 +143,6 @@ public final class CallHeader {
         out.blob(client).blob(step);
     }
 
-    /** Writes a copy of a whole call that ends its wait at once. */
-    public static void copyWithNoTimeLeft(ByteWriter out, byte[] call) {
-        ByteReader in = new ByteReader(call);
-        int flags = in.u8();
-        begin(out, kindBitsIn(flags), flags | RETRY, in.varint(), 0);
-        in.varint();
-        out.raw(call, in.position(), in.remaining());
-    }
-
     private static void begin(ByteWriter out, int kind, int flags, long namespace, long waitLimitMillis) {
         int kindBits =
                 kind == NUMBERED_IN_FLAGS ? kind : (kind & LOW_KIND_BITS) | (kind > LOW_KIND_BITS ? HIGH_KIND_BIT : 0);

@@ -1,7 +1,7 @@
 package io.muster.protocol;
 
 /**
- * Where a call stands in a named client's program. A change is known by its object and {@code count}, so a rerun may
+ * In old logs, where a call stands in a named client's program. A change is known by its object and {@code count}, so a rerun may
  * skip or add calls to other objects. A read is known by its operation, {@code count}, {@code anchor} and {@code repeat},
  * so a rerun may skip or add other reads. Both are counted afresh from each checkpoint.
  *

@@ -1,7 +1,7 @@
 package io.muster.protocol;
 
 /**
- * The steps that could alter a positional read. All but {@code begun} are as in the latest equal read that was the first
+ * In old logs, the steps that could alter a positional read. All but {@code begun} are as in the latest equal read that was the first
  * after a step of its own caller's, or 0 if there is none.
  *
  * @param begun at least how many may have been first begun since its client's last change, and before the read
@@ -15,11 +15,6 @@ public record PriorSteps(int begun, int own, boolean isCallerShared, long sum, l
 
     public boolean isEmpty() {
         return begun == 0;
-    }
-
-    /** For the next equal read, if its caller has made no step since this one. */
-    public PriorSteps ofNextRead(int nowBegun) {
-        return new PriorSteps(nowBegun, own, isCallerShared, sum, repeat == 0 ? 0 : repeat + 1);
     }
 
     void write(ByteWriter out) {
