@@ -45,11 +45,12 @@ final class CallBatches {
     }
 
     void add(ClientCall call, boolean again) {
-        gatheredBytes += call.length;
+        int length = call.length - call.unsentBytes;
+        gatheredBytes += length;
         Envelopes.Kind kind = Envelopes.Kind.of(call.isRead, again || call.isMember());
-        if (call.length >= LARGE_CALL_BYTES) {
-            EnvelopeWriter alone = new EnvelopeWriter(Envelopes.HEADER_BYTES + call.length);
-            alone.addWhole(call.from(origin, call.length));
+        if (length >= LARGE_CALL_BYTES) {
+            EnvelopeWriter alone = new EnvelopeWriter(Envelopes.HEADER_BYTES + length);
+            alone.addWhole(call.from(origin, length));
             sections.add(new CallSection(
                     call.group, kind, alone.bytes().array(), 0, alone.bytes().size()));
             return;
@@ -59,9 +60,9 @@ final class CallBatches {
             counters.count(PathEvent.MEMBERS_PROBED);
             addProbe(run, call);
         } else if (again) {
-            run.addWhole(call.from(origin, call.length));
+            run.addWhole(call.from(origin, length));
         } else {
-            run.add(call.from(origin, call.length));
+            run.add(call.from(origin, length));
         }
     }
 

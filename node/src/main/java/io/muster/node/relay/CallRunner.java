@@ -23,6 +23,7 @@ final class CallRunner {
     private static final byte[] DROPPED =
             Status.DROPPED.result("the namespace has been dropped, with whatever this call had done in it");
 
+    private static final int LEAST_UNSENT_BYTES = 2 << 10;
     private static final int LARGE_RESULT_BYTES = 16 << 10;
 
     private final Relay relay;
@@ -161,7 +162,7 @@ final class CallRunner {
         PendingCall found = pending.find(tag);
 
         if (found == null) {
-            if (bytes[offset] == Status.NO_ROOM.code()) {
+            if (bytes[offset] == Status.NO_ROOM.code() || bytes[offset] == Status.DIVERGED.code()) {
                 relay.resender.onLateRefusal(tag);
             }
             return; // The answer to a second copy, or to a call that was handed back.
@@ -342,6 +343,7 @@ final class CallRunner {
             return;
         }
         call.resumes = view.extendsLimit();
+        call.unsentBytes = onlyLooks && view.argumentsLength() >= LEAST_UNSENT_BYTES ? view.argumentsLength() : 0;
         call.fingerprint = call.isRead ? 0 : Envelope.fingerprintOf(view);
         boolean arrives = !call.isPart() && ArrivalCalls.isArrival(view);
         if (arrives) {

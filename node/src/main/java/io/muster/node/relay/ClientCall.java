@@ -21,6 +21,10 @@ sealed class ClientCall extends PendingCall permits ClientChain {
 
     long namespace;
     int headerLength;
+
+    /** The arguments of a call that cannot run. Its fingerprint stands for them, so they stay out of the links and the log. */
+    int unsentBytes;
+
     long fingerprint;
     boolean isRead;
     long meterNote;
@@ -186,6 +190,7 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     /** Before it stands for another call. */
     final void forgetSending() {
         memberOf = null;
+        unsentBytes = 0;
         refusal = null;
         resent = false;
     }

@@ -6,7 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * Finds the groups whose {@code NO_ROOM} comes after the relay has handed the call back. That answer has no record, so the
+ * Finds the groups whose {@code NO_ROOM} or {@code DIVERGED} comes after the relay has handed the call back.
+ * That answer has no record, so the
  * client's next copy takes as long, and must be kept until it is answered. A group that is silent earns no such patience.
  */
 final class LateRefusals {

@@ -75,6 +75,27 @@ class AdmissionTest {
     }
 
     @Test
+    void aCallThatOnlyLooksForItsRecordLeavesItsArgumentsAtHome() {
+        for (int turn = 0; turn <= 1; turn++) {
+            ByteWriter put = new ByteWriter();
+            CallHeader.numbered(
+                    put,
+                    0,
+                    NAMESPACE,
+                    CallHeader.NO_WAIT_LIMIT,
+                    new byte[] {'w'},
+                    new CallNumber(1, 1, turn, false, 0));
+            Values.write(Operation.begin(put, "queue", "trees", "put"), new byte[10_000]);
+            home.relay.tasks.call(put, () -> {}, _ -> {});
+            turn();
+            home.answerAll(Values.result(1));
+            turn();
+
+            assertThat(home.largestSection).isBetween(1 + 10_000 * turn, 100 + 10_000 * turn);
+        }
+    }
+
+    @Test
     void aNamedCallThatIsTooLargeGetsItsRecordIfItHasOne() {
         home.largestCallBytes = 100;
         for (byte[] groupsAnswer : List.of(Values.result(1), Status.WITHDRAWN.result(""))) {
