@@ -240,11 +240,14 @@ class IdentityIT extends LocalClusterFixture {
         assertThat(both.status()).isEqualTo(1);
         assertThat(both.out()).contains("not healthy", "belongs to another cluster, forest:");
         for (String command :
-                List.of("safe-to-stop 0", "drain 0", "trust-disk 0", "where trees", "call counter trees get")) {
+                List.of("safe-to-stop 0", "drain 0", "trust-disk 0", "where trees")) {
             new Shell(scratch)
                     .run(command, "--cluster", String.join(",", addresses))
                     .fails(1, "two clusters");
         }
+        new Shell(scratch)
+                .run("call counter trees get --cluster", String.join(",", addresses))
+                .fails(1, "is not the address of a member of the cluster that answered");
     }
 
     private static boolean hasSaid(Shell.Started node, String words) {
