@@ -1,6 +1,6 @@
 # A bystander's refusal can still make one old disk two, just after its recovery
 
-**Found by** the simulator, in seeds 401019285 and 401022098 on 277d9835. **It is open.** Its stories fail on d3cae1ed too. It has not been tried on real processes.
+**Found by** the simulator, in seeds 401019285 and 401022098 on 277d9835. It has [since been fixed](../disks-by-numbers.md). Its stories fail on d3cae1ed too. It has not been tried on real processes.
 
 **How it showed.** B went back to a disk that lacked only its last few writes. None of its partners had heard of those, but a node that shares no group
 with it had. B recovered in its groups and served, rightly. Then another node lost its disk, and B's groups stopped for good.
@@ -19,5 +19,5 @@ the other node need only have died.
 | Start over for a bystander's sake | That was the earlier rule, under which a stray copy could take out a sound node. |
 | Keep `status` unhealthy while any node refuses another | It would warn an operator, but not hold off a fault. |
 
-**Tests.** `BystanderStoriesTest.norIfAnotherDiskIsLostAsSoonAsTheClusterIsHealthy` and `norIfANodeDiesJustThenAndTheBystanderTakesItsPlace` are expected to fail.
+**Tests.** `BystanderStoriesTest.norIfAnotherDiskIsLostAsSoonAsTheClusterIsHealthy` and `norIfANodeDiesJustThenAndTheBystanderTakesItsPlace` were expected to fail.
 Each has a twin that passes, with the second fault five seconds later.

@@ -23,7 +23,7 @@ that, and a cut-off node looks the same, so they wait too.
 
 **What the operator sees.** `muster status` names `muster trust-disk` for both nodes, which loses nothing.
 
-**Tests.** `IdentityStoriesTest.afterAllThreeHaveStoppedTheFirstTwoBackServeByThemselves` is expected to fail.
+**Tests.** `IdentityStoriesTest.afterAllThreeHaveStoppedTheFirstTwoBackWaitForTheThird` shows the wait.
 `afterAllThreeHaveStoppedTheFirstTwoBackAreToldToRunTrustDisk` checks the advice and follows it.
 
 **Case.** `leads/known-stopped-in-turn-stays-stuck`.

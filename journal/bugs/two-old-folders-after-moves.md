@@ -19,7 +19,7 @@ they were made. Its mark made it a trusted witness, which lifted the rule that c
 | Also weighed | Verdict |
 |---|---|
 | Any established peer may vouch, whatever it holds | In a larger cluster that peer may have been down during both moves. Only a group's own voters must have met the copy. |
-| A mark counts for nothing without a trusted witness | Built first. Then one emptied disk and three crashes needed `trust-disk`, and four stories of a single lost disk failed. So marks still count towards refilling a voter that is present and has lost its data. What is left needs three wrong folders of three, and looks exactly like those stories. `DiskSnapshotStoriesTest.twoFoldersLeftBehindServeNothingBesideAnEmptiedThird` is expected to fail for it. |
+| A mark counts for nothing without a trusted witness | Built first. Then one emptied disk and three crashes needed `trust-disk`, and four stories of a single lost disk failed. So marks still count towards refilling a voter that is present and has lost its data. What is left needs three wrong folders of three, and looks exactly like those stories. `DiskSnapshotStoriesTest.twoFoldersLeftBehindServeNothingBesideAnEmptiedThird` was expected to fail for it. That has [since been fixed](../disks-by-numbers.md), except for cloned disks. |
 | Let a marked replica ask only the voters that it knows | The only trusted voter may have joined while it was down, so it also asks whoever writes to it. |
 
 **Cost.** When all of a group's processes have stopped and one does not return, the others wait for `trust-disk`

@@ -22,7 +22,7 @@ lost by then, and an empty disk in its place would know still less.
 | Ignore a refusal from a node that has lost its data | It may know of a run that served. And its watermark would still spread. |
 
 **What is left.** An old copy that has yet to hear from the third node still refuses the true folder, which then loses its mark. The refusal is
-taken back once the third node has spoken, but the true folder then needs `trust-disk`, as after a reboot. `norOneThatCannotKnowThatItIsOld` shows it, and is expected to fail.
+taken back once the third node has spoken, but the true folder then needs `trust-disk`, as after a reboot. `norOneThatCannotKnowThatItIsOld` showed it. It has [since been fixed](../disks-by-numbers.md).
 
 **Cost.** A node that starts over shakes hands again with peers that have not served, and writes its watermarks once more.
 

@@ -239,8 +239,7 @@ class IdentityIT extends LocalClusterFixture {
         Shell.Result both = new Shell(scratch).run("status --wait 1s --cluster", String.join(",", addresses));
         assertThat(both.status()).isEqualTo(1);
         assertThat(both.out()).contains("not healthy", "belongs to another cluster, forest:");
-        for (String command :
-                List.of("safe-to-stop 0", "drain 0", "trust-disk 0", "where trees")) {
+        for (String command : List.of("safe-to-stop 0", "drain 0", "trust-disk 0", "where trees")) {
             new Shell(scratch)
                     .run(command, "--cluster", String.join(",", addresses))
                     .fails(1, "two clusters");

@@ -138,6 +138,21 @@ class IdentityStoriesTest extends Story {
     }
 
     @Test
+    void aTrustedPartnersRefusalEndsAllTrustThoughItSawNoSuccessorServe() {
+        c.crash();
+        Runnable wake = a.pause();
+        Machine copy = cluster.copyToNewMachine(a);
+        copy.start();
+        assertNoAnswerFor(5 * SECOND, clientOnlyOf(b).call(GET));
+        copy.abandon();
+        world.runFor(2 * SECOND);
+
+        wake.run();
+
+        within(10 * SECOND, () -> replicaOn(a).recovering() && replicaOn(a).lost());
+    }
+
+    @Test
     void aFolderThatAPartnerHasRefusedDoesNotCountByItsOldTicket() {
         c.crash();
         stopCleanly(a);
