@@ -3,6 +3,7 @@ package io.muster.faults.load;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.faults.record.Recorder;
+import io.muster.simulation.check.ClusterTime;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.model.ModelResult;
 import io.muster.simulation.workload.LeaseContest;
@@ -92,8 +93,8 @@ public final class LeaseLoad implements Load, LeaseContest.Host {
     }
 
     @Override
-    public long millis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    public ClusterTime time() {
+        return new ClusterTime(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     }
 
     @Override

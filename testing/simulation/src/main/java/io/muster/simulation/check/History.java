@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,13 +34,13 @@ public final class History {
     /** For each attempt that is under way, all the attempts at its call. */
     private final IdentityHashMap<Exchange, List<Exchange>> unanswered = new IdentityHashMap<>();
 
-    /** The reading of {@link #millis} at each instant. Empty for a real cluster, whose instants are nanoseconds. */
+    /** The time at each instant. Empty for a real cluster, whose instants are nanoseconds. */
     private final List<Long> millisByInstant = new ArrayList<>();
 
     /** When each caller last sent a confirm to each queue. */
     private final Map<List<String>, Long> lastConfirms = new HashMap<>();
 
-    private final LongSupplier millis;
+    private final ClusterTime time;
 
     private record Span(long from, long to) {}
 
@@ -61,14 +60,13 @@ public final class History {
         long dropConfirmed = Exchange.NEVER;
     }
 
-    /** No group's clock may gain on the one that is given. */
-    public History(LongSupplier millis) {
-        this.millis = millis;
+    public History(ClusterTime time) {
+        this.time = time;
     }
 
     /** The history of a record from a real cluster. At a tie a sending comes before an answer, which assumes the least. */
     public static History of(List<Exchange> record) {
-        History history = new History(() -> 0);
+        History history = new History(new ClusterTime(() -> 0));
         for (Exchange exchange : record) {
             history.attemptsAt(0, exchange).add(exchange.during(exchange.sent(), exchange.answered() + 1));
             ModelRequest request = exchange.request();
@@ -133,7 +131,7 @@ public final class History {
     }
 
     private long nextInstant() {
-        millisByInstant.add(millis.getAsLong());
+        millisByInstant.add(time.millis());
         return millisByInstant.size();
     }
 
@@ -142,7 +140,7 @@ public final class History {
             return (attempt.answered() - attempt.sent()) / Nanos.MILLISECOND;
         }
         long end = attempt.answered() == Exchange.NEVER
-                ? millis.getAsLong()
+                ? time.millis()
                 : millisByInstant.get((int) attempt.answered() - 1);
         return end - millisByInstant.get((int) attempt.sent() - 1);
     }
@@ -239,7 +237,11 @@ public final class History {
         Linearizability.check(
                 Model.of(first.type()),
                 first.type().equals("queue")
-                        ? new Takes(calls, this::millisTaken, this::hasSentConfirm).inSteps(takes)
+                        ? new Takes(
+                                        calls,
+                                        take -> time.mostRepeats(millisTaken(take), LeaseLedger.TERM_MILLIS),
+                                        this::hasSentConfirm)
+                                .inSteps(takes)
                         : calls);
     }
 

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -25,7 +24,7 @@ public final class LeaseLedger {
 
     private final int lots;
     private final long lotSize;
-    private final LongSupplier millis;
+    private final ClusterTime time;
     private final List<Request> requests = new ArrayList<>();
     private final Map<String, Long> closings = new HashMap<>();
     private long ticks;
@@ -152,10 +151,10 @@ public final class LeaseLedger {
 
         /** The grants that it may have had without its caller's seeing them. */
         private long strays() {
-            long lasted = Math.min(asking.answered.millis, millis.getAsLong()) - asking.sent.millis;
+            long lasted = Math.min(asking.answered.millis, time.millis()) - asking.sent.millis;
             long shortestTerm = ttlMillis == 0 ? TERM_MILLIS : Math.min(TERM_MILLIS, ttlMillis);
             boolean wasTold = isGranted() || asking.result.status() == Status.WAIT_LIMIT;
-            return (lasted + ROUNDING_MILLIS) / shortestTerm + (wasTold ? 0 : 1);
+            return time.mostRepeats(lasted + ROUNDING_MILLIS, shortestTerm) + (wasTold ? 0 : 1);
         }
 
         private Stream<Call> succeeded(Verb verb) {
@@ -168,11 +167,10 @@ public final class LeaseLedger {
         }
     }
 
-    /** No group's clock may gain on the one that is given. */
-    public LeaseLedger(int lots, long lotSize, LongSupplier millis) {
+    public LeaseLedger(int lots, long lotSize, ClusterTime time) {
         this.lots = lots;
         this.lotSize = lotSize;
-        this.millis = millis;
+        this.time = time;
     }
 
     /** With a time to live of 0, the client renews the lease by itself. The caller's renewals must ask for the same time. */
@@ -272,7 +270,7 @@ public final class LeaseLedger {
     }
 
     private Instant now() {
-        return new Instant(ticks++, millis.getAsLong());
+        return new Instant(ticks++, time.millis());
     }
 
     @Override

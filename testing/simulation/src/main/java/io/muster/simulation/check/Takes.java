@@ -14,12 +14,12 @@ import java.util.stream.Stream;
 /** A take or a poll is a receive and then a confirm. This puts one queue's calls into the steps that its model knows. */
 final class Takes {
     private final List<Exchange> calls;
-    private final ToLongFunction<Exchange> millisTaken;
+    private final ToLongFunction<Exchange> mostRepeats;
     private final Predicate<Exchange> hasSentConfirm;
 
-    Takes(List<Exchange> calls, ToLongFunction<Exchange> millisTaken, Predicate<Exchange> hasSentConfirm) {
+    Takes(List<Exchange> calls, ToLongFunction<Exchange> mostRepeats, Predicate<Exchange> hasSentConfirm) {
         this.calls = calls;
-        this.millisTaken = millisTaken;
+        this.mostRepeats = mostRepeats;
         this.hasSentConfirm = hasSentConfirm;
     }
 
@@ -71,14 +71,13 @@ final class Takes {
                 .toList();
     }
 
-    /** A take asks again if its lease expires or its queue is deleted, and a twin's grant may go unused. */
+    /** A take also asks again if its queue is deleted, and a twin's grant may go unused. */
     private long straysOf(Exchange take, boolean isRepeated) {
         long deletes = calls.stream()
                 .filter(call -> call.request().method().equals("delete"))
                 .filter(delete -> delete.sent() < take.answered() && take.sent() < delete.answered())
                 .count();
-        long expiries = millisTaken.applyAsLong(take) / LeaseLedger.TERM_MILLIS;
-        return deletes + expiries + (isRepeated || !take.isConclusive() ? 1 : 0);
+        return deletes + mostRepeats.applyAsLong(take) + (isRepeated || !take.isConclusive() ? 1 : 0);
     }
 
     private static ModelRequest step(Exchange call, String method, Object... arguments) {

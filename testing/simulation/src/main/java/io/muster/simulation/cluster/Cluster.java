@@ -9,6 +9,7 @@ import io.muster.node.status.NodeStatus;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.ReplicaReport;
+import io.muster.simulation.check.ClusterTime;
 import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Nanos;
@@ -37,7 +38,7 @@ public final class Cluster {
     private final Dice dice;
     private final SimulatedNetwork network;
     private final ReplicaAudit audit;
-    private final History history = new History(this::fastestClockMillis);
+    private final History history;
     private final Operator operator = new Operator(this);
     private final JoinOptions joinOptions = new JoinOptions(this);
     private final List<Machine> machines = new ArrayList<>();
@@ -57,6 +58,7 @@ public final class Cluster {
     public Cluster(World world, Setup setup) {
         this.world = world;
         this.setup = setup;
+        this.history = new History(time());
         this.dice = world.newDice();
         this.network = new SimulatedNetwork(world, setup.networkLatency);
         this.audit = new ReplicaAudit(world);
@@ -79,8 +81,12 @@ public final class Cluster {
         return history;
     }
 
-    /** No group's clock gains on this one, which has all the drift and the steps of any node's. */
-    public long fastestClockMillis() {
+    public ClusterTime time() {
+        return new ClusterTime(this::fastestClockMillis, setup.forgetAfterMillis());
+    }
+
+    /** It has all the drift and the steps of any node's. */
+    private long fastestClockMillis() {
         return (long) (world.now() * (1 + setup.clockDrift)) / Nanos.MILLISECOND + clockSteps * MILLIS_PER_CLOCK_STEP;
     }
 

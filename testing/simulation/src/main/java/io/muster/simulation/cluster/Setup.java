@@ -177,6 +177,10 @@ public final class Setup {
         return stateBytes(USUAL_STATE_BYTES);
     }
 
+    long forgetAfterMillis() {
+        return node.forgetAfterMillis();
+    }
+
     public Setup forgetAfterMillis(long millis) {
         return thresholds(
                 node.keptLogBytes(), node.queuedBytes(), node.snapshotAfterBytes(), node.auditMillis(), millis);

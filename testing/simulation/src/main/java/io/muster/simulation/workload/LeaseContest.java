@@ -2,6 +2,7 @@ package io.muster.simulation.workload;
 
 import io.muster.client.Muster;
 import io.muster.protocol.Status;
+import io.muster.simulation.check.ClusterTime;
 import io.muster.simulation.check.LeaseLedger;
 import io.muster.simulation.check.LeaseLedger.Request;
 import io.muster.simulation.check.LeaseLedger.Verb;
@@ -54,8 +55,7 @@ public final class LeaseContest {
 
         void after(long millis, Runnable work);
 
-        /** A clock that no group's gains on. */
-        long millis();
+        ClusterTime time();
 
         void count(String event);
     }
@@ -85,7 +85,7 @@ public final class LeaseContest {
         type = isQueue ? "queue" : "semaphore";
         stock = dice.between(1, isQueue ? 6 : 3);
         playedOut = dice.chance(0.25);
-        ledger = new LeaseLedger(isQueue ? stock : 1, isQueue ? 1 : stock, host::millis);
+        ledger = new LeaseLedger(isQueue ? stock : 1, isQueue ? 1 : stock, host.time());
         if (isQueue) {
             put(0);
         } else {

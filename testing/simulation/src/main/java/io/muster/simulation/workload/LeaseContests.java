@@ -4,6 +4,7 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.client.Muster;
+import io.muster.simulation.check.ClusterTime;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
@@ -71,8 +72,8 @@ public final class LeaseContests implements Workload, LeaseContest.Host {
     }
 
     @Override
-    public long millis() {
-        return cluster.fastestClockMillis();
+    public ClusterTime time() {
+        return cluster.time();
     }
 
     @Override

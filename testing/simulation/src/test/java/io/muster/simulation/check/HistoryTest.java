@@ -26,7 +26,7 @@ class HistoryTest {
     private static final ModelRequest SIZE = ModelRequest.of("queue", "jobs", "size");
 
     private long millis;
-    private final History history = new History(() -> millis);
+    private final History history = new History(new ClusterTime(() -> millis));
 
     @Test
     void overlappingCallsTakeEitherOrderButNeverTheSameValue() {

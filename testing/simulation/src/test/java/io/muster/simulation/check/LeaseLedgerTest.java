@@ -18,7 +18,7 @@ class LeaseLedgerTest {
     private static final ModelResult LOST = ModelResult.error(Status.LEASE_LOST);
 
     private long millis;
-    private LeaseLedger ledger = new LeaseLedger(1, 1, () -> millis);
+    private LeaseLedger ledger = new LeaseLedger(1, 1, new ClusterTime(() -> millis));
 
     @Test
     void twoHoldOnePermitOnlyOnceTheFirstLeaseHasExpired() {
@@ -56,7 +56,7 @@ class LeaseLedgerTest {
 
     @Test
     void permitsAreAddedUp() {
-        ledger = new LeaseLedger(1, 3, () -> millis);
+        ledger = new LeaseLedger(1, 3, new ClusterTime(() -> millis));
         ledger.asked("ada", 2, 0).answered(ok(1));
         grant("bob", 0, 2);
         isBrokenBy(() -> grant("cyd", 0, 3), "at once");
@@ -122,7 +122,7 @@ class LeaseLedgerTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aReleasedItemReturnsToItsPlace(int next) {
-        ledger = new LeaseLedger(2, 1, () -> millis);
+        ledger = new LeaseLedger(2, 1, new ClusterTime(() -> millis));
         grant("ada", 0, List.of(1, 0)).sent(Verb.RELEASE).answered(ok(true));
         confirm(2, next);
         confirm(3, 1 - next);

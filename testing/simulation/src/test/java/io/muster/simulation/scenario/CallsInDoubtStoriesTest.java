@@ -11,6 +11,9 @@ import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.state.core.Slots;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +83,41 @@ class CallsInDoubtStoriesTest extends Story {
         untilFoundersHaveLeft();
         assertThat(cluster.newestMap().groups()).hasSizeGreaterThan(3);
         assertEnds(increment(first, tagIn(Slots.COUNT - 1000, Slots.COUNT)), Status.DIVERGED);
+    }
+
+    @Test
+    void aCallSideBySideGetsNoResultFromBeforeItsRunsStep() {
+        assertReturns(first.follow(first.muster().chainAsync(CallsInDoubtStoriesTest::readBoth)), 0);
+        assertReturns(increment(second, LOWER), 1);
+        valueOf(second.muster().step("extra").counter(TAG).incrementAndGetAsync());
+        List<CompletableFuture<Long>> reads = new ArrayList<>();
+        assertEnds(
+                second.follow(second.muster().chainAsync(chain -> {
+                    reads.add(readBoth(chain));
+                    return reads.getFirst();
+                })),
+                Status.DIVERGED);
+        assertThat(reads.getFirst()).isCompletedExceptionally();
+    }
+
+    @Test
+    void aTakeThatADeleteEndedEndsSoInEveryRun() {
+        Answer take = first.follow(first.muster().queue("jobs").takeAsync());
+        assertNoAnswerFor(SECOND, take);
+        valueOf(clientOf(a).muster().queue("jobs").deleteAsync());
+        assertEnds(take, Status.DELETED);
+        assertReturns(increment(first, TAG), 1);
+
+        assertReturns(increment(second, LOWER), 1);
+        assertEnds(second.follow(second.muster().queue("jobs").takeAsync()), Status.DELETED);
+        assertReturns(increment(second, TAG), 1);
+    }
+
+    private static CompletableFuture<Long> readBoth(Muster chain) {
+        List<CompletableFuture<Long>> reads = new ArrayList<>();
+        chain.sideBySide(() -> List.of(LOWER, TAG)
+                .forEach(name -> reads.add(chain.counter(name).getAsync())));
+        return reads.getLast();
     }
 
     private void giveUpACallOnItsWay() {

@@ -5,6 +5,7 @@ import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
@@ -42,6 +43,20 @@ class SlowRefusalTest extends Story {
         cluster.members().forEach(machine -> machine.drive().slowBy(100 * MILLISECOND));
 
         assertThat(set("model", 200_000)).isEqualTo(Status.NO_ROOM);
+    }
+
+    /** A rerun first looks for its call's record, and that miss is not recorded either. */
+    @Test
+    void aRerunsSlowCallHearsThatItIsNew() {
+        valueOf(cluster.connectAs("bob", null).muster().counter("trees").getAsync());
+        Muster rerun = cluster.connectAs("bob", null).muster();
+        valueOf(rerun.counter("trees").getAsync());
+        cluster.members().forEach(machine -> machine.drive().slowBy(100 * MILLISECOND));
+
+        CompletableFuture<?> set = rerun.value("model").setAsync(new byte[200_000]);
+
+        within(3 * MINUTE, set::isDone);
+        assertThat(set).isCompleted();
     }
 
     private Status set(String name, int bytes) {
