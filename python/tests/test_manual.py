@@ -4,15 +4,19 @@ import uuid
 from conftest import ROOT, command, output_of, python
 
 
-def examples(page):
+def examples(page, which=slice(None)):
     found = re.findall(r"```python\n(.*?)```", (ROOT / page).read_text(encoding="utf-8"), re.S)
     assert found
-    return "\n".join(found)
+    return "\n".join(found[which])
+
+
+def test_the_readmes_forest(run):
+    assert output_of(python("-c", examples("README.md", slice(1)) + "print(model.score(X, y) > 0.99)")) == "True\n"
 
 
 def test_the_readmes_example_prints_what_it_says_every_time(run, tmp_path):
     program = tmp_path / "squares.py"
-    program.write_text(examples("README.md"))
+    program.write_text(examples("README.md", slice(1, 2)))
     for _ in range(2):
         assert f"# {output_of(python(program))}" in program.read_text()
 

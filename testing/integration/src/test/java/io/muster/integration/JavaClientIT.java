@@ -108,8 +108,8 @@ class JavaClientIT {
     }
 
     @Test
-    void theReadmesExampleRuns() throws Exception {
-        String example = Manual.blocks("../README.md", "java")
+    void theTutorialsExampleRuns() throws Exception {
+        String example = Manual.blocks("tutorial.md", "java")
                 .getFirst()
                 .replace("127.0.0.1:7400", cluster.node(0).address());
         assertThat(runOnTheClientsJar(Files.writeString(folder.resolve("Squares.java"), example)))
