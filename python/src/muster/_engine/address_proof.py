@@ -34,7 +34,7 @@ class AddressProof:
             return
         self.refusal = frames.Result(
             Status.NO_NAMESPACE,
-            f"{strangers[0]} is not the address of a member of the cluster that answered, so it may lead other clients "
-            "to another. If that cluster is the right one, give its id with the addresses: "
+            f"{strangers[0]} is not the address of a member of the cluster that answered, so workers could be split "
+            "between two clusters. If this is the right one, give its id with the addresses: "
             f"{cluster_id}@{','.join(self._given)}",
         )

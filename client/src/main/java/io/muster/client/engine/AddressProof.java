@@ -53,8 +53,9 @@ final class AddressProof {
             refusal = new Result(
                     Status.NO_NAMESPACE,
                     null,
-                    strangers.get(0) + " is not the address of a member of the cluster that answered, so it may lead"
-                            + " other clients to another. If that cluster is the right one, give its id with the addresses: "
+                    strangers.get(0)
+                            + " is not the address of a member of the cluster that answered, so workers could be"
+                            + " split between two clusters. If this is the right one, give its id with the addresses: "
                             + clusterId + "@" + String.join(",", given));
         }
     }
