@@ -77,7 +77,7 @@ class Interrupter:
 
     def _on_line(self, frame: Any, event: str, _argument: object) -> Any:
         line = frame.f_code, frame.f_lineno
-        if event == "line":
+        if event == "line" and self._is_ours(frame):  # Another green thread may resume a generator that is traced.
             self._visits[line] += 1
             in_mid_stream = frame.f_code.co_filename.endswith("link.py")
             place = self._step, *line, min(self._visits[line], 4 if in_mid_stream else 1)

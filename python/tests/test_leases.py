@@ -1,6 +1,7 @@
 """Items and permits are held under leases, which their client renews and which expire without it."""
 
 import asyncio
+import contextlib
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -48,6 +49,33 @@ def test_so_does_an_asynchronous_block(run):
                 assert (item, await lock.available()) == ("a", 0)
             assert (await jobs.size(), await lock.available()) == (0, 1)
 
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("name", [None, "ada"])
+def test_a_block_that_is_cancelled_at_any_moment_keeps_no_lease(run, client, name):
+    async def consume(jobs):
+        async with jobs.receive() as item:
+            seen.add(item)
+
+    async def main():
+        async with muster.AsyncClient(namespace=run, name=name) as worker:
+            company = asyncio.ensure_future(worker.unrecorded().value("never").wait())
+            for steps in range(40):
+                client.queue("jobs").put(steps)
+                consumer = asyncio.ensure_future(consume(worker.queue("jobs")))
+                for _ in range(steps % 20):
+                    await asyncio.sleep(0)
+                    time.sleep(0.003)
+                consumer.cancel()
+                with contextlib.suppress(asyncio.CancelledError):
+                    await consumer
+            while len(seen) < 40:
+                await asyncio.wait_for(consume(worker.queue("jobs")), 60)
+            assert not worker._session.driver().engine.tracker.held
+            company.cancel()
+
+    seen = set()
     asyncio.run(main())
 
 

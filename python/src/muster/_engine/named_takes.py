@@ -119,15 +119,12 @@ class _NamedConfirm(Recorded):
     def __init__(self, request: Request[Any], procedures: Procedures, program: Program, received: Received) -> None:
         super().__init__(request, procedures, program)
         request.options = request.options._replace(step=received.options.step, sequence=received.options.sequence)
-        self._received = received
         self._lease = LeaseName.in_call(request)
 
     def work(self) -> Course[bool]:
         yield from self.enter()
         target, number = self._lease
-        result = Result(Status.OK, [number])
-        if not self._received.is_recorded:
-            result = yield from self.record(frames.operation(target, "confirm-take", (number,)))
+        result = yield from self.record(frames.operation(target, "confirm-take", (number,)))
         if not result.status and result.value[0] != number:
             result = _TWINS_ITEM
         if result.status is Status.LEASE_LOST:
@@ -138,7 +135,7 @@ class _NamedConfirm(Recorded):
     def wind_up(self) -> Course[None]:
         super().wind_up()
         self.drop_all()
-        if not (self.is_settled or self._received.is_recorded):
+        if not self.is_settled:
             release = Call(frames.operation(self._lease.target, "release", (self._lease.number,)))
             self.send(release)
             limit = self.procedures.now + TERM

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 from time import monotonic
 
+from .._engine.effect import ON_LEASE
 from .._engine.request import Options, Request
 from .._engine.timing import NEVER
 from .._errors import MisuseError
@@ -92,7 +93,7 @@ class AsyncioDriver(Driver):
         loop = asyncio.get_running_loop()
         if self._loop is not None and self._loop is not loop and self._loop.is_running():
             raise RuntimeError("an AsyncClient serves one event loop at a time")
-        if self._last_put_off is not None or (self._callers and self._must_follow_cancellations(request)):
+        if (self._callers or self._last_put_off) and self._must_follow_cancellations(request):
             self._last_put_off = awaiter
             for _ in range(_STEPS_OF_CANCELLATION):
                 await asyncio.sleep(0)
@@ -116,7 +117,10 @@ class AsyncioDriver(Driver):
             raise
 
     def _must_follow_cancellations(self, request: Request[Any]) -> bool:
-        return request.effect in ("arrival", "delete") or self.engine.tracker.program is not None
+        if request.effect in ON_LEASE:  # Cancelled before it began, it would leave its lease to be renewed for ever.
+            return False
+        is_named = self.engine.tracker.program is not None
+        return is_named or self._last_put_off is not None or request.effect in ("arrival", "delete")
 
     def _submit(self, request: Request[Any], awaiter: _Awaiter, loop: asyncio.AbstractEventLoop) -> None:
         if loop is not self._loop:
