@@ -93,7 +93,7 @@ class AsyncioDriver(Driver):
         loop = asyncio.get_running_loop()
         if self._loop is not None and self._loop is not loop and self._loop.is_running():
             raise RuntimeError("an AsyncClient serves one event loop at a time")
-        if (self._callers or self._last_put_off) and self._must_follow_cancellations(request):
+        if self._is_put_off(request):
             self._last_put_off = awaiter
             for _ in range(_STEPS_OF_CANCELLATION):
                 await asyncio.sleep(0)
@@ -116,11 +116,15 @@ class AsyncioDriver(Driver):
                 forbid_as_outcome(error)
             raise
 
-    def _must_follow_cancellations(self, request: Request[Any]) -> bool:
+    def _is_put_off(self, request: Request[Any]) -> bool:
         if request.effect in ON_LEASE:  # Cancelled before it began, it would leave its lease to be renewed for ever.
             return False
-        is_named = self.engine.tracker.program is not None
-        return is_named or self._last_put_off is not None or request.effect in ("arrival", "delete")
+        if self._last_put_off is not None:
+            return True
+        if self.engine.tracker.program is None:
+            return bool(self._callers) and request.effect in ("arrival", "delete")
+        # With a head start, a wait might end in time to spare the calls that were begun with it their refusal.
+        return bool(self._callers) or request.may_wait()
 
     def _submit(self, request: Request[Any], awaiter: _Awaiter, loop: asyncio.AbstractEventLoop) -> None:
         if loop is not self._loop:
