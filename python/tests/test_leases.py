@@ -7,7 +7,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import fails_with, output_of, python
+from conftest import eventually, fails_with, output_of, python
+from test_closing import has_waiter
 
 import muster
 from muster import DidNotHappenError, Status
@@ -125,6 +126,29 @@ def test_a_rerun_receives_the_same_items_though_it_saves_a_checkpoint_inside_a_b
         client.queue("jobs").put(item)
     assert [work(False), work(True), work(False)] == [b"ab"] * 3
     assert (client.counter("c").get(), client.queue("jobs").size()) == (2, 1)
+
+
+def test_a_take_that_a_delete_ended_does_so_in_every_run(run, client):
+    def work():
+        with muster.Client(namespace=run, name="ada") as ada:
+            with fails_with(DidNotHappenError, Status.DELETED):
+                ada.queue("ended").take()
+            return ada.counter("finished").add()
+
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(work)
+        eventually(lambda: has_waiter(client, "ended"))
+        client.queue("ended").delete()
+    assert first.result() == work() == 1
+
+
+def test_an_item_goes_back_if_a_twin_found_none_at_that_call(run, client):
+    client.queue("jobs").put("a")
+    with muster.Client(namespace=run, name="ada") as one, muster.Client(namespace=run, name="ada") as twin:
+        with lease_is_lost(), one.queue("jobs").receive(limit=0):
+            assert twin.queue("jobs").receive(limit=0).value is None
+        assert one.queue("jobs").receive(limit=0).value is None
+    assert client.queue("jobs").poll() == "a"
 
 
 HOLDER = """

@@ -16,6 +16,13 @@ from .steps import Step
 from .timing import NEVER
 
 _NO_RECORD = Result(Status.LEASE_LOST, "")
+#: The arguments of the confirm that records how a request ended. A confirm meets a wrong type by itself.
+_WITHOUT_ITEM: dict[Status, tuple[object, ...]] = {
+    Status.OK: (),
+    Status.WAIT_LIMIT: (),
+    Status.DELETED: ("deleted",),
+    Status.WRONG_TYPE: (0,),
+}
 _TWINS_ITEM = Result(
     Status.LEASE_LOST,
     "another run of this client has received something else here, so the item goes back to its queue: receive again",
@@ -82,12 +89,11 @@ class _NamedTake(Recorded, Leasing):
         (status, message), grant = self.lease.request.result, self.lease.grant()
         if grant is not None and receives:
             return None
-        if status is Status.FULL:
+        if status in (Status.FULL, Status.TOO_LARGE):
             raise RequestFailedError(OutcomeUnknownError(Status.NO_ROOM, message))
-        if status not in (Status.WAIT_LIMIT, Status.WRONG_TYPE):
+        if status not in _WITHOUT_ITEM:
             self.value_of(self.lease.request)
-        number = (0,) if status is Status.WRONG_TYPE else (grant or ())[:1]
-        result = yield from self._confirm(*number)
+        result = yield from self._confirm(*(grant[:1] if grant else _WITHOUT_ITEM[status]))
         if result.status is Status.LEASE_LOST:
             self.lease = None
         return result
@@ -103,13 +109,13 @@ class _NamedTake(Recorded, Leasing):
             self._held[name] = self.lease
         return grant
 
-    def _confirm(self, *number: int) -> Course[Result]:
-        """The number 0 only asks for the record. With no number, it records that there was no item."""
-        return self.record(self._operation(*number))
+    def _confirm(self, *arguments: object) -> Course[Result]:
+        """The number 0 only asks for the record."""
+        return self.record(self._operation(*arguments))
 
-    def _operation(self, *number: int) -> bytes:
+    def _operation(self, *arguments: object) -> bytes:
         return frames.operation(
-            self._target, "confirm-poll" if self.request.effect == "poll" else "confirm-take", number
+            self._target, "confirm-poll" if self.request.effect == "poll" else "confirm-take", arguments
         )
 
 
@@ -125,7 +131,7 @@ class _NamedConfirm(Recorded):
         yield from self.enter()
         target, number = self._lease
         result = yield from self.record(frames.operation(target, "confirm-take", (number,)))
-        if not result.status and result.value[0] != number:
+        if result.status is Status.DELETED or (not result.status and (result.value or [0])[0] != number):
             result = _TWINS_ITEM
         if result.status is Status.LEASE_LOST:
             raise RequestFailedError(DidNotHappenError(*result))
