@@ -192,6 +192,20 @@ class RedisTakesIT {
         assertThat(replyTo("MUSTER.CALL queue repeated take 5")).contains("too many arguments");
     }
 
+    @Test
+    void aNamedTakeWhoseQueueWasDeletedSaysSoAgain() throws IOException {
+        String take = "MUSTER.CALL CLIENT cyd SEQ 1 queue ended take";
+        try (Socket first = send(take + "\r\nQUIT")) {
+            while (!muster.queue("ended").delete()) {
+                Thread.onSpinWait();
+            }
+            assertThat(rest(first)).startsWith("-DELETED");
+        }
+        muster.call("queue", "ended", "put", "job");
+
+        assertThat(replyTo(take)).startsWith("-DELETED");
+    }
+
     /** Its lines, joined by spaces. */
     private static String replyTo(String command) throws IOException {
         try (Socket socket = send(command + "\r\nQUIT")) {
