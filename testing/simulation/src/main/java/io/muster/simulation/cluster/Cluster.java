@@ -188,11 +188,11 @@ public final class Cluster {
     }
 
     /** For a client that knows every member, and never gives up on a call. */
-    /** With the cluster's id once it has one, since a machine with a stray copy is at no member's address. */
     public Muster.Builder builder() {
+        // A stray copy of a folder is at no member's address. An old run's token would clash with a new cluster's id.
         String id = members().stream()
                 .map(Machine::clusterId)
-                .filter(each -> !each.isEmpty() && !earlierClusterIds.contains(each))
+                .filter(each -> !each.isEmpty() && earlierClusterIds.isEmpty())
                 .map(each -> each + "@")
                 .findFirst()
                 .orElse("");
