@@ -204,6 +204,7 @@ public final class ReplicaTrust implements LocalReplicas {
 
     @Override
     public void onPeerReplaced(int node) {
+        groups.snapshots.cancelUploadsTo(node);
         for (GroupReplica group : groups.all()) {
             group.replica.onPeerReplaced(node);
             groups.activate(group);

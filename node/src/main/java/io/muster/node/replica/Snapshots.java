@@ -111,6 +111,11 @@ final class Snapshots {
         cancel(uploadOf(group));
     }
 
+    /** The node's new process has had no start of these, so they could only keep its refill waiting until they stall. */
+    void cancelUploadsTo(int node) {
+        uploads().stream().filter(upload -> upload.node == node).forEach(this::cancel);
+    }
+
     void cancelDownload(GroupReplica group) {
         SnapshotDownload download = downloadOf(group);
         if (download != null) {
