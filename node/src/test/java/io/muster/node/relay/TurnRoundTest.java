@@ -1,12 +1,14 @@
 package io.muster.node.relay;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
 import io.muster.state.core.Slots;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import io.muster.protocol.Status;
-import java.util.ArrayList;
-import io.muster.protocol.Values;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class TurnRoundTest {
     private final ScriptedHome home = new ScriptedHome(1 << 20);
 
@@ -15,7 +17,12 @@ class TurnRoundTest {
         TurnRound.Takeover ada = new TurnRound.Takeover(1, new byte[] {'a'}, 2, 1, 0);
         TurnRound.Takeover bob = new TurnRound.Takeover(2, new byte[] {'b'}, 5, 1, 0);
         List<byte[]> results = new ArrayList<>();
-        new TurnRound(home.relay.tasks, 0, List.of(ada, bob), () -> {}, () -> results.addAll(List.of(ada.result(), bob.result())))
+        new TurnRound(
+                        home.relay.tasks,
+                        0,
+                        List.of(ada, bob),
+                        () -> {},
+                        () -> results.addAll(List.of(ada.result(), bob.result())))
                 .begin(new int[] {0, Slots.DIRECTORY});
 
         answer(Slots.COUNT / 2, 3, 1);

@@ -1,0 +1,77 @@
+# Turns
+
+A named worker's records lie in their objects' groups. A rerun's divergent call therefore found no record, and ran. Four releases
+guessed which earlier call a rerun meant, and each guess had a wrong answer. Now calls have one series of numbers, and a run makes new
+ones only after it has raised its turn in every group and has been given all the records that they count.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What a takeover learns | A count of records | The highest number. It cannot tell a hole among side-by-side calls from a different call. |
+| Where turns are drawn | A counter apart from the group's own turn | One field. A late copy of a draw would fence the live run. |
+| Counting across splits | Each call names a range of slots, and the home goes on from where the group ended | Whole groups, which counts a splitting group twice |
+| Turns after a restore | All start again at 1, and any trace of a name marks it as begun | Keeping the highest. After a salvage, the name's group can be older than the rest. |
+| Keys between calls | An exact set of up to 2^20 | A running sum, which a retried step would change |
+| Checkpoints at one number | Ordered by a serial | First wins, which loses the saves of a worker that only makes steps |
+| Old logs | Hooks into `compat.OldCalls` | A frozen copy of `ExactlyOnce`, about 500 more lines |
+
+The new kinds added 1,052 lines of main source and deleted 54. Moving the old ones added 725 and deleted 593. So the server grew: it must
+still replay all that it could do before. A record is still four longs.
+
+## What a takeover costs
+
+`TakeoverCostTest` on 48 simulated nodes, with 192 groups and the directory. Each worker makes one new call. Bytes are summed over all replicas, and the
+time is simulated, so it leaves out CPU.
+
+| Workers | Entries | Log bytes | Milliseconds |
+|---|---|---|---|
+| One first run | 2 | 861 | 8 |
+| One rerun | 196 | 79,132 | 21 |
+| 4,800 first runs at once | 1,385 | 2.1 million | 16 |
+| 4,800 reruns at once | 4,941 | 61 million | 40 |
+
+Batching saves five sixths of the bytes. What is left is the name, in every group. By the charge's formula, each rerun name also keeps
+about 220 bytes in every group, which counts against its namespace's quota.
+
+## Rounds
+
+`bench round` with 300 workers and three nodes on four cores, alternating with 0.4.0, on a machine whose load was 25 to 70.
+
+| Median round in ms | 0.4.0 | Now |
+|---|---|---|
+| 20 s of warm-up | 56, 45, 47, 39, 44, 40 | 53, 58, 58, 45, 60, 56 |
+| 45 s of warm-up | 29.6, 30.3 | 29.0, 35.4 |
+
+A round logs 3% less. In the last two pairs the node thread took 4% and 10% more CPU for each call, but so did the log's thread, by 6% and
+8%. These runs cannot tell a slower warm-up from noise, and need repeating on a quiet machine.
+
+## Wrong guesses
+
+- Only a chain's first call had the context. The simulator showed its side-by-side neighbour replaying a value from before the run's own step.
+- A relay handed any `LATER` for a copy with `EXTEND` back to its client. Every call of a rerun now has that flag, so it does so only once the copy has waited.
+- That was taken for the whole cause of a livelock, and was not. A large call under turn 0 took longer to log than its relay waits, and `NOT_YOURS`
+  leaves no record for the next copy. Such a call can never run, so it now travels without its arguments.
+
+## Planted bugs
+
+Seeds 1 to 100 passed without a bug. Each bug then got those seeds.
+
+| Bug | Caught by |
+|---|---|
+| A stale turn runs | Seed 4 |
+| Turn 0 runs | Seed 3 |
+| A takeover counts nothing | Seed 3 |
+| The fingerprint lacks the context and the side-by-side bit | Seed 2 |
+| Every run is the first | Seed 4 |
+| A split drops the turn | Seed 14 |
+| A snapshot drops the turn | Seed 4 |
+| Parked waits are not counted | No seed; `TurnsTest` |
+| A miss under turn 0 skips the log | No seed; `TurnsTest` |
+| A wait keeps its first limit | No seed; `TurnsTest` |
+| A group that has just split off is skipped | No seed; `TurnRoundTest` |
+| A total with a stale member applies | No seed; `CombinedRunsTest` |
+| A takeover ignores a higher floor | No seed. `TurnsTest` asserts it, but was not run with this bug alone. |
+
+The case `rerun-mixes-two-times` now gets `DIVERGED`, and `TurnsTest` and `RerunsTest` stand for it. `rerun-loses-update-under-lock` is refused
+at its `acquire`, as in `PermitStoriesTest`. `reruns-chain-ignores-its-limit` passes as written.
