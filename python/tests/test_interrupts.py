@@ -6,6 +6,7 @@ import errno
 import faulthandler
 import itertools
 import os
+import select
 import signal
 import sys
 import uuid
@@ -88,6 +89,8 @@ def test_closing_takes_an_item_back_from_a_task_whose_loop_has_stopped(run, clie
         take = loop.create_task(worker.queue("stopped").take())
         loop.run_until_complete(asyncio.to_thread(eventually, lambda: has_waiter(client, "stopped")))
         client.queue("stopped").put("job")
+        (link,) = worker._session.driver()._links.values()
+        eventually(lambda: select.select([link.socket], [], [], 0)[0])  # So closing finds the grant.
         worker.close()
         assert client.queue("stopped").poll() == "job"
         with pytest.raises(muster.OutcomeUnknownError):

@@ -62,7 +62,7 @@ class RequestTracker:
 
     def take_back(self, request: Request[Any]) -> None:
         """For a caller that may never come for its item, but may also come late."""
-        if request.procedure is not None and request.procedure.may_remove_item():
+        if isinstance(request.procedure, Take) and (not request.done or request.procedure.may_remove_item()):
             self.give_up(request)
             self.finish(request, OutcomeUnknownError(Status.NO_ANSWER, _CLOSED))
 
@@ -190,7 +190,7 @@ class RequestTracker:
                 return _Answered(request, self._procedures)
             return OnLease(request, self._procedures, self.held)
         if received is None:
-            holds = f"it holds no item {name.number} of queue '{request.object_name}'"
+            holds = f"it holds no item {name.number} of queue '{request.object_name}': receive again"
             return self._misuse(request, f"a named client confirms only what it has received itself, and {holds}")
         is_step = received.options.step is not None or received.options.sequence
         return (StepConfirm if is_step else NumberedConfirm)(request, self._procedures, program, received)
