@@ -186,21 +186,24 @@ final class AttemptBatcher {
         mostMembers = Math.min(MOST_MEMBERS, 2 * mostMembers);
     }
 
-    /**
-     * Other nodes' batches may be holding the room in turn, which shows only in the set's progress.
-     *
-     * @param then is told whether the set has begun
-     */
-    void checkProgress(BatcherPort port, Runnable stuck, Consumer<Boolean> then) {
+    enum Phase {
+        NOT_BEGUN,
+        UNDER_WAY,
+        /** Done or aborted. */
+        ENDED
+    }
+
+    /** Other nodes' batches may be holding the room in turn, which shows only in the set's progress. */
+    void checkProgress(BatcherPort port, Runnable stuck, Consumer<Phase> then) {
         port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("status"), stuck, result -> {
             if (SetAddress.isOk(result)
                     && SetAddress.valueOf(result) instanceof Map<?, ?> status
                     && Long.valueOf(count).equals(status.get("count"))
                     && status.get("done") instanceof Long done) {
                 noteProgress(done, !Long.valueOf(0).equals(status.get("writing")));
-                then.accept(true);
+                then.accept(done == count || status.containsKey("aborted") ? Phase.ENDED : Phase.UNDER_WAY);
             } else {
-                then.accept(false);
+                then.accept(Phase.NOT_BEGUN);
             }
         });
     }
@@ -262,11 +265,14 @@ final class AttemptBatcher {
         sealThoseDue(port, true);
     }
 
-    /** Whether nobody waits here, and nobody has come since then. A batcher that is dropped too soon still works. */
+    /**
+     * Whether nobody waits here, and nobody who is expected back has come since then. Workers that were put off for want of
+     * room are expected, or a new batcher would put them off afresh each time.
+     */
     synchronized boolean isUnusedSince(long time) {
         return batchesUnderWay == 0
                 && open.isEmpty()
                 && claims.isEmpty()
-                && (usedAt - time < 0 || !claims.expectsAttempts());
+                && (usedAt - time < 0 || !(claims.expectsAttempts() || shortOfRoom));
     }
 }

@@ -169,14 +169,29 @@ final class Claims {
     static void ask(
             BatcherPort port, AttemptBatcher batcher, List<WorkerCall> callers, Runnable stuck, Consumer<byte[]> then) {
         boolean goOn = callers.stream().allMatch(caller -> caller.task != WorkerCall.NO_TASK);
-        ByteWriter grant = batcher.set.operation(goOn ? "grant-next" : "grant", batcher.count);
+        ask(port, batcher, callers, goOn, stuck, then);
+    }
+
+    /** A set that has ended hands nothing out, so even new workers may use the reserve to learn how it ended. */
+    private static void ask(
+            BatcherPort port,
+            AttemptBatcher batcher,
+            List<WorkerCall> callers,
+            boolean usesReserve,
+            Runnable stuck,
+            Consumer<byte[]> then) {
+        ByteWriter grant = batcher.set.operation(usesReserve ? "grant-next" : "grant", batcher.count);
         callers.forEach(caller -> grant.raw(Objects.requireNonNull(caller.claim)));
         port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, grant, stuck, result -> {
             if (result[0] == Status.FULL.code()) {
-                batcher.checkProgress(
-                        port,
-                        stuck,
-                        begun -> then.accept(begun && batcher.shortageMayPass() ? WorkerCall.NO_ROOM_YET : result));
+                batcher.checkProgress(port, stuck, phase -> {
+                    if (phase == AttemptBatcher.Phase.ENDED && !usesReserve) {
+                        ask(port, batcher, callers, true, stuck, then);
+                    } else {
+                        boolean mayPass = phase == AttemptBatcher.Phase.UNDER_WAY && batcher.shortageMayPass();
+                        then.accept(mayPass ? WorkerCall.NO_ROOM_YET : result);
+                    }
+                });
             } else {
                 then.accept(result);
             }
