@@ -306,3 +306,30 @@ def test_a_clone_of_a_snapshot_does_not_use_the_turn_that_it_inherited(run, monk
         for other in range(8):  # So that some are in other groups.
             with diverges():
                 clone.counter(f"another way {other}").add()
+
+
+def test_a_rerun_is_refused_at_a_receive_whose_item_was_released_before_another_call(run, client):
+    client.queue("jobs").put("too hard")
+    with worker(run) as first:
+        first.queue("jobs").release(first.queue("jobs").receive().lease)
+        assert first.counter("failures").add() == 1
+    with worker(run) as rerun, diverges():
+        rerun.queue("jobs").receive()
+    assert client.queue("jobs").poll() == "too hard"
+
+
+def test_a_rerun_is_refused_at_a_loop_whose_set_has_been_deleted(run, client):
+    with worker(run) as first:
+        first.tasks("level", count=2).run(lambda task: task.counter("done").add(1))
+        first.tasks("level", count=2).delete()
+    with worker(run) as rerun, fails_with(muster.DidNotHappenError, Status.DELETED):
+        rerun.tasks("level", count=2).run(lambda task: task.counter("done").add(1))
+    assert client.counter("done").get() == 2
+
+
+def test_listing_all_keys_is_the_call_without_arguments_that_other_clients_make(run, client):
+    with worker(run) as first:
+        assert first.object("map", "trees").call("keys") == []
+    client.map("trees").set("oak", 1)
+    with worker(run) as rerun:
+        assert rerun.map("trees").keys() == []

@@ -134,7 +134,7 @@ class Map(SharedObject[Form]):
     @remote
     def keys(self, after: str | None = None, limit: int | None = None) -> Request[list[str]]:
         """Returns the keys that follow `after`, in order: all of them, or up to `limit` and none at the end."""
-        return self._request("read", "keys", after, limit)
+        return self._request("read", "keys", *(given(after) if limit is None else (after, limit)))
 
     @remote
     def merge(self, key: str, value: object, how: Merge | None = None) -> Request[None]:
