@@ -104,13 +104,19 @@ class SocketTest {
     @Test
     void anInterruptedAwaitIsGivenUp() throws Exception {
         Barrier barrier = muster.barrier("held", 3);
-        Thread.currentThread().interrupt();
+        Thread caller = Thread.currentThread();
+        FutureTask<SocketNode.Step> arrival = new FutureTask<>(() -> {
+            SocketNode.Step answer = node.held.take();
+            caller.interrupt();
+            return answer;
+        });
+        new Thread(arrival).start();
         assertThatThrownBy(barrier::await)
                 .isInstanceOf(OutcomeUnknownException.class)
                 .hasMessageContaining("interrupted");
         assertThat(Thread.interrupted()).isTrue();
 
-        node.held.take().run();
+        arrival.get().run();
         assertThatThrownBy(barrier::await).hasMessageContaining("was given up");
         assertThat(node.held).isEmpty();
     }
@@ -118,9 +124,10 @@ class SocketTest {
     @Test
     void anAwaitThatTimedOutAsAFutureIsGivenUp() throws Exception {
         Barrier barrier = muster.barrier("held", 3);
-        assertThatThrownBy(barrier.awaitAsync().orTimeout(1, TimeUnit.MILLISECONDS)::join)
-                .hasMessageContaining("Timeout");
-        node.held.take().run();
+        var wait = barrier.awaitAsync();
+        SocketNode.Step answer = node.held.take();
+        assertThatThrownBy(wait.orTimeout(1, TimeUnit.MILLISECONDS)::join).hasMessageContaining("Timeout");
+        answer.run();
         assertThatThrownBy(barrier::await).hasMessageContaining("was given up");
     }
 
