@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
+import io.muster.cli.common.Polling;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.protocol.SparseDoubles;
@@ -65,10 +66,15 @@ class FullHeapsIT extends LocalClusterFixture {
                             MusterException.class,
                             refusal -> assertThat(refusal.status()).isEqualTo(Status.NO_ROOM));
             named.checkpoint(new byte[1]);
-            burst(
+            List<Integer> refused = burst(
                     MEBIBYTES,
                     i -> muster.callAsync("map", "model", "put", "k" + i, 0)
                             .thenCompose(_ -> muster.callAsync("map", "model", "set", "k" + i, vector(i))));
+            // The merge needs a vector under every key, and there is room again once the burst's results are freed.
+            for (int i : refused) {
+                IntFunction<CompletableFuture<?>> set = _ -> muster.callAsync("map", "model", "set", "k" + i, vector(i));
+                assertThat(Polling.await(DEADLINE, Duration.ofMillis(100), () -> burst(1, set).isEmpty())).isTrue();
+            }
             burst(1, _ -> muster.callAsync("map", "model", "merge-all", sparseUpdate()));
             burst(1, _ -> muster.callAsync("map", "counts", "merge-all", manyCounts()));
 
