@@ -13,7 +13,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
 import io.muster.state.apply.Turns;
-import io.muster.state.records.Worker;
+import io.muster.state.records.NamedWorker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -152,7 +152,7 @@ final class TurnDesk {
     }
 
     private static ByteWriter callAtName(long namespace, String method, byte[] name) {
-        ByteWriter call = TurnRound.callAt(namespace, Worker.slotOf(name), method);
+        ByteWriter call = TurnRound.callAt(namespace, NamedWorker.slotOf(name), method);
         Values.write(call, name);
         return call;
     }

@@ -14,7 +14,7 @@ import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
-import io.muster.state.records.Worker;
+import io.muster.state.records.NamedWorker;
 import io.muster.state.table.KeyTable;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -76,7 +76,7 @@ public final class Floors {
                 nextKey = space.clients.table.visitSegment(nextKey, (client, _) -> clients.add(client));
                 for (Client client : clients) {
                     work += WORK_PER_CLIENT + client.recordCount();
-                    if (client instanceof Worker
+                    if (client instanceof NamedWorker
                             && client.recordCount() > 0
                             && (client.bytes() >= WORTH_FREEING_BYTES || client.resultBytes() >= WORTH_FREEING_BYTES)) {
                         holders.add(new ResultHolder(space.generation, client.name, client.floor()));

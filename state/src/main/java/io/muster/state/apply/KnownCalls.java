@@ -17,8 +17,8 @@ import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
 import io.muster.state.records.Envelope;
+import io.muster.state.records.NamedWorker;
 import io.muster.state.records.Refusals;
-import io.muster.state.records.Worker;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -117,7 +117,7 @@ final class KnownCalls {
         if (client != null && client.hasPassed(call)) {
             return OldCalls.gaveFloor(client, call) ? CommonResults.NULL : Refusals.belowFloor(call, client);
         }
-        if (call.kind() == CallHeader.NUMBERED && call.turn() < Worker.turnOf(client)) {
+        if (call.kind() == CallHeader.NUMBERED && call.turn() < NamedWorker.turnOf(client)) {
             return NOT_YOURS;
         }
         if (call.kind() == CallHeader.GENERATED) {
@@ -134,7 +134,7 @@ final class KnownCalls {
     private byte @Nullable [] refusalForOldWorker(Envelope envelope) {
         CallView call = envelope.call();
         Clients clients =
-                call.kind() == CallHeader.NAMED || call.turn() == Worker.FIRST_TURN ? withOldWorkers(call) : null;
+                call.kind() == CallHeader.NAMED || call.turn() == NamedWorker.FIRST_TURN ? withOldWorkers(call) : null;
         if (clients == null) {
             return null;
         } else if (call.kind() == CallHeader.NAMED) {

@@ -20,8 +20,8 @@ import io.muster.state.namespace.StoredObject;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
+import io.muster.state.records.NamedWorker;
 import io.muster.state.records.SavedTurns;
-import io.muster.state.records.Worker;
 import io.muster.state.table.SharedResult;
 import io.muster.state.types.TypeTable;
 import java.util.Objects;
@@ -180,7 +180,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
         CallRecord record = new CallRecord();
         if (tag == SnapshotFormat.CLIENT) {
             client.raiseFloor(number);
-            if (client instanceof Worker worker) {
+            if (client instanceof NamedWorker worker) {
                 worker.merge(SavedTurns.read(in));
             } else if (kind == CallHeader.POSITIONAL) {
                 OldWorkers.restoreFloor(

@@ -14,7 +14,7 @@ import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.records.Client;
 import io.muster.state.records.Envelope;
-import io.muster.state.records.Worker;
+import io.muster.state.records.NamedWorker;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
@@ -92,7 +92,7 @@ public final class Turns {
     }
 
     private byte[] chooseNumbers(NamespaceState space, CallView call, byte[] name) {
-        Worker worker = admitName(space, call, name);
+        NamedWorker worker = admitName(space, call, name);
         if (worker == null) {
             return refusal(Status.NO_ROOM, text(name));
         } else if (worker.drawn > 0) {
@@ -104,7 +104,7 @@ public final class Turns {
     }
 
     private byte[] begin(NamespaceState space, CallView call, byte[] name) {
-        Worker worker = admitName(space, call, name);
+        NamedWorker worker = admitName(space, call, name);
         if (worker == null) {
             return refusal(Status.NO_ROOM, text(name));
         } else if (worker.choosesNumbers) {
@@ -113,12 +113,12 @@ public final class Turns {
         } else if (worker.drawn > 0) {
             return Values.result(0L);
         }
-        worker.drawn = Worker.FIRST_TURN;
+        worker.drawn = NamedWorker.FIRST_TURN;
         // No call of the name has been numbered yet, so only an earlier release can have moved its checkpoint on.
         long saved = floors.savedFloor(space.generation, name);
         worker.inheritedFloor = saved > 1 ? saved : 0;
         boolean hasRun = saved > 1 || OldWorkers.haveRecordsBeyond(space.clients, name, 0);
-        return Values.result(hasRun ? 0 : Worker.FIRST_TURN);
+        return Values.result(hasRun ? 0 : NamedWorker.FIRST_TURN);
     }
 
     private byte[] draw(NamespaceState space, CallView call, byte[] name, long number) {
@@ -129,7 +129,7 @@ public final class Turns {
         if (Status.of(begun[0]) != Status.OK) {
             return begun;
         }
-        Worker worker = space.clients.changeWorker(name);
+        NamedWorker worker = space.clients.changeWorker(name);
         return Values.result(new long[] {++worker.drawn, worker.inheritedFloor});
     }
 
@@ -141,7 +141,7 @@ public final class Turns {
             long turn = arguments.integer("TURN");
             long number = arguments.integer("NUMBER");
             long inheritedFloor = arguments.integer("INHERITED_FLOOR");
-            Worker worker = admit(space, call, name);
+            NamedWorker worker = admit(space, call, name);
             if (worker == null) {
                 answer.add(-Status.NO_ROOM.code());
             } else if (worker.floor() > number) {
@@ -158,12 +158,12 @@ public final class Turns {
     }
 
     /** A name that is new could record nothing over a quota, and there is no end of names. */
-    private @Nullable Worker admitName(NamespaceState space, CallView call, byte[] name) {
+    private @Nullable NamedWorker admitName(NamespaceState space, CallView call, byte[] name) {
         return space.overQuota && space.clients.findWorker(name) == null ? null : admit(space, call, name);
     }
 
     /** The worker, which may be changed, or null if it is new here and not even the reserve has room for it. */
-    private @Nullable Worker admit(NamespaceState space, CallView call, byte[] name) {
+    private @Nullable NamedWorker admit(NamespaceState space, CallView call, byte[] name) {
         if (space.clients.findWorker(name) == null && !account.admitTurn(call, Client.bytesOfClient(name.length))) {
             return null;
         }

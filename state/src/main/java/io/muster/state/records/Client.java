@@ -64,7 +64,7 @@ public abstract class Client extends Item {
     }
 
     public static Client of(int kind, byte[] name, ResultPool results) {
-        return kind == CallHeader.NUMBERED ? new Worker(name, results) : new NumberedClient(kind, name, results);
+        return kind == CallHeader.NUMBERED ? new NamedWorker(name, results) : new NumberedClient(kind, name, results);
     }
 
     /** Whether a record may have this number. */

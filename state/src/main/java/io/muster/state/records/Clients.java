@@ -65,15 +65,15 @@ public final class Clients {
         return table.find(Client.key(kind, call.bytes(), offset, length), call.bytes(), offset, length);
     }
 
-    public @Nullable Worker findWorker(byte[] name) {
-        return (Worker) find(CallHeader.NUMBERED, name);
+    public @Nullable NamedWorker findWorker(byte[] name) {
+        return (NamedWorker) find(CallHeader.NUMBERED, name);
     }
 
     /** The worker, made if need be, whose turns may now be changed. */
-    public Worker changeWorker(byte[] name) {
-        Worker worker = findWorker(name);
+    public NamedWorker changeWorker(byte[] name) {
+        NamedWorker worker = findWorker(name);
         if (worker == null) {
-            worker = new Worker(name, results);
+            worker = new NamedWorker(name, results);
             add(worker);
         }
         touch(worker);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A client whose calls have rising numbers. Its records lie in that order in pages of longs, which keep the cost of a
  * call small however many are kept and in whatever order they come. Nearly every client has only its newest page.
  */
-sealed class NumberedClient extends Client permits Worker {
+sealed class NumberedClient extends Client permits NamedWorker {
     private static final int PAGE_CELLS = 128 * CELLS;
 
     private long[] newest = new long[CELLS];

@@ -29,7 +29,7 @@ final class SavedClient implements SavedItem {
         ByteWriter out = new ByteWriter().u8(SnapshotFormat.CLIENT).varint(namespace);
         out.u8(client.kind()).blob(client.name);
         out.varint(client.floor()).varint(client.stamp).varint(client.touchedAt).varint(client.reviewAt);
-        if (client instanceof Worker worker) {
+        if (client instanceof NamedWorker worker) {
             worker.turns().write(out);
         }
         if (client.replacedWithdrawals.length > 0) {

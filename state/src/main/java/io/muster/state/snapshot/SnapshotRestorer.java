@@ -21,8 +21,8 @@ import io.muster.state.namespace.Waiter;
 import io.muster.state.namespace.Waits;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
+import io.muster.state.records.NamedWorker;
 import io.muster.state.records.ResultPool;
-import io.muster.state.records.Worker;
 import io.muster.state.table.Item;
 import io.muster.state.table.SharedResult;
 import io.muster.state.types.TypeTable;
@@ -143,7 +143,7 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
         client.stamp = numbers.stamp();
         client.touchedAt = numbers.touchedAt();
         client.reviewAt = numbers.reviewAt();
-        if (client instanceof Worker worker) {
+        if (client instanceof NamedWorker worker) {
             worker.merge(numbers.turns());
         }
         item = client;

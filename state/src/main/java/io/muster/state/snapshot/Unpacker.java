@@ -15,8 +15,8 @@ import io.muster.state.core.Slots;
 import io.muster.state.core.SnapshotFormat;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.records.CallRecord;
+import io.muster.state.records.NamedWorker;
 import io.muster.state.records.SavedTurns;
-import io.muster.state.records.Worker;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -228,7 +228,7 @@ public final class Unpacker {
         private void worker(byte[] name, long floor, SavedTurns turns) {
             if (!turns.choosesNumbers()) {
                 // After a salvage its own group may not know that it has run, and would give a rerun the first turn.
-                int ownSlot = Worker.slotOf(name);
+                int ownSlot = NamedWorker.slotOf(name);
                 SavedTurns.BEGUN.write(
                         body.u8(SnapshotFormat.CLIENT).raw(identity).varint(1));
                 emit(ownSlot, ownSlot + 1);

@@ -17,7 +17,7 @@ import io.muster.state.Run;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
-import io.muster.state.records.Worker;
+import io.muster.state.records.NamedWorker;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -43,11 +43,11 @@ class TurnsTest {
     }
 
     private Object begin() {
-        return range(group, Worker.slotOf(ADA), Turns.BEGIN, ADA);
+        return range(group, NamedWorker.slotOf(ADA), Turns.BEGIN, ADA);
     }
 
     private Object draw(long number) {
-        return range(group, Worker.slotOf(ADA), Turns.DRAW, ADA, number);
+        return range(group, NamedWorker.slotOf(ADA), Turns.DRAW, ADA, number);
     }
 
     /** The count of records, or the refusal. */
@@ -313,7 +313,7 @@ class TurnsTest {
     @Test
     void aRerunGetsNoFirstTurnThoughItsNamesGroupWasLost() {
         Replica upper = new Replica(group.state.splitOff(MIDDLE));
-        boolean nameIsLow = Worker.slotOf(ADA) < MIDDLE;
+        boolean nameIsLow = NamedWorker.slotOf(ADA) < MIDDLE;
         Replica survivor = nameIsLow ? upper : group;
         survivor.send(FIRST.add(1, nameIsLow ? HIGH : LOW));
 

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.muster.cli.common.Polling;
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
-import io.muster.cli.common.Polling;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.protocol.SparseDoubles;
@@ -72,8 +72,13 @@ class FullHeapsIT extends LocalClusterFixture {
                             .thenCompose(_ -> muster.callAsync("map", "model", "set", "k" + i, vector(i))));
             // The merge needs a vector under every key, and there is room again once the burst's results are freed.
             for (int i : refused) {
-                IntFunction<CompletableFuture<?>> set = _ -> muster.callAsync("map", "model", "set", "k" + i, vector(i));
-                assertThat(Polling.await(DEADLINE, Duration.ofMillis(100), () -> burst(1, set).isEmpty())).isTrue();
+                IntFunction<CompletableFuture<?>> set =
+                        _ -> muster.callAsync("map", "model", "set", "k" + i, vector(i));
+                assertThat(Polling.await(
+                                DEADLINE,
+                                Duration.ofMillis(100),
+                                () -> burst(1, set).isEmpty()))
+                        .isTrue();
             }
             burst(1, _ -> muster.callAsync("map", "model", "merge-all", sparseUpdate()));
             burst(1, _ -> muster.callAsync("map", "counts", "merge-all", manyCounts()));

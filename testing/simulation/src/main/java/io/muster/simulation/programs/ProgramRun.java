@@ -14,9 +14,9 @@ import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.World;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
+import io.muster.simulation.programs.DrawnProgram.Action;
+import io.muster.simulation.programs.DrawnProgram.Verb;
 import io.muster.simulation.programs.Journal.Call;
-import io.muster.simulation.programs.Program.Action;
-import io.muster.simulation.programs.Program.Verb;
 import io.muster.simulation.programs.Scenery.Mark;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of a {@link Program}. It differs from the other runs in every way that the manual allows: in its deadlines, wait
+ * One run of a {@link DrawnProgram}. It differs from the other runs in every way that the manual allows: in its deadlines, wait
  * limits, checkpoints and unrecorded reads, in the order of its steps, and in which calls it chains.
  */
 public final class ProgramRun {
@@ -39,15 +39,15 @@ public final class ProgramRun {
     private static final Set<Status> OBJECTS_ANSWERS = Set.of(Status.OK, Status.FAILED, Status.WAIT_LIMIT);
     private static final Set<Status> PASSING = Set.of(Status.NO_ANSWER, Status.NO_ROOM, Status.NOT_SENT);
 
-    private final Worker worker;
+    private final DrawnWorker worker;
     private final Journal journal;
     private final World world;
     private final SimulatedClient client;
-    private final Program program;
+    private final DrawnProgram program;
     private final Temper temper;
     private final Dice dice;
     private final double checkpointChance;
-    private Place place = Place.START;
+    private PlaceInProgram place = PlaceInProgram.START;
     private Ending ending = Ending.NONE;
 
     public enum Temper {
@@ -65,7 +65,8 @@ public final class ProgramRun {
         DIVERGED
     }
 
-    ProgramRun(Worker worker, World world, SimulatedClient client, Program program, Temper temper, Dice dice) {
+    ProgramRun(
+            DrawnWorker worker, World world, SimulatedClient client, DrawnProgram program, Temper temper, Dice dice) {
         this.worker = worker;
         this.journal = worker.journal;
         this.world = world;
@@ -99,9 +100,9 @@ public final class ProgramRun {
         long saved = journal.highestCheckpointSaved();
         insist(
                 () -> view().resumeAsync()
-                        .thenApply(state -> state.map(worker::placeIn).orElse(Place.START)),
+                        .thenApply(state -> state.map(worker::placeIn).orElse(PlaceInProgram.START)),
                 result -> {
-                    place = (Place) requireNonNull(result.value());
+                    place = (PlaceInProgram) requireNonNull(result.value());
                     require(place.number() >= saved, "a run resumed from before a saved checkpoint", this, saved);
                     execute();
                 });
@@ -119,10 +120,10 @@ public final class ProgramRun {
         }
         world.note(client, program.instructions().get(place.instruction()));
         switch (program.instructions().get(place.instruction())) {
-            case Program.Calls(var stages) -> call(stages, dice.chance(0.3) ? 1 : stages.size(), true);
-            case Program.Steps(var actions) -> makeSteps(new ArrayList<>(actions));
-            case Program.Loop loop -> loop(loop);
-            case Program.Skip _ -> goOn();
+            case DrawnProgram.Calls(var stages) -> call(stages, dice.chance(0.3) ? 1 : stages.size(), true);
+            case DrawnProgram.Steps(var actions) -> makeSteps(new ArrayList<>(actions));
+            case DrawnProgram.Loop loop -> loop(loop);
+            case DrawnProgram.Skip _ -> goOn();
         }
     }
 
@@ -219,11 +220,11 @@ public final class ProgramRun {
 
     /** Passes what the calls were told to the journal, and returns how many numbers they used if the request is settled. */
     private int hear(List<List<Call>> stages, Map<Call, CompletableFuture<?>> futures, ModelResult ofAll) {
-        Place reached = place;
+        PlaceInProgram reached = place;
         int used = 0;
         boolean isBroken = false;
         for (int i = 0; i < stages.size() && !isBroken; i++) {
-            Place before = reached;
+            PlaceInProgram before = reached;
             used += stages.get(i).size();
             for (Call call : stages.get(i)) {
                 CompletableFuture<?> future = requireNonNull(futures.get(call));
@@ -270,7 +271,7 @@ public final class ProgramRun {
         });
     }
 
-    private void loop(Program.Loop loop) {
+    private void loop(DrawnProgram.Loop loop) {
         Mark proof = markOfTask(loop, 0);
         String name = worker.scenery.tasks(loop.label());
         CompletableFuture<?> run = client.muster()
@@ -303,7 +304,7 @@ public final class ProgramRun {
     }
 
     /** Besides writing through the task, it reads and makes a step, neither of which may disturb the numbering. */
-    private CompletableFuture<?> doTask(Program.Loop loop, Task task) {
+    private CompletableFuture<?> doTask(DrawnProgram.Loop loop, Task task) {
         Mark mark = markOfTask(loop, task.index());
         task.map(mark.map()).merge(mark.key(), 1);
         CompletableFuture<Object> done = new CompletableFuture<>();
@@ -311,7 +312,7 @@ public final class ProgramRun {
         return done;
     }
 
-    private Mark markOfTask(Program.Loop loop, int task) {
+    private Mark markOfTask(DrawnProgram.Loop loop, int task) {
         return new Mark(worker.scenery.map(loop.label() + task), "task-" + loop.label() + "-" + task);
     }
 
@@ -330,8 +331,9 @@ public final class ProgramRun {
 
     /** A read that is not recorded sees the present, and so all that any run has done. */
     private void look(Muster view, Runnable next) {
-        ModelRequest read = ModelRequest.lookAt("map", worker.scenery.map(dice.nextInt(Program.MAPS)));
-        Place present = new Place(place.instruction(), place.number(), place.keys(), Set.copyOf(worker.marks));
+        ModelRequest read = ModelRequest.lookAt("map", worker.scenery.map(dice.nextInt(DrawnProgram.MAPS)));
+        PlaceInProgram present =
+                new PlaceInProgram(place.instruction(), place.number(), place.keys(), Set.copyOf(worker.marks));
         insist(() -> SimulatedClient.submit(read, view, true), result -> {
             present.checkRead(read, result, Long.MAX_VALUE);
             next.run();

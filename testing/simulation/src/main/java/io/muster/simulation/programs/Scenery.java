@@ -9,7 +9,7 @@ import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
-import io.muster.simulation.programs.Program.Action;
+import io.muster.simulation.programs.DrawnProgram.Action;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -53,7 +53,7 @@ final class Scenery {
     }
 
     String map(int label) {
-        return worker + "/map-" + label % Program.MAPS;
+        return worker + "/map-" + label % DrawnProgram.MAPS;
     }
 
     String tasks(int label) {
@@ -118,7 +118,7 @@ final class Scenery {
     }
 
     private void readMaps(int label, Map<Mark, Object> marks, Runnable next) {
-        if (label == Program.MAPS) {
+        if (label == DrawnProgram.MAPS) {
             next.run();
             return;
         }

@@ -7,10 +7,10 @@ import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.World;
-import io.muster.simulation.programs.Program;
+import io.muster.simulation.programs.DrawnProgram;
+import io.muster.simulation.programs.DrawnWorker;
 import io.muster.simulation.programs.ProgramRun;
 import io.muster.simulation.programs.ProgramRun.Temper;
-import io.muster.simulation.programs.Worker;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,7 +22,7 @@ public final class Reruns implements Workload {
     private final Cluster cluster;
     private final World world;
     private final Dice dice;
-    private final List<Worker> workers = new ArrayList<>();
+    private final List<DrawnWorker> workers = new ArrayList<>();
     private int runsToCome;
     private int inspected;
     private boolean finishing;
@@ -36,13 +36,13 @@ public final class Reruns implements Workload {
 
     private void addWorker() {
         if (!finishing && workers.size() < MOST_WORKERS) {
-            workers.add(new Worker(cluster, "program-" + workers.size(), dice.split()));
-            launch(workers.getLast(), Program.draw(dice, dice.between(3, 12)), dice.nextBoolean(), 1);
+            workers.add(new DrawnWorker(cluster, "program-" + workers.size(), dice.split()));
+            launch(workers.getLast(), DrawnProgram.draw(dice, dice.between(3, 12)), dice.nextBoolean(), 1);
             world.after(dice.nextLong(3 * SECOND / 2), this::addWorker);
         }
     }
 
-    private void launch(Worker worker, Program program, boolean runsDiffer, int number) {
+    private void launch(DrawnWorker worker, DrawnProgram program, boolean runsDiffer, int number) {
         Temper temper = dice.nextBoolean() ? Temper.PATIENT : runsDiffer ? Temper.FICKLE : Temper.HASTY;
         ProgramRun run = worker.start(runsDiffer && dice.nextBoolean() ? program.vary(dice) : program, temper);
         if (number < MOST_RUNS) {
@@ -78,7 +78,7 @@ public final class Reruns implements Workload {
     @Override
     public void finish() {
         finishing = true;
-        if (runsToCome == 0 && workers.stream().allMatch(Worker::isAtRest)) {
+        if (runsToCome == 0 && workers.stream().allMatch(DrawnWorker::isAtRest)) {
             workers.forEach(worker -> worker.inspect(() -> inspected++));
         } else {
             world.after(200 * MILLISECOND, this::finish);

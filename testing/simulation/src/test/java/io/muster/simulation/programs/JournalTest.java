@@ -100,7 +100,7 @@ class JournalTest {
 
     @Test
     void aReadShowsItsRunsPastAndNotItsFuture() {
-        Place place = Place.START.knowing(new Mark("m", "step"));
+        PlaceInProgram place = PlaceInProgram.START.knowing(new Mark("m", "step"));
         place.checkRead(READ, ok(Map.of("step", 1)), 2);
         assertCaught(() -> place.checkRead(READ, ok(Map.of()), 2), "from before");
         assertCaught(() -> place.checkRead(READ, ok(Map.of("step", 1, "2 a", 1)), 2), "later change");

@@ -68,7 +68,7 @@ class RerunsTest {
         private final World world;
         private final Dice dice;
         private final Cluster cluster;
-        private final Program program;
+        private final DrawnProgram program;
         private final Mishap mishap;
         private final boolean runsDiffer;
         private long fullUntil;
@@ -78,7 +78,7 @@ class RerunsTest {
             this.runsDiffer = runsDiffer;
             world = new World(seed, System.getProperty("trace") == null ? null : System.out::println);
             dice = world.newDice();
-            program = Program.draw(dice, LENGTH);
+            program = DrawnProgram.draw(dice, LENGTH);
             cluster = new Cluster(
                     world,
                     new Setup(3).groups(4, 3).stateLimit(() -> world.now() < fullUntil ? 1 : Setup.USUAL_STATE_BYTES));
@@ -94,7 +94,7 @@ class RerunsTest {
 
         /** Returns false if the first run ended sooner. */
         private boolean strikeAfter(int frames) {
-            Worker worker = new Worker(cluster, "worker-" + frames, dice.split());
+            DrawnWorker worker = new DrawnWorker(cluster, "worker-" + frames, dice.split());
             ProgramRun first = worker.start(program, Temper.PATIENT);
             List<ProgramRun> reruns = new ArrayList<>();
             first.afterFrames(frames, () -> {
@@ -120,7 +120,7 @@ class RerunsTest {
             }
         }
 
-        private ProgramRun rerun(Worker worker) {
+        private ProgramRun rerun(DrawnWorker worker) {
             Temper temper = dice.nextBoolean() ? Temper.PATIENT : runsDiffer ? Temper.FICKLE : Temper.HASTY;
             ProgramRun run = worker.start(runsDiffer ? program.vary(dice) : program, temper);
             if (dice.chance(0.3)) {
@@ -129,7 +129,7 @@ class RerunsTest {
             return run;
         }
 
-        private void await(BooleanSupplier goal, Worker worker) {
+        private void await(BooleanSupplier goal, DrawnWorker worker) {
             assertThat(world.runUntil(goal, MINUTE))
                     .as("progress of %s", worker)
                     .isTrue();

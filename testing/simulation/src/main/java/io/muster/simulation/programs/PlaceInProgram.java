@@ -18,23 +18,23 @@ import java.util.stream.Stream;
  * @param keys those of its steps and finished loops since its last numbered call
  * @param marks of all the changes that it knows to have been made
  */
-record Place(int instruction, long number, Set<String> keys, Set<Mark> marks) {
-    static final Place START = new Place(0, 1, Set.of(), Set.of());
+record PlaceInProgram(int instruction, long number, Set<String> keys, Set<Mark> marks) {
+    static final PlaceInProgram START = new PlaceInProgram(0, 1, Set.of(), Set.of());
 
-    Place atNextInstruction() {
-        return new Place(instruction + 1, number, keys, marks);
+    PlaceInProgram atNextInstruction() {
+        return new PlaceInProgram(instruction + 1, number, keys, marks);
     }
 
-    Place afterCalls(int count) {
-        return new Place(instruction, number + count, Set.of(), marks);
+    PlaceInProgram afterCalls(int count) {
+        return new PlaceInProgram(instruction, number + count, Set.of(), marks);
     }
 
-    Place withKey(String key) {
-        return new Place(instruction, number, with(keys, key), marks);
+    PlaceInProgram withKey(String key) {
+        return new PlaceInProgram(instruction, number, with(keys, key), marks);
     }
 
-    Place knowing(Mark mark) {
-        return new Place(instruction, number, keys, with(marks, mark));
+    PlaceInProgram knowing(Mark mark) {
+        return new PlaceInProgram(instruction, number, keys, with(marks, mark));
     }
 
     /** A read must show all that its run had done, and nothing with a number from {@code later} on. */

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 
 /** One name, with objects of its own, and all the runs that have used it. */
-public final class Worker {
+public final class DrawnWorker {
     final Journal journal = new Journal();
     final Scenery scenery;
 
@@ -21,16 +21,16 @@ public final class Worker {
     private final String name;
     private final Dice dice;
     private final List<ProgramRun> runs = new ArrayList<>();
-    private final List<Place> savedPlaces = new ArrayList<>();
+    private final List<PlaceInProgram> savedPlaces = new ArrayList<>();
 
-    public Worker(Cluster cluster, String name, Dice dice) {
+    public DrawnWorker(Cluster cluster, String name, Dice dice) {
         this.cluster = cluster;
         this.name = name;
         this.dice = dice;
         scenery = new Scenery(name, cluster.connect("outsider", null), dice.split());
     }
 
-    public ProgramRun start(Program program, ProgramRun.Temper temper) {
+    public ProgramRun start(DrawnProgram program, ProgramRun.Temper temper) {
         runs.add(new ProgramRun(this, cluster.world(), cluster.connectAs(name, null), program, temper, dice.split()));
         return runs.getLast();
     }
@@ -44,12 +44,12 @@ public final class Worker {
         scenery.inspect(journal, marks, next);
     }
 
-    byte[] stateOf(Place place) {
+    byte[] stateOf(PlaceInProgram place) {
         savedPlaces.add(place);
         return ByteBuffer.allocate(Integer.BYTES).putInt(savedPlaces.size() - 1).array();
     }
 
-    Place placeIn(byte[] state) {
+    PlaceInProgram placeIn(byte[] state) {
         return savedPlaces.get(ByteBuffer.wrap(state).getInt());
     }
 

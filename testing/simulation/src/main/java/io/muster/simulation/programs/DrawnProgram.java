@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** What a named worker does. Deadlines, wait limits, checkpoints and unrecorded reads are left to each run. */
-public record Program(List<Instruction> instructions) {
+public record DrawnProgram(List<Instruction> instructions) {
     static final int MAPS = 3;
 
     /** Few enough that a program uses some gates, step keys and sets of tasks twice. */
@@ -48,12 +48,12 @@ public record Program(List<Instruction> instructions) {
     /** Stands for an instruction that is left out, so that a checkpoint means the same place in every variant. */
     record Skip() implements Instruction {}
 
-    public static Program draw(Dice dice, int length) {
-        return new Program(several(length, () -> drawInstruction(dice)));
+    public static DrawnProgram draw(Dice dice, int length) {
+        return new DrawnProgram(several(length, () -> drawInstruction(dice)));
     }
 
     /** A program that differs in one or two instructions, mostly by little. */
-    public Program vary(Dice dice) {
+    public DrawnProgram vary(Dice dice) {
         List<Instruction> varied = new ArrayList<>(instructions);
         int at = dice.nextInt(varied.size());
         switch (dice.nextInt(5)) {
@@ -62,7 +62,7 @@ public record Program(List<Instruction> instructions) {
             case 2 -> Collections.swap(varied, at, (at + 1) % varied.size());
             default -> varied.set(at, alter(varied.get(at), dice));
         }
-        return new Program(varied);
+        return new DrawnProgram(varied);
     }
 
     private static Instruction alter(Instruction instruction, Dice dice) {

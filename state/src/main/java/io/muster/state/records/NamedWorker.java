@@ -5,7 +5,7 @@ import io.muster.state.core.Slots;
 import org.jspecify.annotations.Nullable;
 
 /** What a group knows of a named client that numbers all its calls in one series: its records, and whose turn it is. */
-public final class Worker extends NumberedClient {
+public final class NamedWorker extends NumberedClient {
     /** Every group starts each name at this turn, so that a first run need not tell any of them. */
     public static final long FIRST_TURN = 1;
 
@@ -23,7 +23,7 @@ public final class Worker extends NumberedClient {
     /** Whether the name is kept for calls whose numbers their user chooses. */
     public boolean choosesNumbers;
 
-    Worker(byte[] name, ResultPool results) {
+    NamedWorker(byte[] name, ResultPool results) {
         super(CallHeader.NUMBERED, name, results);
         raiseFloor(1);
     }
@@ -36,7 +36,7 @@ public final class Worker extends NumberedClient {
 
     /** The turn of a name, which may be one that the group has not heard of. */
     public static long turnOf(@Nullable Client client) {
-        return client instanceof Worker worker ? worker.turn : FIRST_TURN;
+        return client instanceof NamedWorker worker ? worker.turn : FIRST_TURN;
     }
 
     public SavedTurns turns() {
@@ -58,7 +58,7 @@ public final class Worker extends NumberedClient {
 
     @Override
     Client copyWithoutCalls(ResultPool pool) {
-        Worker copy = (Worker) super.copyWithoutCalls(pool);
+        NamedWorker copy = (NamedWorker) super.copyWithoutCalls(pool);
         copy.merge(turns());
         return copy;
     }
