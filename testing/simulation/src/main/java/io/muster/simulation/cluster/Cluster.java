@@ -26,6 +26,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Machines that run real nodes, the network between them, and the history of the clients that use them. */
@@ -196,11 +198,12 @@ public final class Cluster {
                 .map(each -> each + "@")
                 .findFirst()
                 .orElse("");
-        return Muster.builder()
-                .addresses(members().stream()
-                        .map(machine -> id + machine.address())
-                        .toList())
-                .deadline(SimulatedClient.PATIENT);
+        // Without an id, only the founders' first addresses are sure to count as members'.
+        boolean isBeingFounded = id.isEmpty() && earlierClusterIds.isEmpty();
+        Stream<String> addresses = isBeingFounded
+                ? IntStream.range(0, setup.nodes).mapToObj(founder -> requireNonNull(foundingMap.addressOf(founder)))
+                : members().stream().map(machine -> id + machine.address());
+        return Muster.builder().addresses(addresses.toList()).deadline(SimulatedClient.PATIENT);
     }
 
     /** The newest map that any node has been seen to hold. */
