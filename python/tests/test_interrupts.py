@@ -9,6 +9,7 @@ import os
 import select
 import signal
 import sys
+import traceback
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -89,12 +90,31 @@ def test_closing_takes_an_item_back_from_a_task_whose_loop_has_stopped(run, clie
         take = loop.create_task(worker.queue("stopped").take())
         loop.run_until_complete(asyncio.to_thread(eventually, lambda: has_waiter(client, "stopped")))
         client.queue("stopped").put("job")
-        (link,) = worker._session.driver()._links.values()
+        driver = worker._session.driver()
+        link = driver._links[driver.engine.home.current]  # A slow node may have made it open a second.
         eventually(lambda: select.select([link.socket], [], [], 0)[0])  # So closing finds the grant.
         worker.close()
         assert client.queue("stopped").poll() == "job"
         with pytest.raises(muster.OutcomeUnknownError):
             loop.run_until_complete(take)
+
+
+def test_an_exception_is_not_swallowed_while_a_named_take_is_being_ended(run, client):
+    def interrupt(frame, event, _):
+        if event == "call" and frame.f_code.co_name == "ask":
+            callers = [caller.f_code.co_name for caller, _ in traceback.walk_stack(frame)]
+            if "_stop" in callers:
+                raise KeyboardInterrupt
+
+    with ThreadPoolExecutor(1) as pool, muster.Client(namespace=run, name="ada") as ada:
+        pool.submit(ada.queue("unswallowed").take)
+        eventually(lambda: has_waiter(client, "unswallowed"))
+        try:
+            sys.setprofile(interrupt)
+            with pytest.raises(KeyboardInterrupt):
+                ada.close()
+        finally:
+            sys.setprofile(None)
 
 
 @contextlib.contextmanager

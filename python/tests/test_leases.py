@@ -151,6 +151,29 @@ def test_an_item_goes_back_if_a_twin_found_none_at_that_call(run, client):
     assert client.queue("jobs").poll() == "a"
 
 
+@pytest.mark.parametrize("is_step", [False, True])
+def test_a_named_confirm_whose_outcome_is_unknown_can_be_repeated(run, client, proxy, is_step):
+    def work(loses_reply):
+        with muster.Client(proxy.address, nodes="only-given", namespace=run, name="ada") as ada:
+            jobs = (ada.step("job") if is_step else ada).queue("jobs")
+            job = jobs.receive()
+            if loses_reply:
+                proxy.lose_replies = True
+                with fails_with(muster.OutcomeUnknownError, Status.NO_ANSWER):
+                    ada.with_deadline(1).queue("jobs").confirm(job.lease)
+                eventually(lambda: client.queue("jobs").size() == 1)
+                proxy.cut()
+            assert jobs.confirm(job.lease)
+            with pytest.raises(RuntimeError, match="holds no item"):
+                jobs.confirm(job.lease)
+            return job.value, ada.counter("done").add()
+
+    for item in "ab":
+        client.queue("jobs").put(item)
+    assert work(True) == work(False) == ("a", 1)
+    assert list(iter(client.queue("jobs").poll, None)) == ["b"]
+
+
 HOLDER = """
 import os, sys, time
 if sys.argv[2] == "gevent":

@@ -36,6 +36,9 @@ class Received(NamedTuple):
     #: Whether an earlier run has confirmed it.
     is_recorded: bool
 
+    def identity(self) -> tuple[object, object]:
+        return self.options.step, self.options.sequence
+
 
 class _NamedTake(Recorded, Leasing):
     #: The lease whose item its caller gets, which may be another run's.
@@ -79,11 +82,15 @@ class _NamedTake(Recorded, Leasing):
     def _try_lease(self) -> Course[Result | None]:
         """Returns what was recorded, LEASE_LOST to try again, or None for a grant that the caller is to confirm."""
         receives = self.request.effect == "receive"
-        for _ in self.ask_for_sure_grant() if receives else self.ask():
-            if not self.renew_if_due():
-                yield
-            elif (found := (yield from self._confirm(0))).status is not Status.LEASE_LOST:
-                return found  # A twin has taken an item for this call.
+        asking = self.ask_for_sure_grant() if receives else self.ask()
+        try:
+            for _ in asking:
+                if not self.renew_if_due():
+                    yield
+                elif (found := (yield from self._confirm(0))).status is not Status.LEASE_LOST:
+                    return found  # A twin has taken an item for this call.
+        finally:
+            asking.close()  # Its finalizer would swallow a signal's exception.
         assert self.lease is not None
         assert self.lease.request.result is not None
         (status, message), grant = self.lease.request.result, self.lease.grant()
@@ -102,7 +109,10 @@ class _NamedTake(Recorded, Leasing):
         """Even a recorded item is settled only by its confirm, so a checkpoint before that is alike in all runs."""
         self.request.good_until = NEVER  # It has left the line for good. Its confirm is its check.
         name = self._given = LeaseName(self._target, grant[0])
-        self.program.scopes[name] = Received(self.request.options, is_recorded)
+        received = self.program.scopes[name] = Received(self.request.options, is_recorded)
+        for earlier, item in list(self.program.unanswered_confirms.items()):
+            if item.identity() == received.identity():  # This one's confirm takes its place.
+                del self.program.unanswered_confirms[earlier]
         if is_recorded and isinstance(self, Numbered):
             self.program.drop_turn()  # The record is still unseen.
         if not is_recorded and self.lease is not None and self.lease.renews_at != NEVER:
@@ -126,6 +136,7 @@ class _NamedConfirm(Recorded):
         super().__init__(request, procedures, program)
         request.options = request.options._replace(step=received.options.step, sequence=received.options.sequence)
         self._lease = LeaseName.in_call(request)
+        self._received = program.unanswered_confirms[self._lease] = received
 
     def work(self) -> Course[bool]:
         yield from self.enter()
@@ -140,6 +151,10 @@ class _NamedConfirm(Recorded):
 
     def wind_up(self) -> Course[None]:
         super().wind_up()
+        if self.is_in_doubt():
+            self.program.unanswered_confirms[self._lease] = self._received
+        else:
+            self.program.unanswered_confirms.pop(self._lease, None)
         self.drop_all()
         if not self.is_settled:
             release = Call(frames.operation(self._lease.target, "release", (self._lease.number,)))

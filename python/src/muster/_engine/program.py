@@ -65,6 +65,8 @@ class Program:
         #: Open loops over tasks, and items that are received but not confirmed. Each run gets other tasks and items,
         #: so the calls that it makes for them can have no numbers.
         self.scopes: dict[object, Any] = {}
+        #: Items whose confirms have given their callers no outcome, and so may be repeated.
+        self.unanswered_confirms: dict[object, Any] = {}
 
     def drop_turn(self) -> None:
         """The take-over before its next new call will fence its own late copies, and count the records afresh."""

@@ -181,10 +181,11 @@ class RequestTracker:
 
     def _for_received_item(self, request: Request[Any], program: Program) -> Procedure:
         name = LeaseName.in_call(request)
-        received: Received | None = program.scopes.get(name)
+        received: Received | None = program.scopes.get(name) or program.unanswered_confirms.get(name)
         if request.effect != "renew":
             self.held.pop(name, None)
             program.scopes.pop(name, None)
+            program.unanswered_confirms.pop(name, None)
         if request.effect != "confirm":
             if received is not None and received.is_recorded:
                 return _Answered(request, self._procedures)
