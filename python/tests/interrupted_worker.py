@@ -127,6 +127,16 @@ def await_outcome(call: Callable[[], Any], cancels: bool) -> Any:
     return value
 
 
+@contextlib.contextmanager
+def unless_in_doubt() -> Any:
+    """Lets a barrier refuse a wait because an arrival was given up, and for no other reason."""
+    try:
+        yield
+    except MisuseError as refusal:
+        if "could count a party twice" not in str(refusal):
+            raise
+
+
 class Trial:
     """One worker's life, on objects of its own."""
 
@@ -200,15 +210,20 @@ class Trial:
         self.attempt("connect", self.client.ready)
         self.attempt("give up", hasty.wait)
         others.arrive()
-        with contextlib.suppress(MisuseError):
+        with unless_in_doubt():
             assert (self.attempt("arrive", barrier.wait) or [self.outcome(barrier.wait)]) == [0]
-        assert others.status()["round"] + others.status()["waiting"] <= 1
-        with contextlib.suppress(muster.MusterError, MisuseError):
+        status = others.status()
+        assert status["round"] + status["waiting"] == 1
+        with contextlib.suppress(muster.MusterError), unless_in_doubt():
             self.outcome(hasty.wait)
         self.attempt("delete", barrier.delete)
         self.outcome(barrier.delete)
         assert others.status()["waiting"] == 0
-        assert self.outcome(self.client.barrier(barrier.name, 1).wait) == 0
+        alone = self.client.barrier(barrier.name, 1)
+        assert self.outcome(alone.wait) == 0
+        passed = self.attempt("pass", alone.wait)
+        with unless_in_doubt():
+            assert (passed or [self.outcome(alone.wait)]) == [1]
         self.observer.queue(jobs).put("a")
         taken = self.attempt("poll", self.client.queue(jobs).poll)
         self.outcome(self.client.aclose if DRIVER == "asyncio" else self.client.close)

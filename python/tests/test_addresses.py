@@ -44,8 +44,11 @@ def test_an_address_in_a_silent_cluster_is_refused(cluster, other):
 def test_a_balancer_needs_the_id_that_the_refusal_prints(cluster, other):
     name = uuid.uuid4().hex
     with Proxy(*cluster.nodes) as balancer:
-        with muster.Client(balancer.address, name=name) as client, pytest.raises(muster.MusterError) as refusal:
+        # An earlier run of a named client may have made the call.
+        refused = pytest.raises(muster.OutcomeUnknownError, match=f"{balancer.address} is not the address of a member")
+        with muster.Client(balancer.address, name=name) as client, refused as refusal:
             client.counter(name).add()
+        assert refusal.value.status is Status.NO_NAMESPACE
         advised = str(refusal.value).split()[-1]
         with muster.Client(advised, nodes="only-given") as client:
             assert client.counter(name).add() == 1

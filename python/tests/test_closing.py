@@ -78,6 +78,7 @@ def test_the_interrupted_command_withdraws_its_take(client, run):
 
 def test_what_came_for_a_caller_that_had_given_up_is_given_back(run, client):
     with muster.Client(namespace=run) as hasty:
+        hasty.ready()
         for wait in (hasty.with_deadline(0.1).queue("jobs").take, hasty.with_deadline(0.1).semaphore("lock").acquire):
             with pytest.raises(muster.OutcomeUnknownError):
                 wait()

@@ -159,6 +159,7 @@ def test_random_waits_give_ups_and_deletes_lose_no_item_or_permit(run, client, p
     assert len(found) == len(set(found))
     assert set(put) - deleted <= set(found)
     assert client.semaphore("slots").try_acquire(2, limit=60)
+    assert client.semaphore("slots").available() == client.queue("jobs").size() == 0
 
 
 def test_an_idle_client_does_not_keep_its_given_up_take(run, client):
