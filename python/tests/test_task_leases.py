@@ -4,6 +4,8 @@ import asyncio
 import socket
 import threading
 import time
+from array import array
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import eventually
@@ -52,6 +54,32 @@ def test_a_large_attempt_over_a_slow_link_is_sent_once(run, client, proxy):
         eventually(lambda: not thread.is_alive() or len(proxy.sent) > 1.2 * size)
         assert len(proxy.sent) < 1.2 * size
     assert client.counter("c").get() == 1
+
+
+def test_large_merges_count_once_if_an_attempt_is_cut_short_and_the_next_reorders_them(run, client, cluster):
+    size = 9 << 20
+
+    class CutShort(Proxy):
+        async def _pump(self, reader, writer, replies):
+            async def read_until_the_cut(count, read=reader.read):
+                return await read(count) if replies or len(self.sent) < 1.3 * size else b""
+
+            reader.read = read_until_the_cut
+            await super()._pump(reader, writer, replies)
+
+    def work(worker, keys):
+        def body(task):
+            for key in keys:
+                task.map("stats").merge_all({key: array("d", [1]) * (size // 8)})
+
+        worker.tasks("t", 1, lease=1).run(body)
+
+    with CutShort(cluster.nodes[0]) as proxy, ThreadPoolExecutor() as pool:
+        with muster.Client(proxy.address, nodes="only-given", namespace=run) as first:
+            pool.submit(work, first, "ab")
+            eventually(lambda: len(proxy.sent) >= 1.3 * size)
+        work(client, "ba")
+    assert [set(client.map("stats").get(key)) for key in "ab"] == [{1}, {1}]
 
 
 def test_a_worker_that_has_lost_its_lease_takes_one_up_to_stage(run, client, proxy):

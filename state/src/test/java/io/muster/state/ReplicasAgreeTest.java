@@ -197,6 +197,11 @@ class ReplicasAgreeTest {
                 // A grant is not repeated once it has ended, and a named confirm that finds no lease has not run.
                 boolean lacksLease = Status.of(result[0]) == Status.LEASE_LOST
                         && (LeaseCalls.isRequest(calls.get(index)) || LeaseCalls.isNamedConfirm(calls.get(index)));
+                if (lacksLease) {
+                    assertThat(imagedAnswers.results.getOrDefault(tag, result))
+                            .as("both replicas find no lease for call %d", index)
+                            .isEqualTo(loggedAnswers.results.get(tag));
+                }
                 if (!NOT_RECORDED.contains(Status.of(result[0]))
                         && !lacksLease
                         && !calls.get(index).isSystem()) {

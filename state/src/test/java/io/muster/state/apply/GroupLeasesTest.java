@@ -71,6 +71,25 @@ class GroupLeasesTest {
     }
 
     @Test
+    void lateCopiesOfAHundredRequestsThatWereReleasedWithoutRoomRemoveNothing() {
+        put("job");
+        LeaseHolder late = taker(1);
+        List<CallView> requests = IntStream.range(100, 200)
+                .mapToObj(lease -> Caller.generated(1, lease + 100)
+                        .floor(1)
+                        .call("queue", "jobs", "receive", LeaseHolder.key(lease)))
+                .toList();
+        allow(OVERFULL);
+        IntStream.range(100, 200).forEach(lease -> group.send(late.call("release", LeaseHolder.key(lease))));
+        allow(Room.UNLIMITED);
+        requests.forEach(group::send);
+        assertThat(group.state.view().waiterCount()).isEqualTo(99);
+        group.pass(TERM_MILLIS);
+
+        assertThat(((List<?>) group.call(taker(2).receive())).getLast()).isEqualTo("job");
+    }
+
+    @Test
     void anItemThatPassesThroughManyDeadWaitersIsKeptOnce() {
         for (int id = 1; id <= 50; id++) {
             group.send(taker(id).receive());

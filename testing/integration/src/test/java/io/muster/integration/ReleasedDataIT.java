@@ -16,6 +16,7 @@ import io.muster.storage.disk.FileDisk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -69,9 +70,13 @@ class ReleasedDataIT {
             if (this != V0_1_0) {
                 answers.addAll(RecordedRounds.question(cluster));
             }
-            assertThat(Files.readAllLines(file(name + ".txt")))
-                    .containsAll(answers)
-                    .containsSubsequence(answers);
+            List<String> recorded = Files.readAllLines(file(name + ".txt"));
+            assertThat(recorded).containsAll(answers).containsSubsequence(answers);
+            // A namespace that is not listed gives no answer, rather than a wrong one.
+            assertThat(answers)
+                    .containsAll(recorded.stream()
+                            .filter(line -> !line.contains(" = "))
+                            .toList());
             assertKeepsLeasesAndNoTakers(cluster);
             // Those of 0.1.0 have just used chosen numbers.
             assertRefusesHalfDoneWorkers(cluster, this == V0_1_0 ? Status.CONFLICT : Status.EXPIRED);
@@ -232,10 +237,11 @@ class ReleasedDataIT {
                         .namespace(namespace)
                         .clientName(name)
                         .connect()) {
-                    assertThatThrownBy(() -> {
-                                worker.resume();
-                                worker.call("counter", "saved", "add", 10);
-                            })
+                    assertThat(worker.resume()
+                                    .map(state -> new String(state, StandardCharsets.UTF_8))
+                                    .orElse(""))
+                            .isEqualTo(name.equals("saving") ? "half" : "");
+                    assertThatThrownBy(() -> worker.call("counter", "saved", "add", 10))
                             .as("%s in %s", name, namespace)
                             .isInstanceOfSatisfying(
                                     MusterException.class,

@@ -16,7 +16,10 @@ import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.World;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.storage.memory.MemoryDisk;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,15 +95,22 @@ class RandomSalvageTest {
         return faults.stream().anyMatch(fault -> cluster.world().tally().of(fault.description()) > 0);
     }
 
-    private static MemoryDisk.Copy folderOf(Machine machine) {
-        return machine.drive().disk().copy();
+    /** With their marks, most of a group's folders vouch for it. Without, it takes all. */
+    private void check(List<Adder> adders, List<Machine> machines, boolean areAll) {
+        List<MemoryDisk.Copy> folders = new ArrayList<>();
+        IdentityHashMap<MemoryDisk.Copy, byte[]> marks = new IdentityHashMap<>();
+        for (Machine machine : machines) {
+            folders.add(machine.drive().disk().copy());
+            marks.put(folders.getLast(), machine.drive().disk().readMark());
+        }
+        check(adders, machines, areAll, () -> new Salvaged(folders));
+        check(adders, machines, areAll, () -> new Salvaged(folders, marks));
     }
 
-    private void check(List<Adder> adders, List<Machine> machines, boolean areAll) {
+    private void check(List<Adder> adders, List<Machine> machines, boolean areAll, Supplier<Salvaged> salvage) {
         Salvaged salvaged;
         try {
-            salvaged = new Salvaged(
-                    machines.stream().map(RandomSalvageTest::folderOf).toList());
+            salvaged = salvage.get();
         } catch (SalvageFailure e) {
             assertThat(e).hasMessageStartingWith("no folder holds any data");
             assertThat(areAll && adders.stream().anyMatch(adder -> adder.acknowledged > 0))

@@ -262,7 +262,7 @@ class SalvageStoriesTest extends Story {
         cluster.members()
                 .forEach(machine -> folders.add(without(folderOf(machine), name -> name.startsWith("snapshot-0-"))));
 
-        Salvaged salvaged = new Salvaged(folders);
+        Salvaged salvaged = new Salvaged(folders, marks);
         assertThat(salvaged.verdictOn(LOW)).isEqualTo(Verdict.PERHAPS_OLD);
         assertThat(pendingDrops(salvaged)).containsExactly(dropped.generation());
         assertThat(salvaged.ask(Operation.RANGE_TYPE, "0", "types").toString()).contains("name=turn");
