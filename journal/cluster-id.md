@@ -36,4 +36,6 @@ These scripts call objects through a proxy with no id. Each was run against a bu
 | `sets/resent-part-counts-wrongly` | `StagedRoomStoriesTest.aPartThatIsSentAgainThroughANodeWithAnotherHeapCountsOnce` |
 | `sets/slow-link-stages-for-ever` | `test_a_large_attempt_over_a_slow_link_is_sent_once` |
 | `tasks/dead-winner-sent-back` | The nearest is `aBatchIsAppliedThoughItsNodeAndWorkerDieAtItsCommitAndTheDriverSeesItAtOnce`. |
-| `tasks/task-merge-alls-reordered`* | None was found. |
+| `tasks/task-merge-alls-reordered`* | `test_large_merges_count_once_if_an_attempt_is_cut_short_and_the_next_reorders_them` |
+
+With `ID@address`, all of these pass but the two in `record`. The first acquires under a name, and the second still cannot set itself up.
