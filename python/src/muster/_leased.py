@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import os
+import weakref
 from collections.abc import Coroutine, Generator
 from contextlib import suppress
-from functools import wraps
+from functools import partial, wraps
 from types import CoroutineType
 
 from ._engine.request import Options, Request
@@ -24,6 +25,35 @@ if TYPE_CHECKING:
 _HASTY = Options(deadline=1.0)
 
 
+class Block:
+    """Knows that a `with` statement is over even if a signal's exception cut its `__exit__` short.
+
+    The statement looks up `__exit__` before it calls `__enter__`, and alone holds what it found until it ends.
+    """
+
+    looked_up: Callable[[], object] | None = None
+    _entered: Callable[[], object] | None = None
+
+    def enter(self) -> None:
+        if self.looked_up is not None and self.looked_up() is not None:
+            self._entered = self.looked_up
+
+    def is_over(self) -> bool:
+        return self._entered is not None and self._entered() is None
+
+
+class _WatchedExit:
+    def __init__(self, method: Callable[..., None]) -> None:
+        self._method = method
+
+    def __get__(self, delivery: Delivery | None, _owner: object = None) -> Callable[..., None]:
+        if delivery is None:
+            return self._method
+        bound = partial(self._method, delivery)
+        delivery._block.looked_up = weakref.ref(bound)
+        return bound
+
+
 class Delivery:
     """Something that is held under a lease. Use it in a `with` block, or pass `lease` to its object's methods."""
 
@@ -35,16 +65,21 @@ class Delivery:
         self._source = source
         self._pid = os.getpid()
         self._blocks = True
+        self._block = Block()
 
     def __enter__(self) -> Any:
         if not self._blocks:
             raise TypeError("enter what an AsyncClient holds with `async with`")
+        self._block.enter()
         return self.value
 
     def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
         if self._is_own():
             with suppress(*([] if error is None else [MusterError])):
                 self._end(error)
+
+    if not TYPE_CHECKING:
+        __exit__ = _WatchedExit(__exit__)
 
     async def __aenter__(self) -> Any:
         if self._blocks:

@@ -13,6 +13,7 @@ from time import monotonic
 from ._engine.leases import RENEW_EVERY, RENEWAL_TICK, LeaseName
 from ._engine.request import Options, Request
 from ._errors import MusterError, Status
+from ._leased import Delivery
 from ._typing import TYPE_CHECKING, Any, Callable, Protocol
 
 if TYPE_CHECKING:
@@ -69,6 +70,10 @@ class LeaseKeeper:
 
     def keeping(self, grant: Any) -> Any:
         """Passes on a grant, whose lease is held by now."""
+        if isinstance(grant, Delivery):
+            name = LeaseName.in_call(grant._source._request("change", "release", grant.lease))
+            if (lease := self._held.get(name)) is not None:
+                lease.is_left = grant._block.is_over
         if self._held and not self._claim:
             _thread.start_new_thread(self._run, ())  # Unlike a `Thread`, it starts in one step.
         return grant
@@ -90,7 +95,9 @@ class LeaseKeeper:
         now = monotonic()
         renewals: dict[LeaseName, Request[Any]] = {}
         for name, lease in self._held.copy().items():
-            if now >= lease.renews_at:
+            if lease.is_left is not None and lease.is_left():
+                self._held.pop(name, None)
+            elif now >= lease.renews_at:
                 lease.plan_renewal(now)
                 renewals[name] = Request("change", Options(deadline=RENEW_EVERY), lease.operation("renew"))
                 renewals[name].is_clients_own = True

@@ -6,7 +6,7 @@ import os
 import time
 
 from .._errors import DidNotHappenError, Status
-from .._typing import Any, NamedTuple
+from .._typing import Any, Callable, NamedTuple
 from .._wire import frames
 from .._wire.primitives import bad_argument
 from .calls import Call
@@ -43,6 +43,8 @@ class Lease:
 
     #: The call that removes its item, once there is one.
     confirm: Call | None = None
+    #: Whether the `with` block that held it is over.
+    is_left: Callable[[], bool] | None = None
 
     def __init__(self, target: bytes, method: str, arguments: tuple[object, ...], now: float) -> None:
         self.target = target
