@@ -75,3 +75,13 @@ Seeds 1 to 100 passed without a bug. Each bug then got those seeds.
 
 The case `rerun-mixes-two-times` now gets `DIVERGED`, and `TurnsTest` and `RerunsTest` stand for it. `rerun-loses-update-under-lock` is refused
 at its `acquire`, as in `PermitStoriesTest`. `reruns-chain-ignores-its-limit` passes as written.
+
+## The round on a quiet machine
+
+The timings on a busy machine suggested a loss of up to a fifth. On a quiet one of 32 cores there was none, with turns, leases and eras together
+(6ee99ad4). These are medians in ms, of 6,000 workers with doubles on three nodes of four cores, run alternately.
+
+| | 63ffb240 | 6ee99ad4 |
+|---|---|---|
+| 4 KiB | 72.3, 68.9, 69.4 | 68.4, 65.1, 70.5 |
+| 32 KiB | 155.1, 139.9, 139.9 | 136.8, 133.5, 139.1 |

@@ -318,6 +318,23 @@ def test_a_rerun_is_refused_at_a_receive_whose_item_was_released_before_another_
     assert client.queue("jobs").poll() == "too hard"
 
 
+@pytest.mark.xfail(strict=True, reason="a release is not recorded")
+def test_a_rerun_gets_an_item_that_its_first_run_released(run, client):
+    client.queue("jobs").put("too hard")
+    for _ in range(2):
+        with worker(run) as each:
+            each.queue("jobs").release(each.queue("jobs").receive().lease)
+            assert each.counter("failures").add() == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a loop's end is not recorded")
+def test_a_rerun_passes_a_set_that_its_first_run_deleted(run):
+    for _ in range(2):
+        with worker(run) as each:
+            each.tasks("level", count=2).run(lambda task: None)
+            each.tasks("level", count=2).delete()
+
+
 def test_a_rerun_is_refused_at_a_loop_whose_set_has_been_deleted(run, client):
     with worker(run) as first:
         first.tasks("level", count=2).run(lambda task: task.counter("done").add(1))

@@ -2,15 +2,17 @@
 
 from __future__ import annotations
 
+from .._errors import OutcomeUnknownError, Status
 from .._typing import Any
 from .calls import Call
-from .outcomes import had_no_effect
-from .procedures import Course, Procedures, misuse
+from .outcomes import had_no_effect, unknown
+from .procedures import Course, Procedures, RequestFailedError, misuse
 from .request import Request
 from .unnamed import SingleCall
 
 _MOST_KEPT = 1024
 _MOST_BARRIERS = 1 << 16
+_BEFORE_ITS_OBJECT = (Status.FULL, Status.DENIED, Status.MALFORMED)
 
 
 class GivenUpArrivals:
@@ -19,6 +21,8 @@ class GivenUpArrivals:
         self.in_doubt: dict[str, set[Call]] = {}
         #: Named parties' that are still under way, oldest first. Of a party's equal ones, the latest is enough.
         self.named: dict[bytes, NamedArrival] = {}
+        #: The objects at which a named party's outcome has been unknown. Once it is full, it stands for all.
+        self.with_named_in_doubt: set[str] = set()
 
     def end_doubt(self, barrier: str, calls: set[Call]) -> None:
         left = self.in_doubt.get(barrier, set()) - calls
@@ -74,7 +78,23 @@ class NamedArrival(_AtBarrier):
         self.call.result_use = "shared"
         return super().work()
 
+    def may_have_happened(self) -> bool:
+        return super().may_have_happened() or self._may_repeat_one_that_counts()
+
+    def value_of(self, call: Call) -> Any:
+        if call.result and call.result.status in _BEFORE_ITS_OBJECT and self._may_repeat_one_that_counts():
+            raise RequestFailedError(unknown(call.result))
+        return super().value_of(call)
+
+    def _may_repeat_one_that_counts(self) -> bool:
+        """A party's tries are all one arrival, so one that never reached its object does not show that it is absent."""
+        objects = self.given_up.with_named_in_doubt
+        return self.request.object_name in objects or len(objects) >= _MOST_KEPT
+
     def wind_up(self) -> Course[None]:
+        is_unknown = self.is_abandoned or isinstance(self.request.error, OutcomeUnknownError)
+        if is_unknown and not self._may_repeat_one_that_counts():
+            self.given_up.with_named_in_doubt.add(self.request.object_name)
         kept, operation = self.given_up.named, self.call.operation
         if self.may_be_waiting() and kept.get(operation) is not self:
             older = kept.get(operation) or (next(iter(kept.values())) if len(kept) >= _MOST_KEPT else None)

@@ -1,6 +1,7 @@
 package io.muster.client.engine;
 
 import io.muster.client.MusterException;
+import io.muster.protocol.Status;
 
 /** A request that is one call, under a generated id or unrecorded. */
 final class UnnamedCall implements Handler, Call.Listener {
@@ -29,10 +30,13 @@ final class UnnamedCall implements Handler, Call.Listener {
 
     @Override
     public void answered(Result result, long now) {
-        if (result.isInDoubt()) {
+        EncodedOperation operation = call.payload.current();
+        Status status = result.status();
+        if (result.isInDoubt() || (status == Status.WAIT_LIMIT && operation.effect == MethodEffect.NAMED_ARRIVAL)) {
             arrivals.add(call);
         }
-        open.end(request, result);
+        boolean missedItsObject = status == Status.FULL || status == Status.DENIED || status == Status.MALFORMED;
+        open.end(request, missedItsObject && arrivals.mayRepeatOneThatCounts(operation) ? result.inDoubt() : result);
     }
 
     @Override
@@ -54,6 +58,7 @@ final class UnnamedCall implements Handler, Call.Listener {
         if (mayHaveHappened) {
             arrivals.add(call);
         }
-        return Result.unanswered(request.describe(), mayHaveHappened, why);
+        return Result.unanswered(
+                request.describe(), mayHaveHappened || arrivals.mayRepeatOneThatCounts(call.payload.current()), why);
     }
 }
