@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 /** The node, as its housekeeper sees it. */
 record Housekeeping(
         int id,
+        long limitBytes,
         NodeClock clock,
         Peers peers,
         Epochs epochs,

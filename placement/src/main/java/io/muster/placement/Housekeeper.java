@@ -5,6 +5,7 @@ import io.muster.placement.directory.RepeatedCall;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.placement.gossip.FailureDetector;
 import io.muster.placement.gossip.Gossip;
+import io.muster.placement.gossip.HoldingsReporter;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.GossipMessage;
 import io.muster.placement.map.HousekeepingSettings;
@@ -12,6 +13,7 @@ import io.muster.placement.map.LocalNode;
 import io.muster.placement.map.Member;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.placement.plan.Balancer;
+import io.muster.placement.plan.Inventory;
 import io.muster.placement.plan.Planner;
 import io.muster.placement.plan.Suspicions;
 import io.muster.protocol.MalformedException;
@@ -47,6 +49,8 @@ public final class Housekeeper {
     private final FailureDetector failureDetector;
     private final Suspicions suspicions;
     private final Balancer balancer;
+    private final Inventory inventory;
+    private final HoldingsReporter holdingsReporter;
     private @Nullable Controller controller;
     private long controllerTerm;
     private long nextLookMillis;
@@ -64,6 +68,9 @@ public final class Housekeeper {
         primaries = new Primaries(node);
         suspicions = new Suspicions(settings, gossip::isInReach);
         balancer = new Balancer(settings);
+        inventory = new Inventory(settings);
+        holdingsReporter = new HoldingsReporter(
+                node, settings, message -> gossip.tellDirectory(message, own -> receive(node.id(), own)));
         failureDetector = new FailureDetector(
                 node, settings, message -> gossip.tellDirectory(message, own -> receive(node.id(), own)));
     }
@@ -79,6 +86,7 @@ public final class Housekeeper {
                 nextLookMillis = now + LOOK_MILLIS;
                 primaries.steer(gossip.map(), replicas, now);
                 failureDetector.measure(replicas, now);
+                holdingsReporter.measure(replicas, now);
                 failureDetector.watch(gossip.neighbours(), now);
                 checkOwnEntry(replicas, now);
             }
@@ -122,6 +130,8 @@ public final class Housekeeper {
             case GossipMessage.Changes(byte[] changes) -> adopt(peer, changes);
             case GossipMessage.Announcement(Member details) -> announceFor(details);
             case GossipMessage.Silences(Map<Integer, Long> millis) -> suspicions.record(peer, millis, node.nowMillis());
+            case GossipMessage.Holdings holdings -> inventory.record(peer, holdings, gossip.map(), node.nowMillis());
+            case GossipMessage.HoldingsQuery() -> holdingsReporter.onQuery();
             case GossipMessage.RollCall() -> gossip.onRollCall(peer);
             case GossipMessage.Loads(Map<Integer, Long> rates) -> balancer.record(rates, node.nowMillis());
         }
@@ -134,11 +144,20 @@ public final class Housekeeper {
             return;
         }
         if (controller == null || controllerTerm != last.term()) {
-            controller =
-                    new Controller(node, gossip, new Planner(settings, suspicions, balancer, gossip::neighboursOf));
+            controller = new Controller(
+                    node, gossip, new Planner(settings, suspicions, balancer, inventory, gossip::neighboursOf));
             controllerTerm = last.term();
         }
+        inventory.dueQueries(gossip.map(), now).forEach(this::askForHoldings);
         controller.tick(last.appliedIndex(), now);
+    }
+
+    private void askForHoldings(int member) {
+        if (member == node.id()) {
+            holdingsReporter.onQuery();
+        } else {
+            node.send(member, new GossipMessage.HoldingsQuery().encode());
+        }
     }
 
     private void checkOwnEntry(List<ReplicaReport> replicas, long now) {

@@ -81,6 +81,11 @@ public final class FakeNode implements LocalNode {
     }
 
     @Override
+    public long limitBytes() {
+        return 1 << 30;
+    }
+
+    @Override
     public List<ReplicaReport> replicas() {
         groups.values().removeIf(group -> !group.isHeldBy(id()));
         return groups.values().stream()

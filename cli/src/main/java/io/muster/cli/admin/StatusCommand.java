@@ -9,6 +9,7 @@ import io.muster.cli.common.SurveyOptions;
 import io.muster.node.status.NodeStatus;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.Member;
+import io.muster.placement.map.Zones;
 import io.muster.state.core.Slots;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -109,7 +111,10 @@ public final class StatusCommand implements Callable<Integer> {
                         .map(node -> row(node, view.statuses().get(node.member().id())))
                         .toList(),
                 problems,
-                NodeStatus.warningsOf(view.statuses().values()),
+                Stream.concat(
+                                Zones.warnings(view.map()).stream(),
+                                NodeStatus.warningsOf(view.statuses().values()).stream())
+                        .toList(),
                 NodeStatus.upgradeNoticesOf(view.statuses().values()),
                 health.stuckGroups().stream()
                         .filter(_ -> !isBeyondAdvice)

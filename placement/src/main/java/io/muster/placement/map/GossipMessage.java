@@ -26,6 +26,25 @@ public sealed interface GossipMessage {
     /** Asks for a pulse, from a node that may not be a neighbour. */
     record RollCall() implements GossipMessage {}
 
+    /**
+     * To the directory's replicas: how much data the sender holds, and may hold.
+     *
+     * @param densityByGroup the bytes that each of its groups would have if it spanned all slots, which a split leaves as is
+     */
+    record Holdings(long heldBytes, long limitBytes, Map<Integer, Long> densityByGroup) implements GossipMessage {
+        /** Below a tenth of its limit, a node's memory is no reason to move anything. */
+        public static boolean isNotable(long heldBytes, long limitBytes) {
+            return heldBytes > limitBytes / 10;
+        }
+
+        public boolean isNotable() {
+            return isNotable(heldBytes, limitBytes);
+        }
+    }
+
+    /** Asks the receiver to tell its holdings. */
+    record HoldingsQuery() implements GossipMessage {}
+
     default byte[] encode() {
         ByteWriter out = new ByteWriter();
         switch (this) {
@@ -35,6 +54,9 @@ public sealed interface GossipMessage {
             case Silences(Map<Integer, Long> millis) -> writeTable(out.u8(4), millis);
             case Loads(Map<Integer, Long> rates) -> writeTable(out.u8(5), rates);
             case RollCall() -> out.u8(6);
+            case Holdings(long held, long limit, Map<Integer, Long> densities) ->
+                writeTable(out.u8(20).varint(held).varint(limit), densities);
+            case HoldingsQuery() -> out.u8(21);
         }
         return out.toArray();
     }
@@ -49,6 +71,8 @@ public sealed interface GossipMessage {
             case 4 -> new Silences(readTable(in));
             case 5 -> new Loads(readTable(in));
             case 6 -> new RollCall();
+            case 20 -> new Holdings(in.varint(), in.varint(), readTable(in));
+            case 21 -> new HoldingsQuery();
             default -> throw new MalformedException("unknown housekeeping message " + kind);
         };
     }

@@ -24,6 +24,9 @@ public interface LocalNode {
         return 0;
     }
 
+    /** How much data this node may hold. */
+    long limitBytes();
+
     /** This node's replicas, in rising order of group. */
     List<ReplicaReport> replicas();
 

@@ -6,29 +6,36 @@ import io.muster.placement.map.GroupPlacement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Where every group of a map should be, worked out in short steps: copysets, then shares, then levelling. */
+/** Where every group of a map should be, worked out in short steps: copysets, shares, levelling, then fitting. */
 final class Draft {
     private final ClusterMap map;
-    private final boolean isFinal;
+    private final Stage stage;
+    private final Sizes sizes;
+    private final boolean mayShareZones;
     private final Copysets copysets;
     private @Nullable Shares shares;
     private @Nullable Levelling levelling;
+    private @Nullable Fitting fitting;
 
     Draft(ClusterMap map) {
-        this(map, new Stage(map.activeMembers(), true));
+        this(map, new Stage(map.activeMembers(), true), Sizes.EMPTY, false);
     }
 
-    Draft(ClusterMap map, Stage stage) {
+    /** With {@code mayShareZones}, two of a group's replicas go to one zone rather than crowd a node. */
+    Draft(ClusterMap map, Stage stage, Sizes sizes, boolean mayShareZones) {
         this.map = map;
-        isFinal = stage.isLast();
+        this.stage = stage;
+        this.sizes = sizes;
+        this.mayShareZones = mayShareZones;
         copysets = new Copysets(stage.nodes(), map.dataGroups());
     }
 
     /** Whether no further stage follows this plan. */
     boolean isFinal() {
-        return isFinal;
+        return stage.isLast();
     }
 
     long basis() {
@@ -37,8 +44,17 @@ final class Draft {
 
     /** Returns whether the draft is complete. */
     boolean advance() {
-        if (levelling != null) {
-            return levelling.advance();
+        if (fitting != null) {
+            return fitting.advance();
+        } else if (levelling != null) {
+            if (levelling.advance()) {
+                List<GroupPlacement> groups = map.dataGroups();
+                List<List<Integer>> level = IntStream.range(0, groups.size())
+                        .mapToObj(levelling::nodesOf)
+                        .toList();
+                fitting = new Fitting(stage.nodes(), groups, level, sizes, mayShareZones);
+                return fitting.advance();
+            }
         } else if (shares == null) {
             shares = copysets.advance() ? new Shares(map, copysets) : null;
         } else if (shares.advance()) {
@@ -51,7 +67,12 @@ final class Draft {
     List<Integer> nodesOf(int position) {
         return map.groups().get(position).isDirectory()
                 ? Objects.requireNonNull(shares).directoryCopyset()
-                : Objects.requireNonNull(levelling).nodesOf(position);
+                : Objects.requireNonNull(fitting).nodesOf(position);
+    }
+
+    /** Once complete: whether every node would be well short of crowded. */
+    boolean leavesEveryNodeRoomy() {
+        return Objects.requireNonNull(fitting).leavesEveryNodeRoomy();
     }
 
     /** Once complete: orders that make this the map's intention. They also undo the balancer's swaps. */
@@ -64,7 +85,7 @@ final class Draft {
                 orders.add(new Directive(Directive.Kind.INTEND, group.id(), nodes));
             }
         }
-        if (isFinal) {
+        if (isFinal()) {
             orders.add(Directive.of(Directive.Kind.PLANNED, map.groups().size()));
         }
         return orders;

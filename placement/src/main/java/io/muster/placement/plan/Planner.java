@@ -26,6 +26,8 @@ public final class Planner {
     private final Balancer balancer;
     private final IntFunction<List<Integer>> watchersOf;
     private final Moves moves;
+    private final Inventory inventory;
+    private final Refitting refitting;
     private @Nullable Draft draft;
     private long rosterVersion;
     private long rosterChangedAt;
@@ -41,12 +43,15 @@ public final class Planner {
             HousekeepingSettings settings,
             Suspicions suspicions,
             Balancer balancer,
+            Inventory inventory,
             IntFunction<List<Integer>> watchersOf) {
         this.settings = settings;
         this.suspicions = suspicions;
         this.balancer = balancer;
         this.watchersOf = watchersOf;
+        this.inventory = inventory;
         moves = new Moves(settings);
+        refitting = new Refitting(settings, inventory);
     }
 
     /** Whether the next step should come soon. */
@@ -108,7 +113,8 @@ public final class Planner {
             return moves.due(map, suspects.keySet(), now);
         }
         idleVersion = map.version();
-        return balancer.swaps(map, suspects.keySet(), now);
+        List<Directive> refit = suspects.isEmpty() ? refitting.step(map, now) : List.of();
+        return refit.isEmpty() ? balancer.swaps(map, suspects.keySet(), now) : refit;
     }
 
     /** Splits come first, since they move no data and let the moves be small. */
@@ -119,7 +125,7 @@ public final class Planner {
             splitProgressAt = now;
         } else if (now - splitProgressAt >= SPLIT_PATIENCE_MILLIS
                 || map.groups().stream().allMatch(group -> group.splitAt() == GroupPlacement.NONE)) {
-            draft = new Draft(map, stage);
+            draft = new Draft(map, stage, inventory.sizes(), true);
         }
         return splits;
     }

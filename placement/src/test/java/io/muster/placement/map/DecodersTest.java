@@ -20,6 +20,7 @@ class DecodersTest {
             new GossipMessage.Changes(MAP.encode()),
             new GossipMessage.Announcement(MAP.members().getFirst()),
             new GossipMessage.Silences(Map.of(1, 5000L)),
+            new GossipMessage.Holdings(5000, 9000, Map.of(4096, 70_000L)),
             new GossipMessage.Loads(Map.of(4096, 40_000L)));
 
     @Property(tries = 10_000, seed = "1")

@@ -3,6 +3,7 @@ package io.muster.placement.map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.placement.plan.Balancer;
+import io.muster.placement.plan.Inventory;
 import io.muster.placement.plan.Planner;
 import io.muster.placement.plan.Suspicions;
 import io.muster.state.core.Slots;
@@ -10,15 +11,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /** The planner and the directory's rules, with groups that split and move as soon as they are told to. */
 public final class IdealCluster {
     private final HousekeepingSettings settings = HousekeepingSettings.defaults();
-    private final Planner planner =
-            new Planner(settings, new Suspicions(settings, _ -> true), new Balancer(settings), _ -> List.of());
+    private final Inventory inventory = new Inventory(settings);
+    private final Planner planner = new Planner(
+            settings, new Suspicions(settings, _ -> true), new Balancer(settings), inventory, _ -> List.of());
     private long now;
     public ClusterMap map;
     public int mostMovesAtOneNode;
+    public IntToLongFunction limitBytes = _ -> 0;
+
+    /** By a group's id, the bytes that it would have if it spanned all slots. */
+    public IntToLongFunction density = _ -> 0;
 
     public IdealCluster(ClusterMap map) {
         this.map = map;
@@ -58,8 +66,37 @@ public final class IdealCluster {
         return slotsCopied / (3.0 * Slots.COUNT);
     }
 
+    /** Returns how many slots were copied. */
+    public long run(int seconds) {
+        return IntStream.range(0, 2 * seconds).mapToLong(_ -> step()).sum();
+    }
+
+    /** The share of its limit that the fullest node holds. */
+    public double fullest() {
+        return map.activeMembers().stream()
+                .map(member -> holdingsOf(member.id()))
+                .mapToDouble(holdings -> (double) holdings.heldBytes() / holdings.limitBytes())
+                .max()
+                .orElseThrow();
+    }
+
+    private GossipMessage.Holdings holdingsOf(int node) {
+        Map<Integer, Long> densities = new HashMap<>();
+        long held = 0;
+        for (GroupPlacement group : map.dataGroups()) {
+            if (group.target().contains(node)) {
+                densities.put(group.id(), density.applyAsLong(group.id()));
+                held += density.applyAsLong(group.id()) * group.size() / Slots.COUNT;
+            }
+        }
+        return new GossipMessage.Holdings(held, limitBytes.applyAsLong(node), densities);
+    }
+
     public long step() {
         now += 500;
+        map.activeMembers().stream()
+                .filter(member -> limitBytes.applyAsLong(member.id()) > 0)
+                .forEach(member -> inventory.record(member.id(), holdingsOf(member.id()), map, now));
         Planner.Decision decision = planner.step(map, now);
         if (decision == null) {
             return 0;
