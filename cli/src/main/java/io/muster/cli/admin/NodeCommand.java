@@ -3,6 +3,7 @@ package io.muster.cli.admin;
 import static io.muster.cli.common.CommandFailure.requireUsage;
 
 import io.muster.cli.common.CommandFailure;
+import io.muster.cli.common.Polling;
 import io.muster.replication.Timing;
 import io.muster.server.Founding;
 import io.muster.server.NodeLocation;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,6 +39,9 @@ import picocli.CommandLine.Option;
 public final class NodeCommand implements Runnable {
     private static final int MAX_RELAY_THREADS = 64;
     private static final int MAX_LABEL_LENGTH = 100;
+
+    /** A removed node stays for a few seconds, to send its last clients elsewhere. */
+    private static final Duration LONGEST_LINGER = Duration.ofSeconds(15);
 
     @Option(names = "--data", paramLabel = "DIR", description = "The node's data folder. Required.")
     private @Nullable Path data;
@@ -82,6 +87,12 @@ public final class NodeCommand implements Runnable {
             fallbackValue = "true",
             description = "Lets no other node join this one, which then needs no `trust-disk` after a reboot.")
     private boolean staysAlone;
+
+    @Option(
+            names = "--drain-on-stop",
+            fallbackValue = "true",
+            description = "SIGTERM drains the node, and so removes it from the cluster for good, before it exits.")
+    private boolean drainOnStop;
 
     @Option(names = "--zone", paramLabel = "ZONE", description = "A group's replicas are spread over zones.")
     private @Nullable String zone;
@@ -154,11 +165,16 @@ public final class NodeCommand implements Runnable {
         }
     }
 
-    private static void serve(ServerSettings settings) {
+    private void serve(ServerSettings settings) {
         Fatal.logInBackground();
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Fatal.halt(failure));
         Server server = Server.start(settings);
+        AtomicBoolean dismissed = new AtomicBoolean();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            String address = settings.location().address().toString();
+            if (drainOnStop && !dismissed.get() && new DrainOnStop(address, credentials).run()) {
+                Polling.await(LONGEST_LINGER, Duration.ofMillis(100), dismissed::get);
+            }
             server.stop();
             Fatal.exit(0); // A planned stop is a success, though a signal began it.
         }));
@@ -166,6 +182,7 @@ public final class NodeCommand implements Runnable {
             System.err.println("muster: stopping, because " + reason + ".");
             Fatal.exit(CommandFailure.WRONG_USAGE); // A service manager must not start it again.
         });
+        dismissed.set(true);
         System.err.println("muster: this node was removed from its cluster. To add it again, empty " + settings.data()
                 + " and start it with --join.");
     }

@@ -1,0 +1,87 @@
+package io.muster.cli.admin;
+
+import io.muster.cli.common.ClusterView;
+import io.muster.cli.common.CommandFailure;
+import io.muster.cli.common.Survey;
+import io.muster.client.DidNotHappenException;
+import io.muster.client.Muster;
+import io.muster.placement.directory.Joining;
+import io.muster.placement.directory.SystemTypes;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
+import io.muster.protocol.Status;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** One member's drain, as a client of the directory begins and follows it. */
+final class Drain {
+    /** Each try that fails has lost to another change, as when many nodes are drained side by side. */
+    private static final int MOST_TRIES = 1000;
+
+    private final Member member;
+    private final Supplier<Muster.Builder> clients;
+    private final Function<ClusterView, Survey> surveyFrom;
+    private long lastReported = -1;
+
+    Drain(Member member, Supplier<Muster.Builder> clients, Function<ClusterView, Survey> surveyFrom) {
+        this.member = member;
+        this.clients = clients;
+        this.surveyFrom = surveyFrom;
+    }
+
+    void cancel() {
+        tellDirectory("cancel-drain", member.id());
+    }
+
+    /** The check counts on the other members' staying, so the directory refuses if they have changed since the survey. */
+    ClusterMap begin(ClusterView first) {
+        ClusterView view = first;
+        for (int triesLeft = MOST_TRIES; ; view = surveyFrom.apply(view).take()) {
+            String danger = view.whyUnsafeToDrain(view.member(String.valueOf(member.id())));
+            if (danger != null) {
+                throw CommandFailure.refused("it is not safe to drain " + member.address() + ": " + danger);
+            }
+            try {
+                return tellDirectory("drain", member.id(), view.map().header().rosterVersion());
+            } catch (DidNotHappenException e) {
+                if (e.status() != Status.ABORTED || --triesLeft == 0) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Returns a map that is no older than the change. */
+    private ClusterMap tellDirectory(String method, Object... arguments) {
+        try (Muster muster = clients.get().build()) {
+            muster.call(SystemTypes.CLUSTER, Joining.NAME, method, arguments);
+            return ClusterMap.decode(
+                    (byte[]) Objects.requireNonNull(muster.read(SystemTypes.CLUSTER, Joining.NAME, "map")));
+        }
+    }
+
+    void requireAbleToGoOn(ClusterView view) {
+        String obstacle = view.health().whyUnsafeToDrain(member.id());
+        if (obstacle != null) {
+            throw CommandFailure.refused(obstacle);
+        }
+    }
+
+    boolean hasRemoved(ClusterMap map) {
+        return map.hasRemoved(member.id());
+    }
+
+    /** Also prints any progress. */
+    boolean hasEnded(ClusterMap map) {
+        long left = map.groups().stream()
+                .filter(group -> group.nodes().contains(member.id()))
+                .count();
+        if (left != lastReported) {
+            System.err.println("Draining " + member.address() + ": " + left + " replicas left");
+            lastReported = left;
+        }
+        Member now = map.member(member.id());
+        return now == null || now.state() != Member.State.DRAINING;
+    }
+}
