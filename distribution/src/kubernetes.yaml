@@ -77,6 +77,9 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: NAMESPACE
               valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
+            # Kubernetes 1.35 and later copy this label from the pod's machine. Without it, the zone is empty.
+            - name: ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - name: NODES
               value: muster-nodes.$(NAMESPACE).svc.cluster.local
             - name: CPUS
@@ -91,6 +94,7 @@ spec:
             - --node-credentials=/etc/muster/node
             - --listen=0.0.0.0:7400
             - --advertise=$(POD).$(NODES):7400
+            - --zone=$(ZONE)
             - --cluster-id=muster
             - --founders=muster-0.$(NODES):7400,muster-1.$(NODES):7400,muster-2.$(NODES):7400
             - --join=$(NODES):7400

@@ -74,6 +74,10 @@ def one_command_founds_the_cluster_behind_a_name_with_dead_addresses():
     assert count_everywhere() == {1}
 
 
+def each_node_is_in_its_pods_zone():
+    eventually(lambda: [node["zone"] for node in json.loads(ask("status", "--json"))["nodes"]] == ["a", "b", ""])
+
+
 def a_silent_name_server_hides_no_address():
     kubernetes.dns.silent = True
     given = with_id(f"unasked.{kubernetes.domain}:7400,{pods['muster-0'].address}:7400")
@@ -138,6 +142,7 @@ for step in (
     the_budget_and_the_services_select_the_pods,
     kubernetes_never_rolls_the_pods,
     one_command_founds_the_cluster_behind_a_name_with_dead_addresses,
+    each_node_is_in_its_pods_zone,
     a_silent_name_server_hides_no_address,
     a_pod_is_replaced_while_another_is_dead,
     a_pod_that_lost_its_volume_joins_through_the_service_alone,

@@ -112,6 +112,8 @@ class Pod:
         self.address = f"192.0.2.{host}"
         self._container = kubernetes.container
         fields = {"metadata.name": name, "metadata.namespace": NAMESPACE}
+        # The third pod's machine has no zone, and a label that is missing reads as empty.
+        fields["metadata.labels['topology.kubernetes.io/zone']"] = {"muster-0": "a", "muster-1": "b"}.get(name, "")
         # What services called muster, muster-http and muster-resp give every pod.
         variables = {f"MUSTER{each}_PORT": "tcp://10.96.0.7:9400" for each in ("", "_HTTP", "_RESP")}
 
