@@ -62,6 +62,15 @@ def test_a_balancer_needs_the_id_that_the_refusal_prints(cluster, other):
                 command(*line)
 
 
+def test_an_id_picks_its_cluster_though_another_answers_first(cluster, other):
+    name = uuid.uuid4().hex
+    with muster.Client(cluster.nodes) as driver:
+        cluster_id = driver.namespaces.create(name, ttl=60).token.partition("/")[0]
+    for count in range(1, 21):
+        with muster.Client([*other.nodes, f"{cluster_id}@{cluster.nodes[0]}"]) as client:
+            assert client.counter(name).add() == count
+
+
 def test_a_copy_is_refused_like_its_original(proxy):
     with muster.Client(proxy.address) as client:
         client.namespaces.find("none")

@@ -98,7 +98,7 @@ class Home:
             self._foreign_welcome = f"{channel.address}: {message}"
             namesake = self.cluster_id.partition(":")[0] == welcome.cluster_id.partition(":")[0]
             self._addresses.learn_foreign(channel.address, welcome.nodes, namesake)
-            self.refused(channel, Status.NO_NAMESPACE, message, now)
+            self.failed(channel, message, now)
             return
         self.proof.on_welcome(welcome)
         self.cluster_id = welcome.cluster_id
@@ -141,9 +141,11 @@ class Home:
         self._last_problem = f"{channel.address}: {reason}"
         self._close(channel)
         self._set_back(channel, now)
-        if self._ever_welcomed and self.current is None and self._addresses.is_cluster_replaced():
-            why = f"the client's cluster is gone, and the one in its place needs a new client ({self._foreign_welcome})"
-            self._sender.fail_all(why)
+        if self.current is None and self._addresses.is_cluster_replaced():
+            why = self._foreign_welcome
+            if self._ever_welcomed:
+                why = f"the client's cluster is gone, and the one in its place needs a new client ({why})"
+                self._sender.fail_all(why)
             self._sender.refuse_all(Status.NO_NAMESPACE, why)
 
     def told_of_strangers(self, strangers: list[str]) -> None:

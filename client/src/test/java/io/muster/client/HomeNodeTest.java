@@ -339,6 +339,19 @@ class HomeNodeTest {
     }
 
     @Test
+    void aClientWithAnIdPassesOverAnotherClusterThatAnswersFirst() {
+        cluster.greetings.put("a:1", NodeFrames.welcome("other", 9, 0, List.of()));
+        cluster.down.add("b:1");
+        Muster client = Muster.builder().addresses("home@a:1,b:1").build(cluster);
+        var call = client.counter("trees").getAsync();
+        cluster.run(2000);
+        assertThat(call).isNotDone();
+        cluster.down.clear();
+        cluster.run(2000);
+        assertThat(client.node()).hasValueSatisfying(node -> assertThat(node).isIn("b:1", "c:1"));
+    }
+
+    @Test
     void oneAddressThatHasGoneToAnotherClusterIsPassedOver() {
         Connection home = waitOn(muster);
         cluster.greetings.put("a:1", NodeFrames.welcome("other", 9, 0, List.of()));

@@ -162,7 +162,7 @@ final class ConnectionKeeper implements Channel.Keeper {
             foreignWelcome = channel.address + ": " + problem;
             addresses.learnForeign(
                     channel.address, welcome.nodes(), nameIn(clusterId).equals(nameIn(welcome.clusterId())));
-            refused(channel, Status.NO_NAMESPACE, problem, now);
+            failed(channel, problem, now);
             return;
         }
         proof.onWelcome(welcome);
@@ -234,10 +234,15 @@ final class ConnectionKeeper implements Channel.Keeper {
             silence.reset();
         }
         setBack(channel, now);
-        if (everWelcomed && current == null && addresses.isClusterReplaced()) {
+        if (current != null || !addresses.isClusterReplaced()) {
+            return;
+        }
+        if (everWelcomed) {
             String why = "the client's cluster is gone, and the one in its place needs a new client (" + foreignWelcome
                     + ")";
             onClusterGone(why);
+        } else {
+            client.refuseAll(Status.NO_NAMESPACE, foreignWelcome);
         }
     }
 
