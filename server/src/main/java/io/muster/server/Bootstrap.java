@@ -94,6 +94,7 @@ final class Bootstrap {
                 found(edit, planned);
             }
             edit.sync();
+            edit.folder.onAdmitted();
         }
     }
 

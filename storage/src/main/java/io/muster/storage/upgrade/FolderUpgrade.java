@@ -103,6 +103,14 @@ public final class FolderUpgrade implements FolderTrial {
         }
     }
 
+    /** Ends the trial, if there is one, of a folder that was no member's under the earlier release, and so is in no verdict. */
+    public void commitWithoutVerdict() throws IOException {
+        if (isOn()) {
+            requireNonNull(overlay).commit();
+            trial = 0;
+        }
+    }
+
     @Override
     public void abandon() {
         try {

@@ -9,10 +9,12 @@ import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
 import io.muster.server.net.Address;
 import io.muster.storage.disk.FileDisk;
+import io.muster.storage.memory.EarlierRelease;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +63,34 @@ class UpgradedDataIT {
                     .succeeds();
             assertHoldsWhatWasRecorded(name, cluster.addresses().getFirst());
         } finally {
+            cluster.delete();
+        }
+    }
+
+    @Test
+    void aFolderThatAnEarlierReleaseLeftBlankJoinsLikeAnyOther() throws Exception {
+        Shell shell = new Shell(folder);
+        Path home = folder.resolve("new");
+        shell.run("local start --nodes 2 --port", SparePorts.reserve(), "--dir", home)
+                .succeeds();
+        LocalCluster cluster = LocalCluster.open(home);
+        NodeProcess node = new NodeProcess(1, folder, Address.parse("127.0.0.1:" + SparePorts.reserve()));
+        try {
+            shell.run("node --data", node.data(), "--listen", node.address()); // It begins a log, and lacks a cluster.
+            try (FileDisk blank = new FileDisk(node.data())) {
+                assertThat(EarlierRelease.startsOn(blank)).isFalse();
+                EarlierRelease.leave(blank);
+            }
+
+            node.start(
+                    JvmFlags.forOneOf(3, false),
+                    List.of("--join", cluster.addresses().getFirst()));
+
+            shell.run("status --wait 60s --cluster", node.address()).succeeds();
+            assertThat(node.data()).isDirectoryNotContaining("glob:**/trial-*");
+        } finally {
+            node.kill();
+            FileDisk.removeMark(node.data());
             cluster.delete();
         }
     }
