@@ -12,7 +12,6 @@ These scripts passed on 0.4.0, and do what is now refused. [cluster-id.md](clust
 | `record/close-after-chain-throws-on-io-thread` | A chain holds a `take`. | `ChainTest.aMisuseInsideAChainSendsNoneOfIt` |
 | `record/known-rerun-waits-for-own-lease`, `record/rerun-retakes-handed-over-permits` | A named client acquires. | `PermitStoriesTest.aNamedClientCannotAcquire` |
 | `siblings/python-shared-client-passes-barrier-early` | An anonymous wait follows one that was given up. | `test_each_party_counts_once_in_each_round_and_passes_it_or_is_refused` |
-| `record/repeated-arrival-said-not-to-happen` | An unnamed client repeats a named party's arrival to learn its outcome. Nothing is refused, but the repeat is a call of its own, so "did not happen" no longer covers the first. | `RefusedRepeatTest` |
 
 Three still pass, but only because they are refused before they reach their trigger: `answers/rerun-holds-lost-permit` and
 `record/rerun-told-its-acquire-never-happened` acquire under a name, and `siblings/awaited-values-exhaust-heaps` queues calls behind a wait.

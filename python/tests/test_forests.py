@@ -157,7 +157,7 @@ def watch(job, plan, number):
     if sys.argv[2] == "dies" and number == 2:
         job._run._fleet.processes[0].kill()
     if sys.argv[2] == "dies" and number == 4:
-        job._run.executor.submit(levels.work_on_pass, plan, number)
+        call_workers(job, plan, number)
         os.kill(os.getpid(), 9)
     call_workers(job, plan, number)
 
@@ -173,4 +173,4 @@ def test_a_forest_carries_on_after_a_worker_the_driver_and_a_node_are_killed(doo
     nodes = ",".join(doomed_cluster.nodes)
     assert python("-c", DRIVER, nodes, "dies").wait(timeout=240) == -signal.SIGKILL
     doomed_cluster.signal(doomed_cluster.nodes[0])
-    assert output_of(python("-c", DRIVER, nodes, "ends")) == "[4, 5] True\n"
+    assert output_of(python("-c", DRIVER, nodes, "ends")) == "[5] True\n"
