@@ -1,12 +1,16 @@
 package io.muster.faults.record;
 
 import io.muster.client.Muster;
+import io.muster.client.MusterException;
+import io.muster.protocol.Status;
 import io.muster.simulation.check.Exchange;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -54,13 +58,7 @@ public final class RecordingCaller implements AutoCloseable {
         long sent = recorder.begin();
         return submit(request, step != null).handle((value, failure) -> {
             Exchange exchange = new Exchange(
-                    name,
-                    probe,
-                    identity,
-                    request,
-                    sent,
-                    recorder.now(),
-                    Exchange.resultOf(value, failure, request.isNamedArrival()));
+                    name, probe, identity, request, sent, recorder.now(), resultOf(request, value, failure));
             recorder.end(exchange);
             return exchange;
         });
@@ -91,6 +89,16 @@ public final class RecordingCaller implements AutoCloseable {
     @Override
     public void close() {
         muster.close();
+    }
+
+    private static ModelResult resultOf(ModelRequest request, @Nullable Object value, @Nullable Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        ModelResult result = Exchange.resultOf(value, failure, request.isNamedArrival());
+        return result.equals(ModelResult.NO_ANSWER)
+                        && cause instanceof MusterException told
+                        && told.status() != Status.NO_ANSWER
+                ? ModelResult.unknownAfter(told.status())
+                : result;
     }
 
     private CompletableFuture<@Nullable Object> submit(ModelRequest request, boolean named) {

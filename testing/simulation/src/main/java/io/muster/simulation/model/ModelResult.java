@@ -27,6 +27,11 @@ public record ModelResult(Status status, @Nullable Object value) {
         return new ModelResult(status, null);
     }
 
+    /** An unknown outcome, where this copy was refused and an earlier one may count. */
+    public static ModelResult unknownAfter(Status refusal) {
+        return new ModelResult(Status.NO_ANSWER, refusal);
+    }
+
     /**
      * The status of what the client library threw, such that its outcome is the one that the caller was told. A named
      * arrival outlives its wait limit, so to say that it did not happen is to say that it never reached the barrier.
@@ -61,7 +66,7 @@ public record ModelResult(Status status, @Nullable Object value) {
 
     /** What a take returned, or what its error carried. */
     public @Nullable Object item() {
-        return value;
+        return value instanceof Status ? null : value;
     }
 
     public long number() {

@@ -3,7 +3,6 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.client.DidNotHappenException;
 import io.muster.client.OutcomeUnknownException;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Setup;
@@ -22,16 +21,13 @@ class RefusedRepeatTest extends Story {
     }
 
     @Test
-    void anArrivalStillCountsThoughItsRepeatMeetsAFullDisk() {
+    void anArrivalWhoseRepeatMeetsAFullDiskIsSaidToBeUnknownAndStillCounts() {
         SimulatedClient ada = clientOnlyOf(a);
         assertUnknown(gather(ada, 0), Status.WAIT_LIMIT);
         c.drive().disk().setCapacity(c.drive().disk().usedBytes() + MIB / 4);
         world.runFor(SECOND);
 
-        assertThat(gather(ada, 0).exceptionNow())
-                .isInstanceOfSatisfying(
-                        DidNotHappenException.class,
-                        told -> assertThat(told.status()).isEqualTo(Status.FULL));
+        assertUnknown(gather(ada, 0), Status.FULL);
 
         c.drive().disk().setCapacity(1024 * MIB);
         world.runFor(SECOND);

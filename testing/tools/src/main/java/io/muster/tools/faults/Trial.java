@@ -14,9 +14,12 @@ import io.muster.faults.record.RecordingCaller;
 import io.muster.protocol.Status;
 import io.muster.simulation.check.Exchange;
 import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import io.muster.simulation.model.Shape;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,11 +108,31 @@ final class Trial {
 
     /** Where a disk is made small, a call that adds data can be turned away. Any change to an absent object creates it. */
     static boolean isRightlyRefused(Exchange call, List<Exchange> record) {
-        return call.result().status() == Status.FULL
+        return (call.result().status() == Status.FULL || isRefusedRepeat(call, record))
                 && Shape.of(call.request().name()) != Shape.TALLY
                 && !call.request().isRead()
                 && !call.request().method().equals("delete")
                 && !(FREEING_METHODS.contains(call.request().method()) && findsItsObject(call, record));
+    }
+
+    /** Whether it got {@code FULL} as an unknown outcome, which is right only while its caller's earlier arrival counts. */
+    private static boolean isRefusedRepeat(Exchange call, List<Exchange> record) {
+        ModelRequest arrival = call.request();
+        return call.result().equals(ModelResult.unknownAfter(Status.FULL))
+                && arrival.isNamedArrival()
+                && record.stream()
+                        .filter(other -> other.caller().equals(call.caller())
+                                && other.answered() <= call.sent()
+                                && other.request().name().equals(arrival.name())
+                                && (other.request().method().equals("delete")
+                                        ? other.isOk()
+                                        : other.request().method().equals(arrival.method())
+                                                && other.request().arguments().equals(arrival.arguments())
+                                                && (other.isOk()
+                                                        || other.result().status() == Status.WAIT_LIMIT)))
+                        .max(Comparator.comparingLong(Exchange::answered))
+                        .filter(latest -> !latest.isOk())
+                        .isPresent();
     }
 
     /** Whether a change had made the object, and no deletion can have come between that and the call. */

@@ -26,10 +26,30 @@ class TrialTest {
     }
 
     @Test
-    void itExcusesNoUnknownOutcome() {
-        Exchange put = call("put", 10, ModelResult.NO_ANSWER);
+    void itExcusesAnUnknownOutcomeOnlyIfThatIsFullForAnArrivalThatStillCounts() {
+        Exchange first = arrival("ada", 0, 10, ModelResult.error(Status.WAIT_LIMIT));
+        Exchange repeat = arrival("ada", 0, 30, ModelResult.unknownAfter(Status.FULL));
 
-        assertThat(Trial.isRightlyRefused(put, List.of(put))).isFalse();
+        assertThat(Trial.isRightlyRefused(repeat, List.of(first, repeat))).isTrue();
+        assertThat(Trial.isRightlyRefused(repeat, List.of(repeat))).isFalse();
+        Exchange delete = new Exchange(
+                "ada", false, null, ModelRequest.of("allreduce", first.request().name(), "delete"), 20, 21, OK);
+        assertThat(Trial.isRightlyRefused(repeat, List.of(first, delete, repeat)))
+                .isFalse();
+        assertThat(Trial.isRightlyRefused(repeat, List.of(first, arrival("ada", 0, 20, OK), repeat)))
+                .isFalse();
+        assertThat(List.of(
+                        arrival("ada", 0, 30, ModelResult.NO_ANSWER),
+                        arrival("ada", 0, 30, ModelResult.unknownAfter(Status.DENIED)),
+                        arrival("ada", 0, 0, repeat.result()),
+                        arrival("ada", 1, 30, repeat.result()),
+                        arrival("bob", 0, 30, repeat.result())))
+                .noneMatch(other -> Trial.isRightlyRefused(other, List.of(first, other)));
+    }
+
+    private static Exchange arrival(String caller, int round, long sent, ModelResult result) {
+        ModelRequest request = ModelRequest.of("allreduce", "table-0/0/allreduce-1-1", "allgather", 2, 0, round, 7);
+        return new Exchange(caller, false, null, request, sent, sent + 1, result);
     }
 
     private static Exchange call(String method, long sent, ModelResult result) {
