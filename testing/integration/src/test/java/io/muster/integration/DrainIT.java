@@ -2,16 +2,48 @@ package io.muster.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.cli.common.Polling;
 import io.muster.cli.local.LocalCluster;
+import io.muster.cli.local.NodeProcess;
 import io.muster.client.Muster;
 import io.muster.placement.map.Member;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Drains that cannot finish. */
+/** Drains that cannot finish, and those that a signal begins. */
 @Timeout(240)
 class DrainIT extends LocalClusterFixture {
+    @Test
+    void nodesThatDrainOnStopLeaveTogetherUntilThreeRemain() throws Exception {
+        LocalCluster cluster = start(5, new Shell(scratch).with("MUSTER_DRAIN_ON_STOP", "true"));
+        List<NodeProcess> leaving = List.of(cluster.node(0), cluster.node(1));
+        leaving.forEach(node -> node.process().orElseThrow().destroy());
+        await(cluster, _ -> leaving.stream().noneMatch(NodeProcess::isRunning));
+        assertThat(cluster.view().map().members()).extracting(Member::id).containsExactly(2, 3, 4);
+
+        cluster.node(2).stop();
+        assertThat(cluster.node(2).log()).content().contains("the cluster has no node to spare");
+        assertNothingIsLost(cluster);
+    }
+
+    @Test
+    void aWholeClusterThatDrainsOnStopStillStops() throws Exception {
+        LocalCluster cluster = start(4, new Shell(scratch).with("MUSTER_DRAIN_ON_STOP", "true"));
+        List<NodeProcess> nodes = IntStream.range(0, 4).mapToObj(cluster::node).toList();
+        nodes.forEach(node -> node.process().orElseThrow().destroy());
+        Polling.await(
+                Duration.ofMinutes(2),
+                Duration.ofMillis(200),
+                () -> nodes.stream().noneMatch(NodeProcess::isRunning));
+        assertThat(nodes).noneMatch(NodeProcess::isRunning);
+
+        shell.run("local start --dir", folder).succeeds();
+        assertNothingIsLost(cluster);
+    }
+
     @Test
     void aDrainIsRefusedUntilTheOtherNodesHaveRoomForTheData() throws Exception {
         LocalCluster cluster = start(4, new Shell(scratch).with("MUSTER_JAVA_OPTS", "-Xmx256m"));
