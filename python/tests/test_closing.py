@@ -227,3 +227,14 @@ def test_a_lease_that_comes_as_its_client_closes_is_released(run, client, proxy)
 
     asyncio.run(close_in_mid_acquire())
     assert client.semaphore("late").available() == 1
+
+
+def test_a_closed_client_does_not_deny_a_named_arrival_that_counts(client):
+    barrier = client.with_wait_limit(0).object("barrier", "step")
+    with pytest.raises(muster.OutcomeUnknownError):
+        barrier.wait("await", 2, 0, 0)
+    client.close()
+    with pytest.raises(muster.OutcomeUnknownError):
+        barrier.wait("await", 2, 0, 0)
+    with pytest.raises(muster.DidNotHappenError):
+        barrier.wait("await", 2, 1, 0)

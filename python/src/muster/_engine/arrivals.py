@@ -21,8 +21,8 @@ class GivenUpArrivals:
         self.in_doubt: dict[str, set[Call]] = {}
         #: Named parties' that are still under way, oldest first. Of a party's equal ones, the latest is enough.
         self.named: dict[bytes, NamedArrival] = {}
-        #: The objects at which a named party's outcome has been unknown. Once it is full, it stands for all.
-        self.with_named_in_doubt: set[str] = set()
+        #: The hashes of the latest named arrivals whose outcome was unknown.
+        self.named_in_doubt: dict[int, None] = {}
 
     def end_doubt(self, barrier: str, calls: set[Call]) -> None:
         left = self.in_doubt.get(barrier, set()) - calls
@@ -88,13 +88,14 @@ class NamedArrival(_AtBarrier):
 
     def _may_repeat_one_that_counts(self) -> bool:
         """A party's tries are all one arrival, so one that never reached its object does not show that it is absent."""
-        objects = self.given_up.with_named_in_doubt
-        return self.request.object_name in objects or len(objects) >= _MOST_KEPT
+        return hash(self.call.operation) in self.given_up.named_in_doubt
 
     def wind_up(self) -> Course[None]:
-        is_unknown = self.is_abandoned or isinstance(self.request.error, OutcomeUnknownError)
-        if is_unknown and not self._may_repeat_one_that_counts():
-            self.given_up.with_named_in_doubt.add(self.request.object_name)
+        if self.is_abandoned or isinstance(self.request.error, OutcomeUnknownError):
+            in_doubt = self.given_up.named_in_doubt
+            in_doubt[hash(self.call.operation)] = None
+            if len(in_doubt) > _MOST_BARRIERS:
+                del in_doubt[next(iter(in_doubt))]
         kept, operation = self.given_up.named, self.call.operation
         if self.may_be_waiting() and kept.get(operation) is not self:
             older = kept.get(operation) or (next(iter(kept.values())) if len(kept) >= _MOST_KEPT else None)

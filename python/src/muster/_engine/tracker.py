@@ -73,7 +73,8 @@ class RequestTracker:
 
     def refuse(self, request: Request[Any], status: Status, message: str) -> None:
         """Answers a request to a client that has ended. It may be the repeat of a named call that did happen."""
-        if self.program is not None and self.program.left_in_doubt and request.kind != "ready":
+        follows_doubt = self.program is not None and self.program.left_in_doubt and request.kind != "ready"
+        if follows_doubt or hash(request.operation) in self._arrivals.named_in_doubt:
             message += ", and an earlier copy of this call may have got through"
             self.finish(request, OutcomeUnknownError(status, message))
         else:

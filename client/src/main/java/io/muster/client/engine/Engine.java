@@ -283,7 +283,8 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier {
 
     /** What a request to a client that has ended is told. It may be the repeat of a call that did happen. */
     private MusterException refusalOf(Request<?> request, Result why) {
-        return mayBeInDoubt && named != null && named.isInDoubt() && request.kind != Kind.READY
+        boolean followsDoubt = mayBeInDoubt && named != null && named.isInDoubt() && request.kind != Kind.READY;
+        return followsDoubt || handlers.mayRepeatAnArrival(request)
                 ? new OutcomeUnknownException(
                         why.status(), why.message() + ", and an earlier copy of this call may have got through")
                 : new DidNotHappenException(why.status(), why.message());

@@ -18,8 +18,8 @@ final class GivenUpArrivals {
     /** These stay under way, so that a short deadline does not keep a party from arriving. Oldest first. */
     private final Set<Call> named = new LinkedHashSet<>(0);
 
-    /** The objects at which a named party's outcome has been unknown. Once it is full, it stands for all. */
-    private final Set<String> withNamedInDoubt = new LinkedHashSet<>(0);
+    /** The hashes of the latest named arrivals whose outcome was unknown. Two that collide only add doubt. */
+    private final Set<Integer> namedInDoubt = new LinkedHashSet<>(0);
 
     private final Map<String, Doubt> byBarrier = new HashMap<>(0);
 
@@ -60,7 +60,8 @@ final class GivenUpArrivals {
     /** A named party's tries are all one arrival, so one that never reached its object does not show that it is absent. */
     boolean mayRepeatOneThatCounts(EncodedOperation operation) {
         return operation.effect == MethodEffect.NAMED_ARRIVAL
-                && (withNamedInDoubt.contains(operation.object) || withNamedInDoubt.size() >= MOST_NAMED);
+                && !namedInDoubt.isEmpty()
+                && namedInDoubt.contains(operation.hashCode());
     }
 
     /** Takes any call whose outcome is unknown, whether or not it is still under way. */
@@ -68,8 +69,8 @@ final class GivenUpArrivals {
         EncodedOperation operation = call.payload.current();
         boolean isUnderWay = call.stage != Call.Stage.OVER;
         if (operation.effect == MethodEffect.NAMED_ARRIVAL) {
-            if (withNamedInDoubt.size() < MOST_NAMED) {
-                withNamedInDoubt.add(operation.object);
+            if (namedInDoubt.add(operation.hashCode()) && namedInDoubt.size() > MOST_BARRIERS) {
+                namedInDoubt.remove(namedInDoubt.iterator().next());
             }
             if (isUnderWay) {
                 keepNamed(call);

@@ -44,6 +44,10 @@ final class Handlers {
         }
     }
 
+    boolean mayRepeatAnArrival(Request<?> request) {
+        return arrivals.mayRepeatOneThatCounts(request.payload.current());
+    }
+
     /** Null if there is nothing to do. */
     private @Nullable Handler choose(Request<?> request) {
         return switch (request.kind) {

@@ -3,6 +3,7 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.client.DidNotHappenException;
 import io.muster.client.OutcomeUnknownException;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Setup;
@@ -18,6 +19,17 @@ class RefusedRepeatTest extends Story {
     @Override
     Setup setup() {
         return new Setup(3).groups(1, 3).segmentBytes(MIB / 8).diskReserveBytes(4 * MIB);
+    }
+
+    @Test
+    void aClosedClientDoesNotDenyAnArrivalThatCounts() {
+        SimulatedClient ada = clientOnlyOf(a);
+        assertUnknown(gather(ada, 0), Status.WAIT_LIMIT);
+        ada.muster().close();
+        world.runFor(5 * SECOND);
+
+        assertThat(gather(ada, 0).exceptionNow()).isInstanceOf(OutcomeUnknownException.class);
+        assertThat(gather(ada, 1).exceptionNow()).isInstanceOf(DidNotHappenException.class);
     }
 
     @Test
