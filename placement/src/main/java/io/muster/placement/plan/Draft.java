@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Draft {
     private final ClusterMap map;
     private final Stage stage;
-    private final Sizes sizes;
+    private final GroupSizes sizes;
     private final boolean mayShareZones;
     private final Copysets copysets;
     private @Nullable Shares shares;
@@ -21,11 +21,11 @@ final class Draft {
     private @Nullable Fitting fitting;
 
     Draft(ClusterMap map) {
-        this(map, new Stage(map.activeMembers(), true), Sizes.EMPTY, false);
+        this(map, new Stage(map.activeMembers(), true), GroupSizes.EMPTY, false);
     }
 
     /** With {@code mayShareZones}, two of a group's replicas go to one zone rather than crowd a node. */
-    Draft(ClusterMap map, Stage stage, Sizes sizes, boolean mayShareZones) {
+    Draft(ClusterMap map, Stage stage, GroupSizes sizes, boolean mayShareZones) {
         this.map = map;
         this.stage = stage;
         this.sizes = sizes;

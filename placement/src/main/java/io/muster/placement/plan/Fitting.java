@@ -69,7 +69,7 @@ final class Fitting {
             List<Member> nodes,
             List<GroupPlacement> groups,
             List<List<Integer>> proposed,
-            Sizes sizes,
+            GroupSizes sizes,
             boolean mayShareZones) {
         this.groups = groups;
         this.mayShareZones = mayShareZones;

@@ -55,11 +55,11 @@ public final class Inventory {
     }
 
     /** A node that has not said how much it may hold is taken to be as small as the smallest that has. */
-    Sizes sizes() {
+    GroupSizes sizes() {
         Map<Integer, Long> limits = new TreeMap<>();
         byNode.forEach((node, report) -> limits.put(node, report.holdings().limitBytes()));
         long smallest = limits.values().stream().min(Long::compare).orElse(1L);
-        return new Sizes(this::bytesOf, node -> limits.getOrDefault(node, smallest));
+        return new GroupSizes(this::bytesOf, node -> limits.getOrDefault(node, smallest));
     }
 
     /** A group that was split off since its nodes last spoke is taken to be as dense as its parent, which precedes it. */

@@ -10,6 +10,6 @@ import java.util.function.ToLongFunction;
  * @param groupBytes the size of one copy of a group
  * @param limitBytes how much data a node may hold, by its id
  */
-record Sizes(ToLongFunction<GroupPlacement> groupBytes, IntToLongFunction limitBytes) {
-    static final Sizes EMPTY = new Sizes(_ -> 0, _ -> 1);
+record GroupSizes(ToLongFunction<GroupPlacement> groupBytes, IntToLongFunction limitBytes) {
+    static final GroupSizes EMPTY = new GroupSizes(_ -> 0, _ -> 1);
 }
