@@ -58,8 +58,8 @@ public final class DrainForecast {
         long smallest = knownLimits.values().stream().min(Long::compare).orElse(0L);
         Map<Integer, Long> limitBytes = new TreeMap<>(knownLimits);
         map.activeMembers().forEach(member -> limitBytes.putIfAbsent(member.id(), smallest));
-        GroupSizes sizes =
-                new GroupSizes(group -> bytesOf.applyAsLong(group.id()), node -> limitBytes.getOrDefault(node, smallest));
+        GroupSizes sizes = new GroupSizes(
+                group -> bytesOf.applyAsLong(group.id()), node -> limitBytes.getOrDefault(node, smallest));
         // A drain is a choice, so the data must fit with the zones kept apart.
         Draft draft = new Draft(map, new Stage(map.activeMembers(), true), sizes, false);
         while (!draft.advance()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.DidNotHappenException;
 import io.muster.client.Muster;
+import io.muster.client.MusterException;
 import io.muster.client.Namespace;
 import io.muster.client.OutcomeUnknownException;
 import io.muster.client.Task;
@@ -97,8 +98,25 @@ class StagedRoomStoriesTest extends TaskStory {
     void aSetThatFillsTheSmallestNodeGoesOnOnceThereIsRoom() {
         limit(b, 6 << 20);
         limit(c, 200 << 20);
-        List<Answer> refused = runFleet(64, StagedRoomStoriesTest::writeSparsely);
-        assertThat(refused).allMatch(run -> resultOf(run).status() == Status.FULL);
+        List<SimulatedClient> fleet = workers(4, this::clientOf, a, b, c);
+        var homes = fleet.stream().map(worker -> worker.muster().node()).toList();
+        var refused = fleet.stream()
+                .map(worker -> tasksOf(worker, 64).withMaxAttempts(1000).runAsync(task -> {
+                    writeSparsely(task);
+                    return CompletableFuture.completedFuture(null);
+                }))
+                .toList();
+        for (int i = 0; i < fleet.size(); i++) {
+            Status told = resultOf(fleet.get(i).follow(refused.get(i))).status();
+            assertThat(refused.get(i).exceptionNow())
+                    .isInstanceOfSatisfying(
+                            MusterException.class,
+                            refusal -> assertThat(refusal.status()).isEqualTo(Status.FULL));
+            // Only a worker that has moved, and so has sent its writes twice, may be left unsure.
+            if (fleet.get(i).muster().node().equals(homes.get(i))) {
+                assertThat(told).isEqualTo(Status.FULL);
+            }
+        }
         assertThat(bytesOn(b)).isBetween(4L << 20, 7L << 20);
 
         limit(b, 100 << 20);
