@@ -80,6 +80,17 @@ public final class ByteWriter {
         return taken;
     }
 
+    /** Like {@link #take}, but bulk that fills half the array takes the array with it, and is not copied. */
+    public Payload takePayload() {
+        if (!Payload.isBulk(size) || size < bytes.length / 2) {
+            return Payload.of(take());
+        }
+        Payload taken = Payload.of(bytes, 0, size);
+        bytes = new byte[64];
+        size = 0;
+        return taken;
+    }
+
     /** Adds bytes for the caller to fill in through {@link #array()}, and returns where they start. */
     public int reserve(int count) {
         int at = size;
