@@ -5,12 +5,13 @@ import java.nio.ByteBuffer;
 /**
  * An array's elements, which can be encoded a part at a time. They are not copied.
  *
- * @param array a {@code byte[]}, or what an {@link NdArray} holds
- * @param width the bytes that each takes when encoded, which longs must fit
+ * @param array of bytes, ints, longs, floats or doubles
+ * @param offset where the first of them lies in the array
+ * @param width the bytes that each takes when encoded, which integers must fit
  */
-public record Elements(Object array, int count, int width) {
+public record Elements(Object array, int offset, int count, int width) {
     public static Elements of(byte[] bytes) {
-        return new Elements(bytes, bytes.length, 1);
+        return new Elements(bytes, 0, bytes.length, 1);
     }
 
     public long bytes() {
@@ -23,12 +24,12 @@ public record Elements(Object array, int count, int width) {
 
     public void writeTo(ByteWriter out, int first, int howMany) {
         if (array instanceof byte[] bytes) {
-            out.raw(bytes, first, howMany);
+            out.raw(bytes, offset + first, howMany);
         } else if (array instanceof long[] longs) {
-            PackedLongs.pack(out, longs, first, howMany, width);
+            PackedLongs.pack(out, longs, offset + first, howMany, width);
         } else {
             int at = out.reserve(howMany * width);
-            writeFixedWidth(out.array(), at, first, howMany);
+            writeFixedWidth(out.array(), at, offset + first, howMany);
         }
     }
 
@@ -38,13 +39,24 @@ public record Elements(Object array, int count, int width) {
             target.asDoubleBuffer().put(doubles, first, howMany);
         } else if (array instanceof float[] floats) {
             target.asFloatBuffer().put(floats, first, howMany);
-        } else if (array instanceof int[] ints) {
-            target.asIntBuffer().put(ints, first, howMany);
+        } else if (width == Integer.BYTES) {
+            target.asIntBuffer().put((int[]) array, first, howMany);
+        } else if (width == Short.BYTES) {
+            narrowToShorts((int[]) array, first, howMany, bytes, at);
         } else {
-            boolean[] truths = (boolean[]) array;
-            for (int i = 0; i < howMany; i++) {
-                bytes[at + i] = (byte) (truths[first + i] ? 1 : 0);
-            }
+            narrowToBytes((int[]) array, first, howMany, bytes, at);
+        }
+    }
+
+    private static void narrowToShorts(int[] values, int first, int count, byte[] bytes, int at) {
+        for (int i = 0; i < count; i++) {
+            LittleEndian.putShort(bytes, at + 2 * i, (short) values[first + i]);
+        }
+    }
+
+    private static void narrowToBytes(int[] values, int first, int count, byte[] bytes, int at) {
+        for (int i = 0; i < count; i++) {
+            bytes[at + i] = (byte) values[first + i];
         }
     }
 }

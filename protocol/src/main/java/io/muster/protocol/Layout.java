@@ -1,12 +1,18 @@
 package io.muster.protocol;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The type and shape of a number or an array: all that its encoding says before the elements. Immutable. */
 public final class Layout {
-    private static final Layout LONG = new Layout(Values.LONG, ElementType.INT64, 1, null);
-    private static final Layout DOUBLE = new Layout(Values.DOUBLE, ElementType.FLOAT64, 1, null);
+    /** Shorter arrays are written whole, which is quicker for so few. */
+    private static final int LEAST_PACKED_LENGTH = 64;
+
+    private static final int FULL_BLOCK_BITS = 16;
+    private static final int MAX_BLOCKS = 4096;
+    private static final Layout LONG = new Layout(Values.LONG, ElementType.INT64, 1, null, FULL_BLOCK_BITS);
+    private static final Layout DOUBLE = new Layout(Values.DOUBLE, ElementType.FLOAT64, 1, null, FULL_BLOCK_BITS);
 
     private final int tag;
     private final ElementType type;
@@ -15,7 +21,10 @@ public final class Layout {
     /** Null where the tag tells it. */
     private final int @Nullable [] shape;
 
-    private Layout(int tag, ElementType type, int length, int @Nullable [] shape) {
+    private final int blockBits;
+
+    private Layout(int tag, ElementType type, int length, int @Nullable [] shape, int blockBits) {
+        this.blockBits = blockBits;
         this.tag = tag;
         this.type = type;
         this.length = length;
@@ -42,12 +51,12 @@ public final class Layout {
         }
         return shape.length == 1 && type.width() == Long.BYTES
                 ? vector(type, length)
-                : new Layout(Values.ARRAY, type, length, shape.clone());
+                : new Layout(Values.ARRAY, type, length, shape.clone(), FULL_BLOCK_BITS);
     }
 
     /** Whether values with this tag have a layout. */
     public static boolean describes(int tag) {
-        return tag == Values.LONG || tag == Values.DOUBLE || isDenseArray(tag) || isSparse(tag);
+        return tag == Values.LONG || tag == Values.DOUBLE || tag == Values.PACKED || isDenseArray(tag) || isSparse(tag);
     }
 
     public static boolean isDenseArray(int tag) {
@@ -66,7 +75,7 @@ public final class Layout {
             case Values.LONGS, Values.SPARSE_LONGS -> vector(ElementType.INT64, in.upTo(Limits.MAX_VECTOR_LENGTH));
             case Values.DOUBLES, Values.SPARSE_DOUBLES ->
                 vector(ElementType.FLOAT64, in.upTo(Limits.MAX_VECTOR_LENGTH));
-            case Values.ARRAY -> readArray(in);
+            case Values.ARRAY, Values.PACKED -> readArray(in);
             default -> throw new MalformedException("the tag " + tag + " is not that of a number or an array");
         };
     }
@@ -77,11 +86,46 @@ public final class Layout {
         if (shape == null) {
             return isScalar() ? out : out.varint(length);
         }
-        out.u8(type.code).u8(shape.length);
+        return writeTypeAndShape(out);
+    }
+
+    ByteWriter writeTypeAndShape(ByteWriter out) {
+        out.u8((FULL_BLOCK_BITS - blockBits) << 4 | type.code());
+        if (shape == null) {
+            return out.u8(1).varint(length);
+        }
+        out.u8(shape.length);
         for (int size : shape) {
             out.varint(size);
         }
         return out;
+    }
+
+    /** Whether such a value is written in blocks. */
+    public boolean isPacked() {
+        return length >= LEAST_PACKED_LENGTH || blockBits != FULL_BLOCK_BITS;
+    }
+
+    /** The elements of each block but the last: a power of two. */
+    public int blockLength() {
+        return 1 << blockBits;
+    }
+
+    public int blockCount() {
+        return (length + blockLength() - 1) >> blockBits;
+    }
+
+    public int lengthOfBlock(int block) {
+        return Math.min(blockLength(), length - (Objects.checkIndex(block, blockCount()) << blockBits));
+    }
+
+    /** A different layout, with shorter blocks, so that tests reach many blocks with few bytes. */
+    public Layout inBlocksOf(int blockLength) {
+        int bits = Integer.numberOfTrailingZeros(blockLength);
+        if (blockLength != 1 << bits || bits < 1 || bits > FULL_BLOCK_BITS || length > MAX_BLOCKS << bits) {
+            throw new IllegalArgumentException(this + " cannot have blocks of " + blockLength);
+        }
+        return bits == FULL_BLOCK_BITS ? of(type, shape()) : new Layout(Values.ARRAY, type, length, shape(), bits);
     }
 
     public int tag() {
@@ -112,12 +156,13 @@ public final class Layout {
                 && tag == that.tag
                 && type == that.type
                 && length == that.length
+                && blockBits == that.blockBits
                 && Arrays.equals(shape, that.shape);
     }
 
     @Override
     public int hashCode() {
-        return 31 * length + type.code;
+        return 31 * length + type.code();
     }
 
     /** For error messages. */
@@ -128,20 +173,26 @@ public final class Layout {
             case Values.DOUBLE -> "a double";
             case Values.LONGS -> "a vector of " + length + " longs";
             case Values.DOUBLES -> "a vector of " + length + " doubles";
-            default -> "an array of " + type + " with the shape " + Arrays.toString(shape);
+            default ->
+                "an array of " + type + " with the shape " + Arrays.toString(shape)
+                        + (blockBits == FULL_BLOCK_BITS ? "" : " in blocks of " + blockLength());
         };
     }
 
     private static Layout vector(ElementType type, int length) {
-        return new Layout(type == ElementType.INT64 ? Values.LONGS : Values.DOUBLES, type, length, null);
+        return new Layout(
+                type == ElementType.INT64 ? Values.LONGS : Values.DOUBLES, type, length, null, FULL_BLOCK_BITS);
     }
 
     private static Layout readArray(ByteReader in) {
-        ElementType type = ElementType.read(in);
+        int halvingsAndType = in.u8();
+        ElementType type = ElementType.of(halvingsAndType & 0xF);
+        int halvings = halvingsAndType >> 4;
         int[] shape = new int[in.u8()];
         Arrays.setAll(shape, dimension -> in.natural());
         try {
-            return of(type, shape);
+            Layout layout = of(type, shape);
+            return halvings == 0 ? layout : layout.inBlocksOf(layout.blockLength() >> halvings);
         } catch (IllegalArgumentException e) {
             throw new MalformedException(String.valueOf(e.getMessage()));
         }

@@ -1,7 +1,6 @@
 package io.muster.protocol;
 
 import java.lang.reflect.Array;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * An array of any shape: a flat {@code boolean[]}, {@code int[]}, {@code long[]}, {@code float[]} or {@code double[]}
  * in which the last index varies fastest, as in NumPy. The elements are not copied. An array of one dimension is the
  * same value as its flat array, and is read back as that.
+ *
+ * <p>Integers of 8 and 16 bits are a {@code byte[]} or a {@code short[]}, and are always given as an {@code NdArray}.
  */
 public final class NdArray {
     private final Layout layout;
@@ -22,10 +23,25 @@ public final class NdArray {
 
     /** Throws {@link IllegalArgumentException} unless the shape has exactly as many elements as the flat array. */
     public static NdArray of(Object elements, int... shape) {
-        Layout layout = Layout.of(typeOf(elements), shape);
+        ElementType type = elements instanceof byte[]
+                ? ElementType.INT8
+                : elements instanceof short[] ? ElementType.INT16 : typeOf(elements);
+        return checked(Layout.of(type, shape), elements);
+    }
+
+    /** As {@link #of}, for a {@code byte[]} or a {@code short[]} whose bits stand for unsigned integers. */
+    public static NdArray unsigned(Object elements, int... shape) {
+        if (!(elements instanceof byte[] || elements instanceof short[])) {
+            throw new IllegalArgumentException("unsigned elements are a byte[] or a short[], not "
+                    + elements.getClass().getTypeName());
+        }
+        return checked(Layout.of(elements instanceof byte[] ? ElementType.UINT8 : ElementType.UINT16, shape), elements);
+    }
+
+    private static NdArray checked(Layout layout, Object elements) {
         if (layout.length() != Array.getLength(elements)) {
-            throw new IllegalArgumentException("the shape " + Arrays.toString(shape) + " has " + layout.length()
-                    + " elements, not " + Array.getLength(elements));
+            throw new IllegalArgumentException("the shape " + Arrays.toString(layout.shape()) + " has "
+                    + layout.length() + " elements, not " + Array.getLength(elements));
         }
         return new NdArray(layout, elements);
     }
@@ -40,6 +56,11 @@ public final class NdArray {
     /** Whether {@link #from} takes the value. */
     public static boolean isArray(@Nullable Object value) {
         return value instanceof NdArray || typeOrNull(value) != null;
+    }
+
+    /** See {@link Layout#inBlocksOf}. */
+    public NdArray inBlocksOf(int blockLength) {
+        return new NdArray(layout.inBlocksOf(blockLength), elements);
     }
 
     public ElementType type() {
@@ -72,43 +93,15 @@ public final class NdArray {
         return layout.toString();
     }
 
-    Layout layout() {
+    public Layout layout() {
         return layout;
     }
 
-    /** Reads what follows the tag of a dense array: the flat array if it has one dimension. */
-    static Object read(ByteReader in, int tag) {
-        Layout layout = Layout.read(in, tag);
-        Object elements = readElements(in, layout.type(), layout.length());
-        return layout.shape().length == 1 ? elements : new NdArray(layout, elements);
-    }
-
-    private static Object readElements(ByteReader in, ElementType type, int count) {
-        if (type == ElementType.INT64) {
-            return PackedLongs.readElements(in, count);
-        }
-        int size = count * type.width();
-        ByteBuffer source = LittleEndian.view(in.array(), in.skip(size), size);
-        if (type == ElementType.FLOAT64) {
-            double[] doubles = new double[count];
-            source.asDoubleBuffer().get(doubles);
-            return doubles;
-        } else if (type == ElementType.FLOAT32) {
-            float[] floats = new float[count];
-            source.asFloatBuffer().get(floats);
-            return floats;
-        } else if (type == ElementType.INT32) {
-            int[] ints = new int[count];
-            source.asIntBuffer().get(ints);
-            return ints;
-        }
-        boolean[] truths = new boolean[count];
-        byte[] bytes = in.array();
-        int at = source.position();
-        for (int i = 0; i < count; i++) {
-            truths[i] = bytes[at + i] != 0;
-        }
-        return truths;
+    /** The flat array if that tells all of the layout. */
+    static Object valueOf(Layout layout, Object elements) {
+        boolean flat = layout.tag() != Values.ARRAY
+                || (isArray(elements) && from(elements).layout.equals(layout));
+        return flat ? elements : new NdArray(layout, elements);
     }
 
     private static ElementType typeOf(Object elements) {

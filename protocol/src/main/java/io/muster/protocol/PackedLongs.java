@@ -81,12 +81,7 @@ public final class PackedLongs {
 
     /** Adds a packed element to each of the sums, with no check for overflow. */
     public static void add(byte[] bytes, int at, int width, long[] sums) {
-        switch (width) {
-            case 1 -> addBytes(bytes, at, sums);
-            case 2 -> addShorts(bytes, at, sums);
-            case 4 -> addInts(bytes, at, sums);
-            default -> addLongs(bytes, at, sums);
-        }
+        Widening.add(bytes, at, width, Widening.maskFor(width, width > 1), sums, 0, sums.length);
     }
 
     /** The narrowest width that holds them all. */
@@ -141,35 +136,6 @@ public final class PackedLongs {
         checkFromIndexSize(at, 4 * count, bytes.length);
         for (int i = 0; i < count; i++) {
             LittleEndian.putInt(bytes, at + 4 * i, (int) values[first + i]);
-        }
-    }
-
-    private static void addBytes(byte[] bytes, int at, long[] sums) {
-        checkFromIndexSize(at, sums.length, bytes.length);
-        for (int i = 0; i < sums.length; i++) {
-            long signed = bytes[at + i]; // The compiler widens several of these at once, but not when masked by 0xFF.
-            sums[i] += signed + (signed >>> 63 << 8);
-        }
-    }
-
-    private static void addShorts(byte[] bytes, int at, long[] sums) {
-        checkFromIndexSize(at, 2 * sums.length, bytes.length);
-        for (int i = 0; i < sums.length; i++) {
-            sums[i] += LittleEndian.getShort(bytes, at + 2 * i);
-        }
-    }
-
-    private static void addInts(byte[] bytes, int at, long[] sums) {
-        checkFromIndexSize(at, 4 * sums.length, bytes.length);
-        for (int i = 0; i < sums.length; i++) {
-            sums[i] += LittleEndian.getInt(bytes, at + 4 * i);
-        }
-    }
-
-    private static void addLongs(byte[] bytes, int at, long[] sums) {
-        checkFromIndexSize(at, 8 * sums.length, bytes.length);
-        for (int i = 0; i < sums.length; i++) {
-            sums[i] += LittleEndian.getLong(bytes, at + 8 * i);
         }
     }
 }

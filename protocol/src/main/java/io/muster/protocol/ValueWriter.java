@@ -87,8 +87,15 @@ public final class ValueWriter {
             writeBlob(Values.BYTES, bytes);
         } else if (NdArray.isArray(value)) {
             NdArray array = NdArray.from(value);
-            array.layout().writeTo(out);
-            writeElements(array);
+            if (array.layout().blockLength() < 1 << 16 || array.type().compareTo(ElementType.FLOAT64) > 0) {
+                new Packer(out, array.layout(), this::fill).addAll(array.elements());
+            } else {
+                array.layout().writeTo(out);
+                writeElements(array);
+            }
+        } else if (value instanceof SparseArray sparse) {
+            sparse.check();
+            new Packer(out, sparse.layout).addAllSparse(sparse.indices, sparse.values);
         } else if (value instanceof SparseLongs sparse) {
             writeSparse(Values.SPARSE_LONGS, sparse.length(), sparse.indices(), sparse.values());
         } else if (value instanceof SparseDoubles sparse) {
@@ -137,15 +144,19 @@ public final class ValueWriter {
         if (array.elements() instanceof long[] longs) {
             writePacked(longs);
         } else {
+            int length = array.layout().length();
             fill(new Elements(
-                    array.elements(), array.layout().length(), array.type().width()));
+                    ElementCasts.toUsual(array.type(), array.elements(), 0, length),
+                    0,
+                    length,
+                    array.type().width()));
         }
     }
 
     private void writePacked(long[] longs) {
         int width = PackedLongs.widthOf(longs);
         out.u8(width);
-        fill(new Elements(longs, longs.length, width));
+        fill(new Elements(longs, 0, longs.length, width));
     }
 
     private void fill(Elements elements) {

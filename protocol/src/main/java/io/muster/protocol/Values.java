@@ -24,6 +24,7 @@ public final class Values {
     public static final int LIST = 11;
     public static final int MAP = 12;
     public static final int ARRAY = 13;
+    public static final int PACKED = 14;
 
     private static final int MAX_RESERVED_ENTRIES = 1 << 20;
 
@@ -71,7 +72,11 @@ public final class Values {
         if (depth > Limits.MAX_NESTING) {
             throw new MalformedException("a value is nested more than " + Limits.MAX_NESTING + " deep");
         }
-        int tag = in.u8();
+        int tag = in.peek();
+        if (tag == ARRAY || tag == PACKED) {
+            return PackedArray.read(in).unpack();
+        }
+        in.skip(1);
         return switch (tag) {
             case NULL -> null;
             case FALSE -> false;
@@ -81,7 +86,7 @@ public final class Values {
             case TEXT -> in.text();
             case BYTES -> in.blob();
             case LONGS -> PackedLongs.read(in);
-            case DOUBLES, ARRAY -> NdArray.read(in, tag);
+            case DOUBLES -> readDoubles(in);
             case SPARSE_LONGS, SPARSE_DOUBLES -> readSparse(in, tag);
             case LIST -> {
                 List<@Nullable Object> list = new ArrayList<>();
@@ -104,6 +109,14 @@ public final class Values {
         };
     }
 
+    static double[] readDoubles(ByteReader in) {
+        int size = in.upTo(Limits.MAX_VECTOR_LENGTH) * Double.BYTES;
+        int at = in.skip(size);
+        double[] doubles = new double[size / Double.BYTES];
+        LittleEndian.view(in.array(), at, size).asDoubleBuffer().get(doubles);
+        return doubles;
+    }
+
     private static Object readSparse(ByteReader in, int tag) {
         int length = in.upTo(Limits.MAX_VECTOR_LENGTH);
         try {
@@ -112,7 +125,7 @@ public final class Values {
                     .toArray();
             return tag == SPARSE_LONGS
                     ? new SparseLongs(length, indices, PackedLongs.read(in))
-                    : new SparseDoubles(length, indices, (double[]) NdArray.read(in, DOUBLES));
+                    : new SparseDoubles(length, indices, readDoubles(in));
         } catch (IllegalArgumentException | ArithmeticException e) {
             throw new MalformedException("bad sparse vector: " + e.getMessage());
         }

@@ -1,9 +1,9 @@
 package io.muster.ext.redis;
 
-import io.muster.objects.vectors.Operand;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Layout;
+import io.muster.protocol.PackedArray;
 import io.muster.protocol.Values;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -73,8 +73,8 @@ public final class Encoded {
     private static void skip(ByteReader in) {
         if (isShort(in.peek())) {
             Values.read(in);
-        } else if (Layout.isDenseArray(in.peek()) || Layout.isSparse(in.peek())) {
-            Operand.read(in);
+        } else if (Layout.describes(in.peek())) {
+            PackedArray.read(in);
         } else {
             int tag = in.u8();
             int count = in.count();

@@ -18,6 +18,7 @@ public final class ValueKinds {
             "a sparse vector of doubles",
             "a list",
             "a map",
+            "an array",
             "an array");
 
     private ValueKinds() {}

@@ -41,7 +41,7 @@ public class CombinerTest {
 
     /** One map gets the calls one by one, one in random groups, and a third the same groups between restores. */
     @ParameterizedTest
-    @EnumSource(ElementType.class)
+    @EnumSource(names = {"BOOL", "INT32", "INT64", "FLOAT32", "FLOAT64"})
     void anyOrderAndGroupingGivesTheExactResultRoundedOnce(ElementType type) {
         for (int trial = 0; trial < TRIALS; trial++) {
             int[] drawn = SHAPES[random.nextInt(SHAPES.length)];

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,19 +52,34 @@ final class ArrayText {
     static NumberListText inPieces(NdArray array) {
         int[] shape = array.shape();
         String sizes = Arrays.stream(shape).mapToObj(String::valueOf).collect(Collectors.joining("x", "", ":"));
-        Object elements = array.elements();
         return new NumberListText(
                 array.type() + ":" + (shape.length == 1 ? "" : sizes),
-                Array.getLength(elements),
-                i -> String.valueOf(Array.get(elements, i)));
+                array.layout().length(),
+                i -> String.valueOf(isSmall(array.type()) ? smallAt(array, i) : Array.get(array.elements(), i)));
     }
 
     static Map<String, Object> toJson(NdArray array) {
         Map<String, Object> json = new LinkedHashMap<>();
         json.put(TYPE, array.type().toString());
         json.put(SHAPE, array.shape());
-        json.put(ELEMENTS, array.elements());
+        json.put(
+                ELEMENTS,
+                isSmall(array.type())
+                        ? IntStream.range(0, array.layout().length())
+                                .map(i -> smallAt(array, i))
+                                .toArray()
+                        : array.elements());
         return json;
+    }
+
+    /** Whether it is an integer of 8 or 16 bits, whose Java array does not tell its sign. */
+    private static boolean isSmall(ElementType type) {
+        return !type.hasSum() && type != ElementType.BOOL;
+    }
+
+    private static int smallAt(NdArray array, int i) {
+        return Array.getInt(array.elements(), i)
+                & (array.type().min() < 0 ? -1 : (int) array.type().max());
     }
 
     private static Object build(String typeName, @Nullable List<?> sizes, List<?> items) {
@@ -76,20 +92,29 @@ final class ArrayText {
         for (int i = 0; i < items.size(); i++) {
             Array.set(elements, i, element(type, String.valueOf(items.get(i))));
         }
-        if (sizes == null) {
+        if (sizes == null && !isSmall(type)) {
             return elements;
         }
-        return NdArray.of(
-                elements,
-                sizes.stream()
+        int[] shape = sizes == null
+                ? new int[] {items.size()}
+                : sizes.stream()
                         .mapToInt(size -> (Integer) element(ElementType.INT32, String.valueOf(size)))
-                        .toArray());
+                        .toArray();
+        return isSmall(type) && type.min() == 0 ? NdArray.unsigned(elements, shape) : NdArray.of(elements, shape);
+    }
+
+    private static @Nullable Object small(ElementType type, int value) {
+        if (value < type.min() || value > type.max()) {
+            return null;
+        }
+        return type.width() == 1 ? (Object) (byte) value : (Object) (short) value;
     }
 
     private static Object element(ElementType type, String text) {
         try {
             Object element = switch (type) {
                 case BOOL -> text.matches("true|1") ? Boolean.TRUE : text.matches("false|0") ? Boolean.FALSE : null;
+                case INT8, UINT8, INT16, UINT16 -> small(type, Integer.parseInt(text));
                 case INT32 -> Integer.valueOf(text);
                 case INT64 -> Long.valueOf(text);
                 case FLOAT32 -> ValueText.isNumber(text) ? Float.valueOf(text) : null;

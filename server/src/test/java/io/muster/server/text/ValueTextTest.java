@@ -106,7 +106,7 @@ class ValueTextTest {
                 "float32:1e39",
                 "float32:1f",
                 "int64:2x2:1",
-                "{\"$array\":\"uint8\",\"shape\":[],\"elements\":[1]}"
+                "{\"$array\":\"uint64\",\"shape\":[],\"elements\":[1]}"
             })
     void aBrokenFormIsRefusedInsteadOfBeingTakenForText(String text) {
         assertThatIllegalArgumentException().isThrownBy(() -> ValueText.parseArgument("map", "merge", 1, text));

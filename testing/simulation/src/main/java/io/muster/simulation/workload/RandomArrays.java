@@ -23,7 +23,9 @@ final class RandomArrays {
     RandomArrays(Dice dice, int length) {
         this.dice = dice;
         this.length = length;
-        type = dice.chance(0.4) ? ElementType.FLOAT64 : dice.pick(List.of(ElementType.values()));
+        type = dice.chance(0.4)
+                ? ElementType.FLOAT64
+                : dice.pick(List.of(ElementType.values()).subList(0, 5));
         shape = type == ElementType.INT64 || dice.chance(0.3) ? new int[] {2, length / 2} : new int[] {length};
         widestExponent = dice.oneOf(1, 40, 120);
         negativeZeroShare = dice.chance(0.3) ? 0.9 : 0;

@@ -1,0 +1,72 @@
+package io.muster.protocol;
+
+import java.util.Arrays;
+
+/** The two ways in which a packed block says where its values belong: a bitmap, and a list of 16-bit places. */
+final class Places {
+    private Places() {}
+
+    static void writeBitmap(ByteWriter out, int[] places, int count, int length) {
+        int at = out.reserve((length + 7) / 8);
+        byte[] bytes = out.array();
+        Arrays.fill(bytes, at, out.size(), (byte) 0);
+        for (int i = 0; i < count; i++) {
+            bytes[at + (places[i] >>> 3)] |= (byte) (1 << (places[i] & 7));
+        }
+    }
+
+    static void writeList(ByteWriter out, int[] places, int count) {
+        new Elements(places, 0, count, Short.BYTES).writeTo(out);
+    }
+
+    static void checkBitmap(byte[] bytes, int at, int length, int count) {
+        int set = 0;
+        for (int first = 0; first < length; first += Long.SIZE) {
+            set += Long.bitCount(wordOf(bytes, at, length, first));
+        }
+        if (set != count || (length % 8 != 0 && (bytes[at + length / 8] & 0xFF) >>> (length % 8) != 0)) {
+            throw new MalformedException("a block's bitmap must mark " + count + " of its " + length + " elements");
+        }
+    }
+
+    static void checkList(byte[] bytes, int at, int length, int count) {
+        int previous = -1;
+        int signs = 0;
+        for (int i = 0; i < count; i++) {
+            int place = LittleEndian.getShort(bytes, at + 2 * i) & 0xFFFF;
+            signs |= place - previous - 1;
+            previous = place;
+        }
+        if (signs < 0 || previous >= length) {
+            throw new MalformedException("a block's places must rise and stay below " + length);
+        }
+    }
+
+    static void fromBitmap(byte[] bytes, int at, int length, int[] places) {
+        int count = 0;
+        for (int first = 0; first < length; first += Long.SIZE) {
+            for (long word = wordOf(bytes, at, length, first); word != 0; word &= word - 1) {
+                places[count++] = first + Long.numberOfTrailingZeros(word);
+            }
+        }
+    }
+
+    static void fromList(byte[] bytes, int at, int count, int[] places) {
+        for (int i = 0; i < count; i++) {
+            places[i] = LittleEndian.getShort(bytes, at + 2 * i) & 0xFFFF;
+        }
+    }
+
+    /** The bits of 64 elements from {@code first} on, or of as many as are left. */
+    private static long wordOf(byte[] bytes, int at, int length, int first) {
+        int start = at + (first >>> 3);
+        if (length - first >= Long.SIZE) {
+            return LittleEndian.getLong(bytes, start);
+        }
+        long word = 0;
+        for (int bit = 0; first + bit < length; bit += Byte.SIZE) {
+            word |= (bytes[start + bit / Byte.SIZE] & 0xFFL) << bit;
+        }
+        return word;
+    }
+}
