@@ -85,3 +85,17 @@ The timings on a busy machine suggested a loss of up to a fifth. On a quiet one 
 |---|---|---|
 | 4 KiB | 72.3, 68.9, 69.4 | 68.4, 65.1, 70.5 |
 | 32 KiB | 155.1, 139.9, 139.9 | 136.8, 133.5, 139.1 |
+
+## Clones that share a turn
+
+Clones of a snapshot inherit a named client's turn, so two of them could make different calls under one number in different groups.
+The first guard dropped the turn when the wall clock jumped against the monotonic one. That misses a platform that stops or advances both.
+
+| Option | Finds | Cost when a home dies |
+|---|---|---|
+| The clocks alone | Clones whose clocks disagree | None |
+| A takeover on every new connection | Every clone | By the table above, 196 entries for a lone worker and 220 bytes in every group for each name. One stuck group would stop every worker that reconnects. Not built. |
+| **A draw on every new connection,** with the clocks | Every clone whose original stopped at the snapshot, as on SnapStart and CRaC | One logged call in the name's group, and no new state |
+
+The draw uses the counter that takeovers already have. A run that gets the number after its last knows that no other has drawn. What is left
+is an original that runs on after its snapshot, with a clone whose clocks show no gap. That clone sees just what a worker sees whose home has died.

@@ -297,10 +297,27 @@ def test_a_chain_is_not_answered_from_before_its_callers_step(run):
             chain.counter("c").get()
 
 
+def inherit_first_turn(clone):
+    program = clone._session.driver().engine.tracker.program
+    program.turn = program.drawn = 1
+
+
+def test_clones_whose_clocks_show_no_gap_are_told_apart_by_their_new_connections(run, proxy):
+    settings = {"nodes": "only-given", "namespace": run, "name": "worker"}
+    with muster.Client(proxy.address, **settings) as one, muster.Client(proxy.address, **settings) as other:
+        assert one.counter("c").add() == other.counter("c").add() == 1
+        inherit_first_turn(other)
+        proxy.cut()
+        assert one.counter("one way").add() == 1
+        for way in range(8):  # So that some are in other groups.
+            with diverges():
+                other.counter(f"another way {way}").add()
+
+
 def test_a_clone_of_a_snapshot_does_not_use_the_turn_that_it_inherited(run, monkeypatch):
     with worker(run) as original, worker(run) as clone:
         assert original.counter("c").add() == clone.counter("c").add() == 1
-        clone._session.driver().engine.tracker.program.turn = 1
+        inherit_first_turn(clone)
         original.counter("one way").add()
         monkeypatch.setattr(time, "time", lambda now=time.time: now() + 60)
         for other in range(8):  # So that some are in other groups.

@@ -19,6 +19,8 @@ ResultUse = Literal["own", "shared", "not kept"]
 
 #: What a call is left with when the client stops waiting for its answer.
 UNANSWERED = Result(Status.NO_ANSWER, "no answer came")
+#: Ends a call whose turn may not be used on the next connection without a draw.
+CUT_OFF = Result(Status.NO_ANSWER, "its connection ended")
 UNSENT = Result(Status.NOT_SENT, "it was not sent")
 
 _MOST_HEADER_BYTES = 2 * 1024 + 128
@@ -67,6 +69,7 @@ class Call:
     resend_at = 0.0
     times_turned_back = 0
     connections_left = 0
+    uses_turn = False
     #: Whether a copy before the latest may have reached its group.
     retry = False
     #: Under a generated id, these are set as it is first sent.
@@ -167,6 +170,8 @@ class Calls:
         self.queued_bulk: OrderedDict[Call, None] = OrderedDict()
         #: No resend is due before this. One bound for all calls saves each a timer.
         self.due = NEVER
+        #: Changes whenever the connection does.
+        self.connection = 0
         self._last_request_id = 0
 
     def clear(self) -> None:
@@ -216,14 +221,19 @@ class Calls:
             call.resend_at = time
             self.due = min(self.due, time)
 
-    def send_all_again(self) -> None:
-        """The connection is gone, and with it any news of the copies sent on it."""
+    def send_all_again(self) -> list[Call]:
+        """The connection is gone, and with it any news of the copies sent on it. Returns the calls that this ends."""
+        self.connection += 1
         self.queued.clear()
         self.queued_bulk.clear()
         for call in self.by_request_id.values():
             call.connections_left += call.stage == "sent"
             call.retry = call.may_have_happened()
             self._enqueue(call)
+        cut_off = [call for call in self.by_request_id.values() if call.uses_turn]
+        for call in cut_off:
+            self.end(call, CUT_OFF)
+        return cut_off
 
     def upload_patience(self) -> float:
         """How long a ping may wait behind calls that have been sent again.

@@ -219,7 +219,8 @@ class Engine:
         channel = home.current
         if channel is not self._sending_on:
             self._sending_on = channel
-            calls.send_all_again()
+            for call in calls.send_all_again():
+                procedures.answered(call)
         self.held_back = False
         if channel is not None and channel.id is not None:
             self._send_queued(channel, channel.id, now)

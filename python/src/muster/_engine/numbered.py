@@ -7,7 +7,7 @@ from .._typing import Any
 from .._wire import frames
 from .._wire.frames import Result
 from . import outcomes
-from .calls import Call, ChainCall
+from .calls import CUT_OFF, Call, ChainCall
 from .procedures import Course, RequestFailedError, misuse
 from .program import Recorded
 from .progress import ChainProgress
@@ -54,16 +54,24 @@ class Numbered(Recorded):
     def record(self, operation: bytes, wait_limit_at: float = NEVER) -> Course[Result]:
         program, progress = self.program, self.request.progress
         if program.turn is None:
-            program.turn = yield from self._ask_for_turn("begin")
+            program.turn = program.drawn = yield from self._ask_for_turn("begin")
         context = sum(self.keys) % (1 << 64) if self.keys else 0
         if self._resumes is None:
             self._become_the_doubt((self.operations(), context))
+        retry, connections_left = bool(self._resumes), 0
         while True:
             turn = 0 if program.unseen else program.turn
+            if turn and program.drawn_on != self.procedures.calls.connection:
+                yield from self._draw()
+                continue
             call = self._call(operation, turn, context)
-            call.wait_limit_at, call.retry = wait_limit_at, bool(self._resumes)
+            call.wait_limit_at, call.uses_turn = wait_limit_at, bool(turn)
+            call.retry, call.connections_left = retry, connections_left
             known = 0 if progress is None else len(progress.answers)
             result = yield from self.make(call)
+            if result is CUT_OFF:
+                retry, connections_left = call.retry, call.connections_left
+                continue
             if program.unseen:
                 found = result.status <= LAST_RECORDED if progress is None else len(progress.answers) - known
                 program.unseen = max(0, program.unseen - found)
@@ -131,6 +139,17 @@ class Numbered(Recorded):
         ]
         return ChainCall([link.operation for link in request.links], flags, identities, request.progress)
 
+    def _draw(self) -> Course[None]:
+        """Clones of a snapshot would share its turn, but each needs a new connection. The first to draw keeps it."""
+        program = self.program
+        expected = program.drawn + 1
+        try:
+            program.drawn = yield from self._ask_for_turn("draw", self._first)
+        except RequestFailedError:
+            program.drawn = 0
+        if program.drawn != expected:
+            program.drop_turn()
+
     def _yield_to_twin(self) -> Course[None]:
         program = self.program
         program.drop_turn()
@@ -146,6 +165,7 @@ class Numbered(Recorded):
         known = 0 if progress is None else sum(place in progress.answers for place in progress.stage)
         turn, records = (yield from self._ask_for_turn("take-over", first)).tolist()
         self.program.turn, self.program.unseen = turn, max(0, records - known)
+        self.program.drawn = turn
 
     def _ask_for_turn(self, method: str, *arguments: int) -> Course[Any]:
         operation = frames.operation(frames.target("$turns", self.program.name), method, arguments)
@@ -154,6 +174,7 @@ class Numbered(Recorded):
             raise RequestFailedError(DidNotHappenError(*result))
         if result.status:
             raise RequestFailedError(outcomes.unknown(result))
+        self.program.drawn_on = self.procedures.calls.connection
         return result.value
 
     def _diverged(self) -> RequestFailedError:

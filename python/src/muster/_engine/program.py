@@ -53,6 +53,8 @@ class Program:
         #: How many of earlier runs' records it must still be given before it may use its turn.
         self.unseen = 0
         self.turns_lost = 0
+        #: The latest of the name's turns that this run has drawn, and the connection on which it heard of it.
+        self.drawn = self.drawn_on = 0
         self._clock_offset = 0.0
         #: Of the steps and loops since the last numbered call. They enter the next one's fingerprint.
         self.keys: set[int] = set()
@@ -73,7 +75,7 @@ class Program:
         self.turn, self.unseen = None if self.turn is None else 0, 0
 
     def allow_for_cloning(self) -> None:
-        """Clones of one snapshot would share its turn. Their wall clocks have jumped against their monotonic ones."""
+        """A draw does not show that the original ran on after its snapshot. The wall clock has jumped by that long."""
         offset = time.time() - time.monotonic()
         if abs(offset - self._clock_offset) > _CLOCK_JUMP:
             self.drop_turn()

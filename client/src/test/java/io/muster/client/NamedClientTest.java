@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NamedClientTest {
     private static final byte[] STATE = {20};
@@ -157,6 +158,17 @@ class NamedClientTest {
         cluster.wallClockOffsetMillis = 60_000;
         trees.getAsync();
         assertThat(cluster.next().call().view().turn()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void onANewConnectionOnlyTheFirstCloneToDrawKeepsTheTurn(int clonesAhead) {
+        trees.addAndGetAsync(1);
+        cluster.turnsDrawn += clonesAhead;
+        cluster.next().connection().breakOff();
+        Received copy = cluster.next();
+        assertThat(copy.call().view().turn()).isEqualTo(1 - clonesAhead);
+        assertThat(copy.call().view().isRetry()).isTrue();
     }
 
     @Test

@@ -54,6 +54,8 @@ final class ScriptedCluster implements Environment {
     /** Whether the nodes tell every named client by themselves that it is its name's first run. */
     boolean grantsFirstTurns = true;
 
+    long turnsDrawn = 1;
+
     private final Queue<Received> received = new ArrayDeque<>();
     private final Queue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
@@ -129,10 +131,10 @@ final class ScriptedCluster implements Environment {
 
         private void receive(Received next) {
             CallView call = next.call().view();
-            if (grantsFirstTurns
-                    && TurnCalls.include(call)
-                    && call.method().toString().equals(TurnCalls.BEGIN)) {
-                answerLater(NodeFrames.reply(next.call(), clusterTime(), Values.result(1)));
+            String method = call.method().toString();
+            if (grantsFirstTurns && TurnCalls.include(call) && !method.equals(TurnCalls.TAKE_OVER)) {
+                long turn = method.equals(TurnCalls.BEGIN) ? 1 : ++turnsDrawn;
+                answerLater(NodeFrames.reply(next.call(), clusterTime(), Values.result(turn)));
             } else {
                 received.add(next);
             }

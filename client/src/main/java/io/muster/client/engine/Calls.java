@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that have no answer yet, in the order in which they were made, and where each one's latest copy is. */
 final class Calls {
+    /** Answers a call whose turn may not be used on the next connection unless it is {@linkplain Series#drew kept}. */
+    static final Result CUT_OFF = new Result(Status.NO_ANSWER, null, "its connection ended");
+
     private static final Result UNANSWERED = new Result(Status.NO_ANSWER, null, "no answer came in time");
 
     private final CallTable byRequestId = new CallTable();
@@ -22,6 +25,7 @@ final class Calls {
 
     private long lastRequestId;
     private long bytes;
+    private long connection;
 
     /** No resend or expiry is due before this. One bound for all calls saves each a timer. */
     private long due = NEVER;
@@ -32,6 +36,11 @@ final class Calls {
 
     long bytes() {
         return bytes;
+    }
+
+    /** Changes whenever the home connection does. */
+    long connection() {
+        return connection;
     }
 
     long due() {
@@ -132,12 +141,21 @@ final class Calls {
     }
 
     /** The connection is gone, and with it any news of the copies sent on it. */
-    void sendAllAgain() {
+    void sendAllAgain(long now) {
+        connection++;
         queued.clear();
         queuedBulk.clear();
+        Call withTurn = null;
         for (Call call = byRequestId.oldest(); call != null; call = call.newer) {
             call.retry = call.mayHaveHappened();
             enqueue(call);
+            if (call.identity instanceof Identity.Numbered numbered && numbered.turn() > 0) {
+                withTurn = call;
+            }
+        }
+        if (withTurn != null) {
+            remove(withTurn);
+            withTurn.listener.answered(CUT_OFF, now);
         }
     }
 

@@ -93,7 +93,7 @@ final class ClientTransport implements ChannelOwner {
         Channel channel = home.current();
         if (channel != sendingOn) {
             sendingOn = channel;
-            calls.sendAllAgain();
+            calls.sendAllAgain(now);
         }
         if (channel != null && channel.id != null) {
             sendQueued(channel, channel.id, now);

@@ -20,6 +20,7 @@ final class NumberedPlace implements Place, Call.Listener {
     private Line.@Nullable Entry entry;
     private boolean hasStarted;
     private boolean resumes;
+    private boolean mayHaveArrived;
     private long context;
     private Payload payload;
     private Call.Listener listener = NOBODY;
@@ -57,23 +58,39 @@ final class NumberedPlace implements Place, Call.Listener {
         if (series.hasBegun()) {
             sendAfter(0, now);
         } else {
-            askAboutTurn(turn -> series.begun((Long) turn), TurnCalls.BEGIN);
+            askAboutTurn(turn -> series.begun((Long) turn, calls.connection()), TurnCalls.BEGIN);
         }
     }
 
     private void sendAfter(long pause, long now) {
         Identity.Numbered identity = series.identityOf(payload, context);
+        if (identity.turn() > 0 && series.mustDraw(calls.connection())) {
+            draw();
+            return;
+        }
         call = new Call(identity, payload, this);
         call.waits = request.kind.waits();
         call.waitLimitAt = request.waitLimitAt;
-        call.retry = resumes;
+        call.retry = resumes || mayHaveArrived;
         call.replacesLimit = resumes || identity.turn() == 0;
         calls.addAfter(call, pause, now);
     }
 
+    private void draw() {
+        Payload question = SingleOperation.of(TurnCalls.TYPE, series.name, TurnCalls.DRAW, series.next());
+        call = new Call(Identity.Unrecorded.LOGGED, question, (result, now) -> {
+            series.drew(result.value() instanceof Long turn ? turn : 0, calls.connection());
+            sendAfter(0, now);
+        });
+        calls.add(call);
+    }
+
     @Override
     public void answered(Result result, long now) {
-        if (result.status() == Status.NOT_YOURS) {
+        if (result.equals(Calls.CUT_OFF)) {
+            mayHaveArrived = Objects.requireNonNull(call).retry;
+            sendAfter(0, now);
+        } else if (result.status() == Status.NOT_YOURS) {
             foundNoRecord((Identity.Numbered) Objects.requireNonNull(call).identity, now);
         } else if (result.status() == Status.DIVERGED) {
             diverge(now);
@@ -90,7 +107,7 @@ final class NumberedPlace implements Place, Call.Listener {
         } else if (!series.hasTurn()) {
             int earlier = payload.stageStart();
             askAboutTurn(
-                    answer -> series.tookOver(((long[]) answer)[0], earlier + ((long[]) answer)[1]),
+                    answer -> series.tookOver(((long[]) answer)[0], earlier + ((long[]) answer)[1], calls.connection()),
                     TurnCalls.TAKE_OVER,
                     series.next() + earlier);
         } else if (series.hasUnseenRecords(payload)) {

@@ -34,6 +34,11 @@ final class Series {
 
     private int losses;
 
+    /** The latest of the name's turns that this run has drawn, and the connection on which it heard of it. */
+    private long drawn;
+
+    private long drawnOn;
+
     /** The wall clock less the monotonic one, at the last request. */
     private long clockOffsetMillis;
 
@@ -69,8 +74,23 @@ final class Series {
         return unseen > 0 && unseen > underWay.recordedCount();
     }
 
-    void begun(long givenTurn) {
-        turn = givenTurn;
+    void begun(long givenTurn, long connection) {
+        turn = drawn = givenTurn;
+        drawnOn = connection;
+    }
+
+    /** Clones of a snapshot would share a turn, and could then differ unseen. But each needs a new connection. */
+    boolean mustDraw(long connection) {
+        return connection != drawnOn;
+    }
+
+    /** Only the clone that draws first keeps the turn. */
+    void drew(long drawnNow, long connection) {
+        if (drawnNow != drawn + 1) {
+            dropTurn();
+        }
+        drawn = drawnNow;
+        drawnOn = connection;
     }
 
     /** Says whether the request resumes the one in doubt. Any other must take over, which stops that one's late copies. */
@@ -87,7 +107,7 @@ final class Series {
         return false;
     }
 
-    /** Clones of a snapshot would share a turn, and could then differ unseen. They wake to a wall clock that has jumped. */
+    /** A draw does not show that the original ran on after its snapshot. The wall clock will have jumped by that long. */
     private void dropTurnIfCloned(long now) {
         long offset = environment.wallClockMillis() - now / MILLIS;
         if (Math.abs(offset - clockOffsetMillis) > CLOCK_JUMP_MILLIS) {
@@ -101,8 +121,8 @@ final class Series {
     }
 
     /** The records are counted from {@link #next} on. */
-    void tookOver(long newTurn, long records) {
-        turn = newTurn;
+    void tookOver(long newTurn, long records, long connection) {
+        begun(newTurn, connection);
         unseen = records;
     }
 

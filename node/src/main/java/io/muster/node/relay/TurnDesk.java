@@ -75,10 +75,10 @@ final class TurnDesk {
                         callAtName(call.namespace(), Turns.BEGIN, name),
                         () -> port.moveOn(tag),
                         turn -> answer(tag, turn));
-            } else if (method.equals(TurnCalls.TAKE_OVER)) {
+            } else if (method.equals(TurnCalls.TAKE_OVER) || method.equals(TurnCalls.DRAW)) {
                 long number = arguments.integer("NUMBER", 1, CallNumber.LIMIT - 1);
                 arguments.end();
-                draw(call.namespace(), name, number, tag);
+                draw(call.namespace(), name, number, tag, method.equals(TurnCalls.TAKE_OVER));
             } else {
                 answer(
                         tag,
@@ -109,7 +109,7 @@ final class TurnDesk {
                 });
     }
 
-    private void draw(long namespace, byte[] name, long number, long tag) {
+    private void draw(long namespace, byte[] name, long number, long tag, boolean takesOver) {
         ByteWriter call = callAtName(namespace, Turns.DRAW, name);
         Values.write(call, number);
         port.call(call, () -> port.moveOn(tag), result -> {
@@ -117,10 +117,14 @@ final class TurnDesk {
                 answer(tag, result);
                 return;
             }
+            long[] drawn = TurnRound.vectorIn(result);
+            if (!takesOver) {
+                answer(tag, Values.result(drawn[0]));
+                return;
+            }
             if (!waiting.containsKey(namespace)) {
                 port.atEndOfTurn(() -> beginRound(namespace));
             }
-            long[] drawn = TurnRound.vectorIn(result);
             waiting.computeIfAbsent(namespace, _ -> new ArrayDeque<>())
                     .add(new TurnRound.Takeover(tag, name, drawn[0], number, drawn[1]));
         });
