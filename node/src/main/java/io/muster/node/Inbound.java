@@ -11,6 +11,7 @@ import io.muster.node.link.Leadership;
 import io.muster.node.link.LinkHealth;
 import io.muster.node.link.Topic;
 import io.muster.node.link.Way;
+import io.muster.node.pile.Pulls;
 import io.muster.node.replica.Replicas;
 import io.muster.node.route.Relays;
 import io.muster.node.route.ResultCache;
@@ -18,6 +19,7 @@ import io.muster.node.route.Router;
 import io.muster.node.upgrade.ClusterUpgrade;
 import io.muster.node.upgrade.UpgradeMessage;
 import io.muster.node.wire.CallSection;
+import io.muster.node.wire.PullMessage;
 import io.muster.placement.Housekeeper;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.MessageCodec;
@@ -38,6 +40,7 @@ record Inbound(
         Relays relays,
         ResultCache results,
         JunctionCombiner combining,
+        Pulls pulls,
         Housekeeper housekeeper) {
     /** Calls need no handshake: whichever process sends one, only the group's true primary can run it. */
     void receive(int peer, String address, byte[] packet) {
@@ -93,6 +96,7 @@ record Inbound(
                 groups.onWhoLeads(peer, in.natural());
             }
             case LEADERSHIP -> router.onLeadership(peer, in.upTo(Slots.DIRECTORY), Leadership.read(in));
+            case PULL -> pulls.receive(peer, way, PullMessage.read(in));
             case PROBE -> junctions.onProbe(peer, way, in);
             case ECHO -> junctions.onEcho(peer, way, in);
             case END_OF_TOTALS -> combining.onEndOfTotals(peer);

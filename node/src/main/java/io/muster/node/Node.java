@@ -13,6 +13,11 @@ import io.muster.node.identity.Epochs;
 import io.muster.node.identity.NodeIdentity;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.Peers;
+import io.muster.node.pile.Adders;
+import io.muster.node.pile.Gatherings;
+import io.muster.node.pile.PileMemory;
+import io.muster.node.pile.Pulls;
+import io.muster.node.pile.Rows;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.RelayBudget;
 import io.muster.node.relay.RelayNode;
@@ -91,6 +96,9 @@ public final class Node {
     private final Reminders reminders;
     private final JunctionCombiner combining;
     private final Router router;
+    final PileMemory pileMemory;
+    private final Pulls pulls;
+    final Gatherings gatherings;
     private final ShortcutOffers offers = new ShortcutOffers();
     private final RelayNode home;
     private final SystemCalls systemCalls;
@@ -161,6 +169,23 @@ public final class Node {
         combining =
                 new JunctionCombiner(clock, peers, junctions, replyBatcher, counters, settings.combiningBytes() / 2);
         router = new Router(id, map(), clock, peers, junctions, relays, groups::onCalls, settings.timing());
+        Executor stirred = task -> outside.nodeThread().execute(() -> {
+            ticker.stir();
+            task.run();
+        });
+        pileMemory = new PileMemory(settings.pileBytes());
+        pulls = new Pulls(
+                id,
+                clock,
+                stirred,
+                peers,
+                junctions,
+                router::primaryOfSlot,
+                settings.queuedBytes(),
+                outside.random().nextLong());
+        Adders adders = new Adders(outside.adderThreads(), stirred, settings.bulkTotalBytes());
+        Rows rows = new Rows(id, node -> junctions.wayTo(node).firstHopTo(node), settings.heavyBytes());
+        gatherings = new Gatherings(pulls, adders, rows, counters, settings.pileBytes() / 2);
         cutOff = new CutOff(id, groups, peers, settings.timing());
         readiness = new Readiness(id, this::map, clock, groups, condition, peers.health(), cutOff, relays);
         home = new RelayGateway(
@@ -204,6 +229,7 @@ public final class Node {
                 relays,
                 resultCache,
                 combining,
+                pulls,
                 housekeeper);
     }
 
@@ -257,6 +283,7 @@ public final class Node {
         ticker.stir();
         junctions.onLinkClosed(peer);
         combining.reopen(peer);
+        pulls.onLinkClosed(peer);
         peers.health().onLinkClosed(peer, lane);
         if (lane == Lane.CONTROL) { // A peer's death closes this one too. The others also close when they stall.
             groups.onLinkClosed(peer);
@@ -277,6 +304,7 @@ public final class Node {
             tick(clock.now());
         }
         combining.turn();
+        pulls.turn();
         // In order of who is waiting: disks and peers for entries, then callers for results. Nobody
         // waits for followers.
         long unappliedBytes = groups.replicate();
@@ -428,7 +456,11 @@ public final class Node {
         }
         peers.health().tick(now, groups.trust::partners);
         groups.tick();
-        router.tick();
+        junctions.tick(node -> {
+            router.onWayChanged(node);
+            pulls.onWayChanged(node);
+        });
+        pulls.tick();
         offers.tick(now, groups.all());
         sharedResults.tick();
         resultCache.tick();

@@ -48,6 +48,7 @@ import org.slf4j.LoggerFactory;
 public final class Server implements PeerNetwork.Receiver {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory();
+    private static final int MOST_ADDERS = 8;
     private static final long HAND_OVER_SECONDS = 10;
 
     private final EventThread nodeThread;
@@ -89,6 +90,7 @@ public final class Server implements PeerNetwork.Receiver {
                 peers,
                 nodeThread,
                 Fatal.worker("followers"),
+                Fatal.workers("adder", Math.min(Runtime.getRuntime().availableProcessors(), MOST_ADDERS)),
                 System::nanoTime,
                 System::currentTimeMillis,
                 RandomGeneratorFactory.of("Xoshiro256PlusPlus").create(seed),

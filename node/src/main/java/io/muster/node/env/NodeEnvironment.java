@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
  * @param self where the node listens now, and its zone and machine
  * @param nodeThread runs a task on the thread that owns the node, followed by a turn
  * @param followerThread runs tasks one at a time, on another thread
+ * @param adderThreads run tasks side by side, in any order
  * @param random must be seeded afresh in each run: nonces and client ids come from it
  */
 public record NodeEnvironment(
@@ -23,6 +24,7 @@ public record NodeEnvironment(
         Network network,
         Executor nodeThread,
         Executor followerThread,
+        Executor adderThreads,
         LongSupplier nanoClock,
         LongSupplier wallClockMillis,
         RandomGenerator random,

@@ -2,6 +2,7 @@ package io.muster.node.env;
 
 import io.muster.placement.map.HousekeepingSettings;
 import io.muster.protocol.Limits;
+import io.muster.protocol.Payload;
 import io.muster.replication.Timing;
 import io.muster.state.GroupStates;
 import io.muster.state.core.Room;
@@ -87,6 +88,21 @@ public record NodeSettings(
     /** For the totals of calls that wait to be combined on their home node. A round needs one for each key. */
     public long combiningBytes() {
         return Math.max(queuedBytes, Math.min(stateBytes() / 8, 16 * queuedBytes));
+    }
+
+    /** For a node's piles: about an eighth of its heap. */
+    public long pileBytes() {
+        return Math.max(queuedBytes, Math.min(halfHeapBytes() / 4, 32 * queuedBytes));
+    }
+
+    /** A total of this size is bulk. This and the next shrink only with the simulator's tiny queues. */
+    public long bulkTotalBytes() {
+        return Math.min(Payload.BULK_BYTES, queuedBytes / 128);
+    }
+
+    /** One key's totals, or one result's copies, go through junctions if they come to more than this. */
+    public long heavyBytes() {
+        return 128 * bulkTotalBytes();
     }
 
     public NodeSettings withStateBytes(long value) {

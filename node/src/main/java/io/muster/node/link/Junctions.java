@@ -5,6 +5,7 @@ import io.muster.node.env.Lane;
 import io.muster.node.env.NodeClock;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
+import io.muster.node.wire.PullMessage;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -96,6 +97,21 @@ public final class Junctions {
         writeBlob(new ByteReader(calls.bytes(), calls.offset(), calls.length()));
     }
 
+    /** The way that a request to the node would take now. */
+    public Way wayTo(int node) {
+        return pathfinder.take(node);
+    }
+
+    /** The node is slow to answer, so other ways to it are tried. */
+    public void doubt(int node) {
+        pathfinder.doubt(node);
+    }
+
+    public void sendPull(int node, Way way, PullMessage message) {
+        message.writeHead(begin(node, way, laneOf(message), Topic.PULL));
+        peers.writeBlob(message.body().reader());
+    }
+
     /** As {@link Peers#writeBlob}. */
     public void writeBlob(ByteReader bytes) {
         peers.writeBlob(bytes);
@@ -185,6 +201,12 @@ public final class Junctions {
                     return;
                 }
             }
+            case PULL -> {
+                PullMessage message = PullMessage.read(in);
+                message.writeHead(forwarding.write(peers.begin(forwarding.hopAfter(self), laneOf(message), Topic.VIA)));
+                peers.writeBlob(message.body().reader());
+                return;
+            }
             case REPLIES -> {
                 in.natural(); // The relay.
                 in.skip(in.count());
@@ -217,6 +239,10 @@ public final class Junctions {
                 isAnswered
                         ? peers.ask(next, Lane.DATA, Topic.VIA)
                         : peers.begin(next, Peers.laneFor(bytes), Topic.VIA));
+    }
+
+    private static Lane laneOf(PullMessage message) {
+        return message.isBulk() ? Lane.BULK : Lane.DATA;
     }
 
     private boolean needsReminder(int primary, Way way) {

@@ -40,6 +40,8 @@ public enum Topic {
     /** Follows the totals that a junction has added up, and asks for a {@link #RECEIPT}. */
     END_OF_TOTALS,
     RECEIPT,
+    /** A {@link io.muster.node.wire.PullMessage}. */
+    PULL,
     /** A step of an upgrade's roll call. */
     UPGRADE,
     /** Whether it is on the bulk lane, and its number. This and the rest are a {@link LinkCheck}'s. */
@@ -70,7 +72,7 @@ public enum Topic {
 
     boolean passesJunctions() {
         return switch (this) {
-            case CALLS, REPLIES, SHARED_REPLIES, WHO_LEADS, LEADERSHIP, PROBE, ECHO, LINK_CLOSED -> true;
+            case CALLS, REPLIES, SHARED_REPLIES, WHO_LEADS, LEADERSHIP, PROBE, ECHO, LINK_CLOSED, PULL -> true;
             default -> false;
         };
     }

@@ -31,12 +31,12 @@ public record Way(int first, int second) {
         return first == NONE;
     }
 
-    Way reversed() {
+    public Way reversed() {
         return second == NONE ? this : new Way(second, first);
     }
 
     /** The peer to which the sender gives a message. */
-    int firstHopTo(int destination) {
+    public int firstHopTo(int destination) {
         return isDirect() ? destination : first;
     }
 

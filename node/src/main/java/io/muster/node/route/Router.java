@@ -144,8 +144,16 @@ public final class Router {
         }
     }
 
-    public void tick() {
-        junctions.tick(this::resendAllTo);
+    /** The node that is thought to lead the slot's group, or {@link Replica#NOBODY}. A stale guess is put right soon. */
+    public int primaryOfSlot(int slot) {
+        Route route = route(groupOf(slot));
+        check(route);
+        return route.primary;
+    }
+
+    public int groupOf(int slot) {
+        int found = Arrays.binarySearch(groupIds, slot);
+        return groupIds[found >= 0 ? found : -found - 2];
     }
 
     public void onLinkClosed(int peer) {
@@ -258,7 +266,8 @@ public final class Router {
                 .distinct();
     }
 
-    private void resendAllTo(int node) {
+    /** Calls to the node have left a way that may have lost them. */
+    public void onWayChanged(int node) {
         for (Route route : routes.values()) {
             if (route.primary == node) {
                 relays.tellAll(relay -> relay.resend(route.group));

@@ -90,6 +90,7 @@ public final class StoredReplicas {
                 new NoNetwork(),
                 _ -> {},
                 Runnable::run,
+                Runnable::run,
                 () -> 0,
                 () -> 0,
                 new SplittableRandom(0),

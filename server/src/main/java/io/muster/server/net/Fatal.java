@@ -56,9 +56,14 @@ public final class Fatal {
 
     /** A thread for tasks that must not fail. They may submit further ones, which are dropped once it is closing. */
     public static ExecutorService worker(String name) {
+        return workers(name, 1);
+    }
+
+    /** The same with several threads, which take the tasks in any order. */
+    public static ExecutorService workers(String name, int count) {
         ThreadPoolExecutor worker = new ThreadPoolExecutor(
-                1,
-                1,
+                count,
+                count,
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
@@ -68,7 +73,7 @@ public final class Fatal {
                         .uncaughtExceptionHandler((_, failure) -> halt(failure))
                         .factory(),
                 new ThreadPoolExecutor.DiscardPolicy());
-        worker.prestartCoreThread(); // Started by the node thread, it might be confined to that thread's core.
+        worker.prestartAllCoreThreads(); // Started by the node thread, they might be confined to its core.
         return worker;
     }
 

@@ -73,6 +73,7 @@ public final class RunningNode {
                 new Links(),
                 thread,
                 new SimulatedThread(world, process, this::backupDelay, this::countDeferred),
+                task -> process.after(backupDelay(), task),
                 process::nanoTime,
                 machine::wallClockMillis,
                 dice.split(),

@@ -1,0 +1,38 @@
+package io.muster.node.pile;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The share of a node's heap that all its piles and their encoded totals draw on. Any thread may use it. */
+public final class PileMemory {
+    private final long limitBytes;
+    private final AtomicLong heldBytes = new AtomicLong();
+
+    public PileMemory(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    public long limitBytes() {
+        return limitBytes;
+    }
+
+    public long heldBytes() {
+        return heldBytes.get();
+    }
+
+    /** One pile of any size fits while there is no other. */
+    public boolean hasRoomFor(long bytes) {
+        return bytes <= 0 || heldBytes() == 0 || heldBytes() + bytes <= limitBytes;
+    }
+
+    /** Whether piles should no longer be held back, so that calls keep finding room while they drain. */
+    public boolean isShort() {
+        return heldBytes() > limitBytes / 4 * 3;
+    }
+
+    /** Adds to what is held, or takes from it. */
+    public void hold(long bytes) {
+        if (bytes != 0) {
+            heldBytes.addAndGet(bytes);
+        }
+    }
+}
