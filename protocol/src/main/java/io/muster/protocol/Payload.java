@@ -1,9 +1,11 @@
 package io.muster.protocol;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,22 +16,19 @@ public final class Payload {
     /** Traffic of this size or more is bulk: it waits for room and is passed by reference, while small traffic overtakes it. */
     public static final int BULK_BYTES = 64 << 10;
 
-    public static final Payload EMPTY = new Payload(List.of(), 0);
+    public static final Payload EMPTY = new Payload(new byte[0], 0, 0, List.of());
 
-    private final List<Chunk> chunks;
+    // A payload is either one chunk, or a list of several such payloads. Most are one, and cost one object.
+    private final byte[] array;
+    private final int offset;
     private final int length;
+    private final List<Payload> chunks;
 
-    /** Never empty. */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Chunk(byte[] array, int offset, int length) {
-        boolean continues(Chunk before) {
-            return array == before.array && offset == before.offset + before.length;
-        }
-    }
-
-    private Payload(List<Chunk> chunks, int length) {
-        this.chunks = chunks;
+    private Payload(byte[] array, int offset, int length, List<Payload> chunks) {
+        this.array = array;
+        this.offset = offset;
         this.length = length;
+        this.chunks = chunks;
     }
 
     public static boolean isBulk(long bytes) {
@@ -42,7 +41,7 @@ public final class Payload {
 
     public static Payload of(byte[] array, int offset, int length) {
         Objects.checkFromIndexSize(offset, length, array.length);
-        return length == 0 ? EMPTY : new Payload(List.of(new Chunk(array, offset, length)), length);
+        return length == 0 ? EMPTY : new Payload(array, offset, length, List.of());
     }
 
     /** What the reader has left. It is not moved. */
@@ -61,21 +60,25 @@ public final class Payload {
 
     /** Slices that were neighbours become one chunk again. */
     public static Payload join(List<Payload> parts) {
-        List<Chunk> joined = new ArrayList<>(parts.size());
+        List<Payload> joined = new ArrayList<>(parts.size());
         int length = 0;
         for (Payload part : parts) {
             length = Math.addExact(length, part.length);
-            for (Chunk chunk : part.chunks) {
-                int last = joined.size() - 1;
-                if (last >= 0 && chunk.continues(joined.get(last))) {
-                    Chunk before = joined.get(last);
-                    joined.set(last, new Chunk(before.array, before.offset, before.length + chunk.length));
+            for (int i = 0; i < part.chunkCount(); i++) {
+                Payload chunk = part.chunkAt(i);
+                Payload before = joined.isEmpty() ? EMPTY : joined.get(joined.size() - 1);
+                if (chunk.array == before.array && chunk.offset == before.offset + before.length) {
+                    joined.set(joined.size() - 1, of(before.array, before.offset, before.length + chunk.length));
                 } else {
                     joined.add(chunk);
                 }
             }
         }
-        return new Payload(joined, length);
+        return ofChunks(joined, length);
+    }
+
+    private static Payload ofChunks(List<Payload> chunks, int length) {
+        return chunks.size() == 1 ? chunks.get(0) : new Payload(EMPTY.array, 0, length, chunks);
     }
 
     public int length() {
@@ -89,7 +92,7 @@ public final class Payload {
     public byte byteAt(int index) {
         int at = Objects.checkIndex(index, length);
         for (int i = 0; ; i++) {
-            Chunk chunk = chunks.get(i);
+            Payload chunk = chunkAt(i);
             if (at < chunk.length) {
                 return chunk.array[chunk.offset + at];
             }
@@ -99,48 +102,56 @@ public final class Payload {
 
     public Payload slice(int from, int to) {
         Objects.checkFromToIndex(from, to, length);
-        if (to - from == length) {
-            return this;
+        if (chunks.isEmpty()) {
+            return of(array, offset + from, to - from);
         }
-        List<Chunk> within = new ArrayList<>(1);
+        List<Payload> within = new ArrayList<>(1);
         int start = 0;
-        for (Chunk chunk : chunks) {
+        for (Payload chunk : chunks) {
             int first = Math.max(from - start, 0);
             int end = Math.min(to - start, chunk.length);
             if (first < end) {
-                within.add(new Chunk(chunk.array, chunk.offset + first, end - first));
+                within.add(of(chunk.array, chunk.offset + first, end - first));
             }
             start += chunk.length;
         }
-        return new Payload(within, to - from);
+        return ofChunks(within, to - from);
     }
 
     public int chunkCount() {
-        return chunks.size();
+        return chunks.isEmpty() ? Math.min(length, 1) : chunks.size();
     }
 
     public ByteReader chunk(int index) {
-        Chunk chunk = chunks.get(index);
+        Payload chunk = chunkAt(Objects.checkIndex(index, chunkCount()));
         return new ByteReader(chunk.array, chunk.offset, chunk.length);
+    }
+
+    private Payload chunkAt(int index) {
+        return chunks.isEmpty() ? this : chunks.get(index);
     }
 
     /** All the bytes in one array, which takes a copy only if there are several chunks. */
     public ByteReader reader() {
-        return chunks.size() == 1 ? chunk(0) : new ByteReader(toArray());
+        return chunks.isEmpty() ? new ByteReader(array, offset, length) : new ByteReader(toArray());
     }
 
     /** The same bytes, fit to be kept for long: they are copied if they would keep much larger arrays alive. */
     public Payload compact() {
-        long keptAlive = 0;
-        for (Chunk chunk : chunks) {
-            keptAlive += chunk.array.length;
-        }
-        return keptAlive - length <= keptAlive / 4 ? this : of(toArray());
+        return isCompact() ? this : of(toArray());
     }
 
-    public void copyTo(byte[] target, int offset) {
-        int at = offset;
-        for (Chunk chunk : chunks) {
+    public boolean isCompact() {
+        long keptAlive = 0;
+        for (int i = 0; i < chunkCount(); i++) {
+            keptAlive += chunkAt(i).array.length;
+        }
+        return keptAlive - length <= keptAlive / 4;
+    }
+
+    public void copyTo(byte[] target, int start) {
+        for (int i = 0, at = start; i < chunkCount(); i++) {
+            Payload chunk = chunkAt(i);
             System.arraycopy(chunk.array, chunk.offset, target, at, chunk.length);
             at += chunk.length;
         }
@@ -161,13 +172,22 @@ public final class Payload {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other == this
-                || (other instanceof Payload that && length == that.length && Arrays.equals(toArray(), that.toArray()));
+        if (!(other instanceof Payload that) || length != that.length) {
+            return false;
+        }
+        return asBuffer().equals(that.asBuffer());
     }
 
     @Override
     public int hashCode() {
-        return Arrays.hashCode(toArray());
+        var checksum = new CRC32C();
+        checksum.update(asBuffer());
+        return (int) checksum.getValue();
+    }
+
+    private ByteBuffer asBuffer() {
+        ByteReader all = reader();
+        return ByteBuffer.wrap(all.array(), all.position(), length);
     }
 
     @Override

@@ -1,9 +1,10 @@
 package io.muster.replication;
 
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Payload;
 
 /** One entry of a log. Its first byte is its kind; kinds from {@link #FIRST_COMMAND} up are the application's. */
-public record Entry(long term, byte[] bytes) {
+public record Entry(long term, Payload bytes) {
     public static final int FIRST_COMMAND = 2;
 
     /** The command that splits the group. A replica that holds it must apply it, and never skip it by a snapshot. */
@@ -14,12 +15,20 @@ public record Entry(long term, byte[] bytes) {
 
     static final int MEMBERSHIP = 1;
 
+    public Entry(long term, byte[] bytes) {
+        this(term, Payload.of(bytes));
+    }
+
     public int kind() {
-        return bytes[0];
+        return bytes.byteAt(0);
+    }
+
+    public int length() {
+        return bytes.length();
     }
 
     /** Reads what follows the kind. */
     public ByteReader body() {
-        return new ByteReader(bytes, 1, bytes.length - 1);
+        return bytes.slice(1, length()).reader();
     }
 }

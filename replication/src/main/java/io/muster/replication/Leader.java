@@ -3,6 +3,7 @@ package io.muster.replication;
 import static io.muster.protocol.Invariants.invariant;
 
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import io.muster.replication.RaftMessage.Ack;
 import io.muster.replication.RaftMessage.Admission;
 import io.muster.replication.RaftMessage.Append;
@@ -59,7 +60,11 @@ public final class Leader {
     }
 
     public void propose(byte[] command) {
-        invariant(acceptsProposals() && command[0] >= Entry.FIRST_COMMAND, "a command can be proposed");
+        propose(Payload.of(command));
+    }
+
+    public void propose(Payload command) {
+        invariant(acceptsProposals() && command.byteAt(0) >= Entry.FIRST_COMMAND, "a command can be proposed");
         state.append(new Entry(state.term(), command));
     }
 

@@ -71,7 +71,7 @@ public final class Log {
         if (lastIndex - base.index() == ring.length) {
             grow();
         }
-        long total = totalAt(lastIndex) + entry.bytes().length + ENTRY_OVERHEAD;
+        long total = totalAt(lastIndex) + entry.length() + ENTRY_OVERHEAD;
         lastIndex++;
         ring[slot(lastIndex)] = entry;
         totals[slot(lastIndex)] = total;

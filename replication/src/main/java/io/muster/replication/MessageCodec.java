@@ -3,6 +3,7 @@ package io.muster.replication;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Payload;
 import io.muster.replication.RaftMessage.Ack;
 import io.muster.replication.RaftMessage.Admission;
 import io.muster.replication.RaftMessage.Append;
@@ -39,11 +40,11 @@ public final class MessageCodec {
     private MessageCodec() {}
 
     public static void write(ByteWriter out, RaftMessage message) {
-        write(out, message, out::blob);
+        write(out, message, entry -> entry.writeTo(out.varint(entry.length())));
     }
 
     /** Leaves each entry's length and bytes to the caller, who may spare them a copy. */
-    public static void write(ByteWriter out, RaftMessage message, Consumer<byte[]> writeBlob) {
+    public static void write(ByteWriter out, RaftMessage message, Consumer<Payload> writeBlob) {
         out.varint(message.term());
         switch (message) {
             case Append m -> {
@@ -85,6 +86,7 @@ public final class MessageCodec {
         }
     }
 
+    /** The bytes must not change afterwards, since entries may point into them. */
     public static RaftMessage read(ByteReader in) {
         long term = in.varint();
         int kind = in.u8();
@@ -135,7 +137,7 @@ public final class MessageCodec {
         };
     }
 
-    private static void writeEntries(ByteWriter out, List<Entry> entries, Consumer<byte[]> writeBlob) {
+    private static void writeEntries(ByteWriter out, List<Entry> entries, Consumer<Payload> writeBlob) {
         out.varint(entries.size());
         for (Entry entry : entries) {
             out.varint(entry.term());
@@ -145,12 +147,17 @@ public final class MessageCodec {
 
     private static List<Entry> readEntries(ByteReader in) {
         List<Entry> entries = new ArrayList<>();
+        int start = in.position();
         for (int left = in.count(); left > 0; left--) {
-            Entry entry = new Entry(in.varint(), in.blob());
-            if (entry.bytes().length == 0) {
+            long term = in.varint();
+            int length = in.count();
+            if (length == 0) {
                 throw new MalformedException("a log entry is empty");
             }
-            entries.add(entry);
+            entries.add(new Entry(term, Payload.of(in.array(), in.skip(length), length)));
+        }
+        if (!Payload.of(in.array(), start, in.position() - start).isCompact()) {
+            entries.replaceAll(entry -> new Entry(entry.term(), entry.bytes().toArray()));
         }
         return entries;
     }

@@ -1,5 +1,6 @@
 package io.muster.storage;
 
+import io.muster.protocol.Payload;
 import io.muster.storage.disk.Disk;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -28,8 +29,8 @@ public interface Store {
         return 0;
     }
 
-    /** Adds an entry to a group's log, in place of any at this index or later. The array is never changed. */
-    void append(int group, long index, long term, byte[] entry);
+    /** Adds an entry to a group's log, in place of any at this index or later. */
+    void append(int group, long index, long term, Payload entry);
 
     /** Replaces a small record that is kept for ever. Keys from 0 up are groups. Negative keys are the node's, and down to {@link #LAST_COPIED_KEY} their records outlive damage to the log. */
     void saveRecord(int key, byte[] record);
@@ -116,7 +117,7 @@ public interface Store {
     }
 
     /** One entry of a group's log. */
-    record LoggedEntry(int group, long index, long term, byte[] bytes) {}
+    record LoggedEntry(int group, long index, long term, Payload bytes) {}
 
     /** The data found at the start. Damaged parts are left out, and {@link #damaged()} says so. */
     interface Contents {

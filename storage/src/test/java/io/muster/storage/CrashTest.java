@@ -4,6 +4,7 @@ import static io.muster.storage.Machine.bytes;
 import static io.muster.storage.Machine.entries;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.protocol.Payload;
 import io.muster.storage.Store.Contents;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -122,7 +123,7 @@ public class CrashTest {
         machine.start();
         machine.commit(0, 1, "kept");
         machine.disk.setCapacity(machine.disk.usedBytes() + 500);
-        machine.store.append(0, 2, 1, bytes("x".repeat(5000)));
+        machine.store.append(0, 2, 1, Payload.of(bytes("x".repeat(5000))));
         machine.settle();
 
         assertThat(machine.failures).singleElement().asString().contains("No space");

@@ -3,6 +3,7 @@ package io.muster.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.protocol.Payload;
 import io.muster.storage.Store.Contents;
 import io.muster.storage.Store.LoggedEntry;
 import io.muster.storage.Store.SnapshotWriter;
@@ -38,7 +39,7 @@ public final class Machine {
 
     public static List<String> entries(Contents contents, int group) {
         return entriesOf(contents, group).stream()
-                .map(entry -> new String(entry.bytes(), UTF_8))
+                .map(entry -> new String(entry.bytes().toArray(), UTF_8))
                 .toList();
     }
 
@@ -99,7 +100,7 @@ public final class Machine {
     }
 
     public void commit(int group, long index, String entry) {
-        store.append(group, index, 1, bytes(entry));
+        store.append(group, index, 1, Payload.of(bytes(entry)));
         settle();
     }
 

@@ -31,8 +31,9 @@ public record Model(
                 model.snapshots.put(group, condition == SnapshotCondition.WHOLE ? chunks.toString() : DAMAGED);
             }
         }
-        contents.readEntries(
-                entry -> model.entries.put(key(entry.group(), entry.index()), entry.term() + hex(entry.bytes())));
+        contents.readEntries(entry -> model.entries.put(
+                key(entry.group(), entry.index()),
+                entry.term() + hex(entry.bytes().toArray())));
         return model;
     }
 

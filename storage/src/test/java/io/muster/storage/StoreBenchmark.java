@@ -1,5 +1,6 @@
 package io.muster.storage;
 
+import io.muster.protocol.Payload;
 import io.muster.storage.disk.FileDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +33,7 @@ final class StoreBenchmark {
             for (int i = 0; i < micros.length; i++) {
                 long start = System.nanoTime();
                 run.store.erase(0);
-                run.store.append(0, i + 1, 1, entry);
+                run.store.append(0, i + 1, 1, Payload.of(entry));
                 run.sync();
                 micros[i] = (System.nanoTime() - start) / 1000;
             }
@@ -51,7 +52,7 @@ final class StoreBenchmark {
         try (var run = new RealStore(folder, StoreSettings.defaults())) {
             for (long index = 1; index <= rounds; index++) {
                 for (int group = 0; group < GROUPS; group++) {
-                    run.store.append(group, index, 1, entry);
+                    run.store.append(group, index, 1, Payload.of(entry));
                 }
                 run.store.flush();
                 run.await(() -> run.store.unsyncedBytes() < MAX_UNSYNCED_BYTES);
@@ -65,7 +66,7 @@ final class StoreBenchmark {
                     entryBytes, (written - start) / 1_000_000, (System.nanoTime() - written) / 1_000_000);
             for (int group = 0; group < GROUPS; group++) {
                 if (Machine.entriesOf(run.contents, group).stream()
-                                .filter(found -> Arrays.equals(found.bytes(), entry))
+                                .filter(found -> Arrays.equals(found.bytes().toArray(), entry))
                                 .count()
                         != rounds) {
                     throw new AssertionError("group " + group + " lost entries");

@@ -1,5 +1,6 @@
 package io.muster.storage;
 
+import io.muster.protocol.Payload;
 import io.muster.storage.Store.SnapshotWriter;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -64,7 +65,7 @@ public final class Workload {
                 last == 0 ? random.nextLong(1, 50) : random.nextInt(6) == 0 ? random.nextLong(1, last + 1) : last + 1;
         long term = random.nextLong(9);
         byte[] entry = randomBytes();
-        store.append(group, index, term, entry);
+        store.append(group, index, term, Payload.of(entry));
         model.append(group, index, term, entry);
     }
 

@@ -36,8 +36,8 @@ public final class AppendLanes {
     private static boolean isBulk(List<Entry> entries) {
         int bytes = 0;
         for (Entry entry : entries) {
-            bytes += entry.bytes().length;
-            if (bytes >= MOST_SMALL_CALLS_BYTES || (isLarge(entry.bytes().length) && holdsLargeCall(entry))) {
+            bytes += entry.length();
+            if (bytes >= MOST_SMALL_CALLS_BYTES || (isLarge(entry.length()) && holdsLargeCall(entry))) {
                 return true;
             }
         }

@@ -5,10 +5,10 @@ import static io.muster.protocol.Invariants.invariant;
 import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import io.muster.replication.Entry;
 import io.muster.state.core.Room;
 import io.muster.storage.UpgradedFrom;
-import java.util.Arrays;
 
 /** The entries that a primary proposes. Each starts with its kind. */
 public final class Commands {
@@ -44,41 +44,45 @@ public final class Commands {
 
     private Commands() {}
 
-    public static byte[] calls(long elapsedMillis, long clusterTime, Room room, byte[] envelopes, int from, int to) {
-        ByteWriter header = new ByteWriter(64)
-                .u8(CALLS)
+    public static Payload calls(long elapsedMillis, long clusterTime, Room room, Payload run) {
+        return withHead(CALLS, elapsedMillis, clusterTime, room, run);
+    }
+
+    public static Payload piece(Payload partOfRun) {
+        return Payload.join(Payload.of(new byte[] {PIECE}), partOfRun);
+    }
+
+    public static Payload lastPiece(long elapsedMillis, long clusterTime, Room room, Payload endOfRun) {
+        return withHead(LAST_PIECE, elapsedMillis, clusterTime, room, endOfRun);
+    }
+
+    private static Payload withHead(int kind, long elapsedMillis, long clusterTime, Room room, Payload rest) {
+        ByteWriter head = new ByteWriter()
+                .u8(kind)
                 .varint(elapsedMillis)
                 .varint(clusterTime)
                 .u8(MARK);
-        room.write(header);
-        byte[] command = Arrays.copyOf(header.array(), header.size() + to - from);
-        System.arraycopy(envelopes, from, command, header.size(), to - from);
-        return command;
+        room.write(head);
+        return Payload.join(head.takePayload(), rest);
     }
 
-    public static byte[] piece(byte[] run, int from, int to) {
-        return new ByteWriter(1 + to - from).u8(PIECE).raw(run, from, to - from).array();
-    }
+    /** A {@link #CALLS} entry, read as far as its run of envelopes. All before that is in its first chunk. */
+    public record Calls(long elapsedMillis, long clusterTime, boolean full, Room room, Payload run) {
+        public ByteReader envelopes() {
+            return run.reader();
+        }
 
-    /** Turns what {@link #calls} made of a run's last bytes into its last piece. */
-    public static byte[] asLastPiece(byte[] calls) {
-        calls[0] = (byte) LAST_PIECE;
-        return calls;
-    }
-
-    /** A {@link #CALLS} entry, read as far as its envelopes. */
-    public record Calls(long elapsedMillis, long clusterTime, boolean full, Room room, ByteReader envelopes) {
         public static Calls read(Entry entry) {
-            ByteReader in = entry.body();
+            ByteReader in = entry.bytes().chunk(0);
+            int start = in.skip(1);
             long elapsedMillis = in.varint();
             long clusterTime = in.varint();
             int mark = in.u8();
             LogRules rules = rulesOf(mark);
-            if (rules == LogRules.VERSION_1) {
-                return new Calls(elapsedMillis, clusterTime, mark != 0, Room.OF_VERSION_1, in);
-            }
-            Room room = Room.read(in).under(rules);
-            return new Calls(elapsedMillis, clusterTime, room.isFull(), room, in);
+            boolean isFirstVersion = rules == LogRules.VERSION_1;
+            Room room = isFirstVersion ? Room.OF_VERSION_1 : Room.read(in).under(rules);
+            Payload run = entry.bytes().slice(in.position() - start, entry.length());
+            return new Calls(elapsedMillis, clusterTime, isFirstVersion ? mark != 0 : room.isFull(), room, run);
         }
     }
 

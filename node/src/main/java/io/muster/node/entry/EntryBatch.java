@@ -1,7 +1,9 @@
 package io.muster.node.entry;
 
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.Consumer;
 
 /** The calls that a primary has gathered for its log, cut into entries. */
 public final class EntryBatch {
@@ -13,11 +15,6 @@ public final class EntryBatch {
 
     private final ByteWriter gathered = new ByteWriter();
     private final IntArrayList entryEnds = new IntArrayList();
-
-    /** Receives each entry's envelopes, which are valid until it returns. */
-    public interface Entries {
-        void accept(byte[] envelopes, int from, int to);
-    }
 
     public int bytes() {
         return gathered.size();
@@ -40,12 +37,12 @@ public final class EntryBatch {
     }
 
     /** Gives at least one entry, which may be empty. */
-    public void drainTo(Entries entries) {
+    public void drainTo(Consumer<Payload> entries) {
         if (entryEnds.isEmpty() || entryEnds.topInt() < gathered.size()) {
             entryEnds.add(gathered.size());
         }
         for (int i = 0, from = 0; i < entryEnds.size(); from = entryEnds.getInt(i++)) {
-            entries.accept(gathered.array(), from, entryEnds.getInt(i));
+            entries.accept(Payload.copyOf(gathered.array(), from, entryEnds.getInt(i) - from));
         }
         entryEnds.clear();
         gathered.clear();

@@ -133,7 +133,7 @@ public final class LazyState {
     /** Applies an entry on this thread. */
     public void applyNow(Entry calls, Replies replies) {
         get();
-        apply(nodeRuns, new Owed(List.of(calls), calls.bytes().length, replies));
+        apply(nodeRuns, new Owed(List.of(calls), calls.length(), replies));
     }
 
     /**
@@ -146,7 +146,7 @@ public final class LazyState {
             get();
         }
         handOver();
-        long bytes = entries.stream().mapToLong(entry -> entry.bytes().length).sum();
+        long bytes = entries.stream().mapToLong(entry -> entry.length()).sum();
         aside = new Owed(
                 new ArrayList<>(entries),
                 null,
@@ -185,7 +185,7 @@ public final class LazyState {
 
     public void defer(Entry calls) {
         gathered.add(calls);
-        gatheredBytes += calls.bytes().length;
+        gatheredBytes += calls.length();
         if (gatheredBytes >= worker.worthWakingBytes()) {
             handOver();
         }

@@ -1,7 +1,6 @@
 package io.muster.node.entry;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import io.muster.replication.Entry;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +29,7 @@ public final class Pieces {
 
     public void add(Entry piece) {
         entries.add(piece);
-        bytes += piece.bytes().length;
+        bytes += piece.length();
     }
 
     /** Comes before each entry is applied. */
@@ -51,15 +50,14 @@ public final class Pieces {
     /** The {@link Commands#CALLS} entry that they were cut from. */
     public static Entry join(List<Entry> pieces) {
         Entry last = pieces.getLast();
-        ByteReader end = Commands.Calls.read(last).envelopes();
-        int size = pieces.stream().mapToInt(piece -> piece.bytes().length - 1).sum();
-        ByteWriter out = new ByteWriter(1 + size).u8(Commands.CALLS).raw(last.bytes(), 1, end.position() - 1);
-        for (Entry piece : pieces.subList(0, pieces.size() - 1)) {
-            out.raw(piece.bytes(), 1, piece.bytes().length - 1);
-        }
-        return new Entry(
-                last.term(),
-                out.raw(end.array(), end.position(), end.remaining()).array());
+        Payload end = Commands.Calls.read(last).run();
+        byte[] head = last.bytes().slice(0, last.length() - end.length()).toArray();
+        head[0] = (byte) Commands.CALLS;
+        List<Payload> run = new ArrayList<>();
+        pieces.subList(0, pieces.size() - 1)
+                .forEach(piece -> run.add(piece.bytes().slice(1, piece.length())));
+        run.add(end);
+        return new Entry(last.term(), Payload.join(Payload.of(head), Payload.join(run)));
     }
 
     private void clear() {

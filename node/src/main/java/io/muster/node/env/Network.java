@@ -1,8 +1,6 @@
 package io.muster.node.env;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
-import java.util.List;
+import io.muster.protocol.Payload;
 import org.jspecify.annotations.Nullable;
 
 /** How a node reaches its peers. Used on the node's own thread. */
@@ -16,11 +14,9 @@ public interface Network {
      */
     void send(int peer, @Nullable String address, Lane lane, byte[] packet, int length);
 
-    /** Like {@link #send}, for a packet in parts. They must not change, since they may be copied later by another thread. */
-    default void send(int peer, @Nullable String address, Lane lane, List<ByteReader> parts) {
-        ByteWriter packet = new ByteWriter();
-        parts.forEach(part -> packet.raw(part.array(), part.position(), part.remaining()));
-        send(peer, address, lane, packet.array(), packet.size());
+    /** Like {@link #send}, but another thread may do the copying. */
+    default void send(int peer, @Nullable String address, Lane lane, Payload packet) {
+        send(peer, address, lane, packet.toArray(), packet.length());
     }
 
     /** What has been sent to the peer and has not left this node yet. */

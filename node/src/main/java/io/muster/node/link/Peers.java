@@ -8,6 +8,8 @@ import io.muster.node.env.Network;
 import io.muster.node.env.NodeClock;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
+import io.muster.protocol.PayloadWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -23,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** Gathers the messages of a turn into one packet for each peer and lane, and notes when each peer was last heard. */
 public final class Peers {
     private static final int PACKET_BYTES = 512 << 10;
-    private static final int ATTACHED_BYTES = 8 << 10;
 
     /** TCP backs off for many seconds on a link that was cut, so a silent peer gets fresh ones. */
     private static final long REOPEN_AFTER_MILLIS = 1500;
@@ -67,20 +68,14 @@ public final class Peers {
         }
     }
 
-    /** A large payload that is only pointed to, and its place in the packet. The bulk lane's threads copy it. */
-    private record Attachment(ByteReader bytes, int at) {}
-
     private static final class Outbox {
         final int node;
         final Lane lane;
-        final ByteWriter packet = new ByteWriter();
+        final PayloadWriter packet = new PayloadWriter();
         final LinkCheck check;
         boolean mayWait;
         /** Whether it holds more than checks, which would otherwise answer each other for ever. */
         boolean hasWork;
-
-        final List<Attachment> attachments = new ArrayList<>(0);
-        int attachedBytes;
 
         Outbox(int node, Lane lane, LinkCheck check) {
             this.check = check;
@@ -88,10 +83,9 @@ public final class Peers {
             this.lane = lane;
         }
 
-        void attach(ByteReader bytes) {
-            attachments.add(
-                    new Attachment(new ByteReader(bytes.array(), bytes.position(), bytes.remaining()), packet.size()));
-            attachedBytes += bytes.remaining();
+        /** Bulk gets a packet to itself, so that its receiver can keep it where it arrives. */
+        boolean isFull() {
+            return lane == Lane.BULK ? Payload.isBulk(packet.size()) : packet.size() >= PACKET_BYTES;
         }
     }
 
@@ -144,7 +138,7 @@ public final class Peers {
 
     /** Starts a message, whose fields the caller writes at once. One to this node itself arrives in a later turn. */
     public ByteWriter begin(int node, Lane lane, Topic topic) {
-        if (lastBegun != null && lastBegun.packet.size() + lastBegun.attachedBytes >= PACKET_BYTES) {
+        if (lastBegun != null && lastBegun.isFull()) {
             send(lastBegun); // Or a largest call would be held once for each peer.
         }
         Peer peer = peer(node);
@@ -153,7 +147,7 @@ public final class Peers {
             outbox = new Outbox(node, lane, health.of(node));
             peer.outboxes.put(lane, outbox);
         }
-        ByteWriter packet = outbox.packet;
+        ByteWriter packet = outbox.packet.fields();
         lastBegun = outbox;
         if (packet.isEmpty()) {
             unsent.add(outbox);
@@ -168,12 +162,15 @@ public final class Peers {
 
     /** Adds a length and bytes to the message that was begun last. They must not change: many are not copied here. */
     public void writeBlob(ByteReader bytes) {
+        writeBlob(Payload.of(bytes));
+    }
+
+    public void writeBlob(Payload bytes) {
         Outbox outbox = requireNonNull(lastBegun);
-        outbox.packet.varint(bytes.remaining());
-        if (bytes.remaining() < ATTACHED_BYTES || outbox.lane != Lane.BULK || outbox.node == self) {
-            outbox.packet.raw(bytes.array(), bytes.position(), bytes.remaining());
+        if (outbox.lane == Lane.BULK && outbox.node != self) {
+            outbox.packet.blob(bytes);
         } else {
-            outbox.attach(bytes);
+            bytes.writeTo(outbox.packet.fields().varint(bytes.length()));
         }
     }
 
@@ -275,38 +272,23 @@ public final class Peers {
     }
 
     private void send(Outbox outbox) {
-        ByteWriter packet = outbox.packet;
+        ByteWriter packet = outbox.packet.fields();
         if (packet.isEmpty()) {
             return;
         }
         if (outbox.hasWork && outbox.lane != Lane.CONTROL && outbox.node != self) {
-            outbox.check.markIfDue(outbox.lane, packet, packet.size() + outbox.attachedBytes);
+            outbox.check.markIfDue(outbox.lane, packet, outbox.packet.size());
         }
         if (outbox.node == self) {
             toSelf.accept(packet.toArray());
-        } else if (!outbox.attachments.isEmpty()) {
-            network.send(outbox.node, addressOf(outbox.node), outbox.lane, takeParts(outbox));
+        } else if (!outbox.packet.isFlat()) {
+            network.send(outbox.node, addressOf(outbox.node), outbox.lane, outbox.packet.take());
         } else if (outbox.mayWait) {
             network.sendSoon(outbox.node, addressOf(outbox.node), outbox.lane, packet.array(), packet.size());
         } else {
             network.send(outbox.node, addressOf(outbox.node), outbox.lane, packet.array(), packet.size());
         }
         packet.clear();
-    }
-
-    private static List<ByteReader> takeParts(Outbox outbox) {
-        byte[] rest = outbox.packet.toArray();
-        List<ByteReader> parts = new ArrayList<>();
-        int from = 0;
-        for (Attachment attachment : outbox.attachments) {
-            parts.add(new ByteReader(rest, from, attachment.at - from));
-            parts.add(attachment.bytes);
-            from = attachment.at;
-        }
-        parts.add(new ByteReader(rest, from, rest.length - from));
-        outbox.attachments.clear();
-        outbox.attachedBytes = 0;
-        return parts;
     }
 
     private void beginPacket(int node, ByteWriter packet) {

@@ -1,7 +1,8 @@
 package io.muster.node.replica;
 
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Payload;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Queue;
 
 /**
@@ -19,9 +20,8 @@ final class BulkCalls {
     @SuppressWarnings("ArrayRecordComponent")
     record Run(byte[] bytes, int offset, int length) {
         static Run keep(byte[] bytes, int offset, int length) {
-            return length >= Replicas.KEPT_RUN_BYTES
-                    ? new Run(bytes, offset, length)
-                    : new Run(Arrays.copyOfRange(bytes, offset, offset + length), 0, length);
+            ByteReader kept = Payload.of(bytes, offset, length).compact().reader();
+            return new Run(kept.array(), kept.position(), length);
         }
     }
 

@@ -8,6 +8,7 @@ import io.muster.node.entry.LazyState;
 import io.muster.node.entry.Pieces;
 import io.muster.node.relay.LoneCaller;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Payload;
 import io.muster.replication.Entry;
 import io.muster.state.core.Replies;
 import java.util.List;
@@ -110,8 +111,8 @@ final class EntryApplier {
             int step = isWatched ? groups.leftOut.starts.begin(group.id, index + 1) : NO_STEP;
             group.lackedRoom = null;
             index++;
-            bytes += entry.bytes().length;
-            unnoticedBytes += entry.bytes().length;
+            bytes += entry.length();
+            unnoticedBytes += entry.length();
             pieces.dropUnlessOfTerm(entry.term());
             switch (entry.kind()) {
                 case Entry.NEW_TERM -> group.eras.onNewTerm(entry, index);
@@ -144,14 +145,14 @@ final class EntryApplier {
     }
 
     private void applyCalls(Entry entry) {
-        ByteReader envelopes = Commands.Calls.read(entry).envelopes();
-        clockEntries += envelopes.hasMore() ? 0 : 1;
+        Payload run = Commands.Calls.read(entry).run();
+        clockEntries += run.isEmpty() ? 1 : 0;
         groups.loneCaller.onCall(
-                LoneCaller.originOf(envelopes), services.clock().now());
+                LoneCaller.originOf(run.reader()), services.clock().now());
         LazyState lazy = group.lazyState();
-        boolean isSlow = lazy.cost.isSlow(entry.bytes().length)
+        boolean isSlow = lazy.cost.isSlow(entry.length())
                 || group.offer.wantedBytes(services.clock().now()) >= SLOW_GROWTH_BYTES
-                || lazy.readsLong(Commands.Calls.read(entry).envelopes());
+                || lazy.readsLong(run.reader());
         if (isSlow && !groups.isLoading()) {
             applyAside(List.of(entry));
         } else if (!group.isPrimary() && !groups.isLoading() && lazy.hasRoom()) {

@@ -8,7 +8,6 @@ import io.muster.node.identity.GroupRecord;
 import io.muster.node.link.Peers;
 import io.muster.node.link.Topic;
 import io.muster.placement.map.Member;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.replication.Entry;
 import io.muster.replication.HardState;
@@ -58,7 +57,7 @@ final class GroupHost implements ReplicaHost {
         ByteWriter out = !members.isEmpty()
                 ? peers.beginWithWatermarks(node, lane, Topic.REPLICATION, members)
                 : answered ? peers.ask(node, lane, Topic.REPLICATION) : peers.begin(node, lane, Topic.REPLICATION);
-        MessageCodec.write(out.varint(group), message, entry -> peers.writeBlob(new ByteReader(entry)));
+        MessageCodec.write(out.varint(group), message, peers::writeBlob);
         return out;
     }
 
@@ -128,7 +127,7 @@ final class GroupHost implements ReplicaHost {
     @Override
     public void append(long index, Entry entry) {
         services.store().append(id, index, entry.term(), entry.bytes());
-        appendedBytes += entry.bytes().length;
+        appendedBytes += entry.length();
     }
 
     @Override

@@ -150,7 +150,7 @@ final class GroupLoader {
         group.applier.watchThrough(entry.index());
         group.applier.applyAll();
         groups.leftOut.makeRoom(0);
-        untrimmedBytes += entry.bytes().length;
+        untrimmedBytes += next.length();
         if (untrimmedBytes >= TRIM_EVERY_BYTES) {
             untrimmedBytes = 0;
             KeptLogs.trimTo(groups.all(), services.settings().keptLogBytes() / 2);

@@ -7,6 +7,7 @@ import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
+import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
 import io.muster.state.apply.Staging;
 import io.muster.state.core.Room;
@@ -52,7 +53,7 @@ final class LongCalls {
         boolean isModest = calls.length() <= Limits.MODEST_PAYLOAD_BYTES + EntryBatch.ENTRY_BYTES;
         if ((isModest && !strainsADisk(calls, primary))
                 || primary.room().forRecords() - unreported >= (long) Room.PER_BYTE_OF_LONG_CALL * calls.length()) {
-            if (calls.length() >= Replicas.KEPT_RUN_BYTES) {
+            if (calls.length() >= LARGE_FOR_A_LOW_DISK) {
                 lastLargeAt = now;
                 lastLargeBytes = calls.length();
             }
@@ -102,12 +103,12 @@ final class LongCalls {
     }
 
     /** The call keeps its identity and fingerprint, so a refusal is recorded as usual, and a copy gets its old result. */
-    private byte[] refusalOf(Envelopes run, CallView call, Room offered) {
+    private Payload refusalOf(Envelopes run, CallView call, Room offered) {
         int length = call.argumentsOffset() + KEPT_ARGUMENT_BYTES - run.start();
         ByteWriter start = new ByteWriter(length).raw(run.array(), run.start(), length);
         Envelopes.end(start, 0);
         boolean mayFitLater = offered.couldEverGrant((long) Room.PER_BYTE_OF_LONG_CALL * (run.end() - run.start()), 0);
         Room none = mayFitLater ? Room.NONE : Room.NONE.withCapacity(0);
-        return Commands.calls(0, services.clock().clusterTime(), none, start.array(), 0, length);
+        return Commands.calls(0, services.clock().clusterTime(), none, start.takePayload());
     }
 }

@@ -166,7 +166,7 @@ final class MissedEntries {
             long ceiling = 0;
             boolean addsData = false;
             for (Entry entry : entries) {
-                bytes += entry.bytes().length;
+                bytes += entry.length();
                 if (entry.kind() == Commands.CALLS || entry.kind() == Commands.LAST_PIECE) {
                     Room room = Commands.Calls.read(entry).room();
                     ceiling = Math.max(ceiling, room.ceiling());

@@ -3,8 +3,8 @@ package io.muster.node.replica;
 import io.muster.node.combine.PrimaryCombiner;
 import io.muster.node.entry.Commands;
 import io.muster.node.entry.EntryBatch;
-import io.muster.node.env.NodeClock;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import io.muster.replication.Leader;
 import io.muster.state.core.Room;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
@@ -206,7 +206,7 @@ final class Proposer {
         if (!gathered.isEmpty()) {
             proposeGathered();
         }
-        leader.propose(entryOf(room.get(), bytes, offset, offset + length));
+        leader.propose(entryOf(room.get(), Payload.of(bytes, offset, length).compact()));
         batchEnds.enqueue(group.replica.log().lastIndex());
     }
 
@@ -215,12 +215,16 @@ final class Proposer {
     }
 
     private void proposeBulk(BulkCalls.Run run, int from, int to) {
+        Payload part = Payload.of(run.bytes(), run.offset() + from, to - from);
         if (to < run.length()) {
-            leader.propose(Commands.piece(run.bytes(), run.offset() + from, run.offset() + to));
+            leader.propose(Commands.piece(part));
         } else {
             loggedBulkBytes += run.length();
-            byte[] calls = entryOf(room.get(), run.bytes(), run.offset() + from, run.offset() + to);
-            leader.propose(from == 0 ? calls : Commands.asLastPiece(calls));
+            leader.propose(
+                    from == 0
+                            ? entryOf(room.get(), part)
+                            : Commands.lastPiece(
+                                    takeElapsedMillis(), services.clock().clusterTime(), room.get(), part));
         }
         if (to - from < run.length()) {
             long index = group.replica.log().lastIndex();
@@ -233,14 +237,17 @@ final class Proposer {
     /** Even if nothing has gathered, as an empty entry moves the group's clock. */
     void proposeGathered() {
         Room offered = room.get();
-        gathered.drainTo((calls, from, to) -> leader.propose(entryOf(offered, calls, from, to)));
+        gathered.drainTo(run -> leader.propose(entryOf(offered, run)));
         batchEnds.enqueue(group.replica.log().lastIndex());
     }
 
-    private byte[] entryOf(Room offered, byte[] calls, int from, int to) {
-        NodeClock clock = services.clock();
-        long elapsedMillis = clock.now() - lastProposalAt;
-        lastProposalAt = clock.now();
-        return Commands.calls(elapsedMillis, clock.clusterTime(), offered, calls, from, to);
+    private Payload entryOf(Room offered, Payload run) {
+        return Commands.calls(takeElapsedMillis(), services.clock().clusterTime(), offered, run);
+    }
+
+    private long takeElapsedMillis() {
+        long before = lastProposalAt;
+        skipTime();
+        return lastProposalAt - before;
     }
 }

@@ -38,8 +38,6 @@ import org.slf4j.LoggerFactory;
 
 /** The replicas on this node: hands them their input and steps those that have work. */
 public final class Replicas {
-    /** The bytes of a run of calls this long must not change once a group has been given it. Shorter ones are copied. */
-    public static final int KEPT_RUN_BYTES = 1 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 

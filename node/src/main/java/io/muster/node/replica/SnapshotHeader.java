@@ -38,7 +38,7 @@ record SnapshotHeader(LogPosition position, Membership membership, EraTable eras
         position.write(out);
         membership.write(out);
         eras.write(out);
-        pieces.forEach(piece -> out.varint(piece.term()).blob(piece.bytes()));
+        pieces.forEach(piece -> piece.bytes().writeTo(out.varint(piece.term()).varint(piece.length())));
         return out.toArray();
     }
 

@@ -22,7 +22,7 @@ class AppendLanesTest {
             int begun = Envelopes.beginCombined(run);
             Envelopes.end(run.raw(new byte[callBytes]), begun);
         }
-        Entry entry = new Entry(1, Commands.calls(0, 0, Room.UNLIMITED, run.array(), 0, run.size()));
+        Entry entry = new Entry(1, Commands.calls(0, 0, Room.UNLIMITED, run.takePayload()));
         var append = new RaftMessage.Append(1, LogPosition.NOTHING, List.of(entry), 0, 0, 0, 0, 1, false);
 
         assertThat(new AppendLanes().laneFor(1, append)).isEqualTo(lane);

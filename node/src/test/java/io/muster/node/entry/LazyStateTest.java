@@ -115,6 +115,6 @@ class LazyStateTest {
                 .i64(increments)
                 .i64(Envelope.fingerprintOf(new CallView().wrap(call.array(), 0, call.size())))
                 .raw(call.toArray());
-        return new Entry(1, Commands.calls(0, 0, Room.UNLIMITED, envelope.array(), 0, envelope.size()));
+        return new Entry(1, Commands.calls(0, 0, Room.UNLIMITED, envelope.takePayload()));
     }
 }

@@ -5,6 +5,7 @@ import io.muster.node.env.Lane;
 import io.muster.node.env.Network;
 import io.muster.placement.map.Member;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Payload;
 import io.muster.server.net.Address;
 import io.muster.server.net.DirectMemory;
 import io.muster.server.net.DirectMemory.Use;
@@ -148,15 +149,18 @@ public final class PeerNetwork implements Network {
     }
 
     @Override
-    public void send(int peer, @Nullable String address, Lane lane, List<ByteReader> parts) {
-        int length = parts.stream().mapToInt(ByteReader::remaining).sum();
+    public void send(int peer, @Nullable String address, Lane lane, Payload packet) {
+        int length = packet.length();
         if (dropsForLackOfRoom(peer, address, lane, length)) {
             return;
         }
         Supplier<SendBuffer> framing = () -> {
             SendBuffer framed = new SendBuffer();
             framed.beginFrame(length);
-            parts.forEach(part -> framed.add(part.array(), part.position(), part.remaining()));
+            for (int i = 0; i < packet.chunkCount(); i++) {
+                ByteReader chunk = packet.chunk(i);
+                framed.add(chunk.array(), chunk.position(), chunk.remaining());
+            }
             return framed;
         };
         if (bulk != null && lane == Lane.BULK) {

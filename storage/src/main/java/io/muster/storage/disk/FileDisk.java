@@ -291,7 +291,7 @@ public final class FileDisk implements Disk, Closeable {
             file.write(bytes, 0, length);
             watch.afterWrite(watched, position + length);
             recentWrites.onWrite(position, bytes, length);
-            if (length >= FrameWriter.PIECE_BYTES) {
+            if (length >= FrameWriter.WRITE_BYTES) {
                 startWriteback(position, length);
             }
         }

@@ -2,21 +2,25 @@ package io.muster.storage.disk;
 
 import static io.muster.storage.disk.Framing.HEADER_BYTES;
 
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.LittleEndian;
+import io.muster.protocol.Payload;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** Adds frames to a file, each with one write unless it is large. */
 public final class FrameWriter implements Closeable {
     /** Small enough to stay in the cache through the two copies that a write makes. */
-    static final int PIECE_BYTES = 256 << 10;
+    static final int WRITE_BYTES = 256 << 10;
+
+    public static final int MAX_GROWTH_BYTES = 256 << 10;
+
+    private static final byte[] ZEROS = new byte[MAX_GROWTH_BYTES];
 
     private final Disk.Handle file;
     private final long salt;
-    private final ByteWriter piece = new ByteWriter(0);
+    private final ByteWriter gathered = new ByteWriter(0);
     private long position;
     private long fileBytes;
 
@@ -44,47 +48,46 @@ public final class FrameWriter implements Closeable {
         return new FilePosition(salt, position);
     }
 
-    public void write(Frame frame) throws IOException {
+    public void write(Payload frame) throws IOException {
         write(frame, 0);
     }
 
     /** Writes a frame. If that grows the file, it grows by {@code growthBytes} of zeros more. */
-    public void write(Frame frame, int growthBytes) throws IOException {
+    public void write(Payload frame, int growthBytes) throws IOException {
         var checksum = new CRC32C();
-        frame.forEachPiece(HEADER_BYTES, (part, from, to) -> checksum.update(part, from, to - from));
-        byte[] bytes = frame.out.array();
-        int length = frame.size() - HEADER_BYTES;
-        LittleEndian.putLong(bytes, 0, salt);
-        LittleEndian.putInt(bytes, Framing.LENGTH_AT, length);
-        LittleEndian.putInt(bytes, Framing.PAYLOAD_CHECKSUM_AT, (int) checksum.getValue());
-        LittleEndian.putInt(bytes, Framing.HEADER_CHECKSUM_AT, Framing.headerChecksum(bytes, 0, salt, position));
-        long end = position + frame.size();
+        for (int i = 0; i < frame.chunkCount(); i++) {
+            ByteReader chunk = frame.chunk(i);
+            checksum.update(chunk.array(), chunk.position(), chunk.remaining());
+        }
+        gathered.i64(salt).i32(frame.length()).i32((int) checksum.getValue());
+        gathered.i32(Framing.headerChecksum(gathered.array(), 0, salt, position));
+        long end = position + HEADER_BYTES + frame.length();
+        for (int i = 0; i < frame.chunkCount(); i++) {
+            gather(frame.chunk(i));
+        }
         if (end > fileBytes) {
-            int zerosAt = frame.out.reserve(growthBytes);
-            Arrays.fill(frame.out.array(), zerosAt, frame.out.size(), (byte) 0);
+            gather(new ByteReader(ZEROS, 0, growthBytes));
             fileBytes = end + growthBytes;
         }
-        frame.forEachPiece(0, this::gather);
-        writePiece();
+        writeGathered();
         position = end;
     }
 
-    private void gather(byte[] bytes, int from, int to) throws IOException {
-        while (from < to) {
-            int count = Math.min(to - from, PIECE_BYTES - piece.size());
-            piece.raw(bytes, from, count);
-            from += count;
-            if (piece.size() == PIECE_BYTES) {
-                writePiece();
+    private void gather(ByteReader bytes) throws IOException {
+        while (bytes.hasMore()) {
+            int count = Math.min(bytes.remaining(), WRITE_BYTES - gathered.size());
+            gathered.raw(bytes.array(), bytes.skip(count), count);
+            if (gathered.size() == WRITE_BYTES) {
+                writeGathered();
             }
         }
     }
 
-    private void writePiece() throws IOException {
-        if (!piece.isEmpty()) {
-            file.write(position, piece.array(), piece.size());
-            position += piece.size();
-            piece.clear();
+    private void writeGathered() throws IOException {
+        if (!gathered.isEmpty()) {
+            file.write(position, gathered.array(), gathered.size());
+            position += gathered.size();
+            gathered.clear();
         }
     }
 

@@ -3,8 +3,8 @@ package io.muster.storage.log;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Payload;
 import io.muster.storage.disk.FilePosition;
-import io.muster.storage.disk.Frame;
 
 /** One item in the log. */
 public sealed interface Change {
@@ -13,8 +13,10 @@ public sealed interface Change {
 
     void encode(ByteWriter out);
 
-    default void addTo(Frame frame) {
-        encode(frame.out);
+    default Payload encoded() {
+        ByteWriter out = new ByteWriter();
+        encode(out);
+        return out.takePayload();
     }
 
     /** At least the bytes it takes in the log. */
@@ -25,7 +27,7 @@ public sealed interface Change {
     static Change decode(ByteReader in) {
         int tag = in.u8();
         return switch (tag) {
-            case Append.TAG -> new Append(in.i32(), in.i64(), in.i64(), in.blob());
+            case Append.TAG -> new Append(in.i32(), in.i64(), in.i64(), Payload.of(in.blob()));
             case Save.TAG -> new Save(in.i32(), in.blob());
             case Adopt.TAG -> new Adopt(in.i32(), FilePosition.decode(in), in.i64(), in.bool());
             case Erase.TAG -> new Erase(in.i32());
@@ -35,27 +37,26 @@ public sealed interface Change {
         };
     }
 
-    record Append(int group, long index, long term, byte[] entry) implements Change {
+    record Append(int group, long index, long term, Payload entry) implements Change {
         static final int TAG = 1;
 
         @Override
         public void encode(ByteWriter out) {
-            encodeHead(out).raw(entry);
+            entry.writeTo(encodeHead(out));
         }
 
         @Override
-        public void addTo(Frame frame) {
-            encodeHead(frame.out);
-            frame.add(entry);
+        public Payload encoded() {
+            return Payload.join(encodeHead(new ByteWriter()).takePayload(), entry);
         }
 
         private ByteWriter encodeHead(ByteWriter out) {
-            return out.u8(TAG).i32(group).i64(index).i64(term).varint(entry.length);
+            return out.u8(TAG).i32(group).i64(index).i64(term).varint(entry.length());
         }
 
         @Override
         public long size() {
-            return (long) OVERHEAD_BYTES + entry.length;
+            return (long) OVERHEAD_BYTES + entry.length();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.muster.storage.log;
 
+import io.muster.protocol.Payload;
 import io.muster.storage.Store;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FilePosition;
@@ -41,7 +42,7 @@ public final class FrozenStore implements Store {
     }
 
     @Override
-    public void append(int group, long index, long term, byte[] entry) {}
+    public void append(int group, long index, long term, Payload entry) {}
 
     @Override
     public void saveRecord(int key, byte[] record) {}

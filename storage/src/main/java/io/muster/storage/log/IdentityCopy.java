@@ -1,10 +1,10 @@
 package io.muster.storage.log;
 
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.storage.Store;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
-import io.muster.storage.disk.Frame;
 import io.muster.storage.disk.FrameScanner;
 import io.muster.storage.disk.FrameWriter;
 import java.io.IOException;
@@ -57,10 +57,10 @@ final class IdentityCopy {
     }
 
     private void write() throws IOException {
-        Frame frame = new Frame();
-        LogCheckpoint.encodeRecords(records, frame.out);
+        ByteWriter frame = new ByteWriter();
+        LogCheckpoint.encodeRecords(records, frame);
         try (var file = FrameWriter.begin(disk.open(FileNames.NEXT_IDENTITY), SALT)) {
-            file.write(frame);
+            file.write(frame.takePayload());
             file.sync();
         }
         disk.rename(FileNames.NEXT_IDENTITY, FileNames.IDENTITY);

@@ -1,6 +1,7 @@
 package io.muster.storage.log;
 
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Payload;
 import io.muster.storage.Store;
 import io.muster.storage.Store.LoggedEntry;
 import io.muster.storage.Store.SnapshotCondition;
@@ -75,7 +76,7 @@ final class LoadedContents implements Store.Contents {
                     throw new IOException("it has changed since it was first read");
                 }
                 while (frame.hasMore()) {
-                    if (Change.decode(frame) instanceof Change.Append(int group, long index, long term, byte[] entry)
+                    if (Change.decode(frame) instanceof Change.Append(int group, long index, long term, Payload entry)
                             && filter.isLive(group, index, segment, appends++)) {
                         entries.accept(new LoggedEntry(group, index, term, entry));
                     }

@@ -3,6 +3,7 @@ package io.muster.storage.log;
 import static io.muster.protocol.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
+import io.muster.protocol.Payload;
 import io.muster.storage.Store;
 import io.muster.storage.StoreSettings;
 import io.muster.storage.StoreThreads;
@@ -89,7 +90,7 @@ public final class LogStore implements Store {
     }
 
     @Override
-    public void append(int group, long index, long term, byte[] entry) {
+    public void append(int group, long index, long term, Payload entry) {
         write(new Change.Append(group, index, term, entry));
     }
 

@@ -1,6 +1,6 @@
 package io.muster.storage.log;
 
-import io.muster.storage.disk.Frame;
+import io.muster.protocol.Payload;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +34,7 @@ final class LogWriter {
     private final Queue<Job> jobs = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean busy = new AtomicBoolean();
     private final AtomicBoolean looking = new AtomicBoolean();
-    private final Frame frame = new Frame();
+
     private long bytesSinceLook;
 
     LogWriter(Segments segments, WriterThreads workers, Consumer<Progress> onSynced) {
@@ -83,14 +83,18 @@ final class LogWriter {
     private void writeFrame() throws IOException {
         var flushes = new ArrayList<Flush>();
 
-        while (frame.size() < FULL_FRAME_BYTES && jobs.peek() instanceof Flush flush) {
+        var frame = new ArrayList<Payload>();
+        long bytes = 0;
+        while (bytes < FULL_FRAME_BYTES && jobs.peek() instanceof Flush flush) {
             jobs.remove();
             flushes.add(flush);
-            flush.changes().forEach(change -> change.addTo(frame));
+            for (Change change : flush.changes()) {
+                frame.add(change.encoded());
+                bytes += change.size();
+            }
         }
-        bytesSinceLook += Math.max(frame.size(), BYTES_PER_LOOK / FRAMES_PER_LOOK);
-        segments.write(frame);
-        frame.reset();
+        bytesSinceLook += Math.max(bytes, BYTES_PER_LOOK / FRAMES_PER_LOOK);
+        segments.write(Payload.join(frame));
         // A task of its own, so that a simulator can cut the power between the write and the sync.
         workers.onLogWriter(() -> syncFrame(flushes));
     }

@@ -2,11 +2,12 @@ package io.muster.storage.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import io.muster.storage.StoreSettings;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FilePosition;
-import io.muster.storage.disk.Frame;
 import io.muster.storage.disk.FrameWriter;
 import io.muster.storage.disk.Framing;
 import io.muster.storage.disk.FreeSpace;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segments {
     private static final int SMALL_FRAME_BYTES = 16 << 10;
-    private static final int MAX_GROWTH_BYTES = 256 << 10;
+
     /** Spares are kept only while the free space is this many times what they may take. */
     private static final int ROOM_FOR_SPARES = 8;
 
@@ -79,17 +80,17 @@ final class Segments {
     void start(LogCheckpoint checkpoint, List<Shelf> shelves) throws IOException {
         String scratch = spares.isEmpty() ? FileNames.spare(checkpoint.segment()) : spares.removeLast();
         var next = FrameWriter.begin(disk.open(scratch), Framing.randomNonZero(salts));
-        Frame head = new Frame();
+        ByteWriter head = new ByteWriter();
         FileOrigin origin = FileOrigin.begin(disk, checkpoint.segment(), scratch, timesCopied);
-        new SegmentHead(lineage, syncedEnd, checkpoint, origin, shelves).encode(head.out);
-        next.write(head);
+        new SegmentHead(lineage, syncedEnd, checkpoint, origin, shelves).encode(head);
+        next.write(head.takePayload());
         next.sync();
         disk.rename(scratch, FileNames.segment(checkpoint.segment()));
         disk.syncDirectory();
         disk.delete(FileNames.newest(checkpoint.segment() - 1));
         if (current != null) {
             // The seal only helps to notice a missing file, so it is not worth a sync.
-            current.write(new Frame());
+            current.write(Payload.EMPTY);
             current.close();
         }
         current = next;
@@ -99,9 +100,10 @@ final class Segments {
         retireBefore(checkpoint.firstSegment());
     }
 
-    void write(Frame frame) throws IOException {
-        long growthBytes =
-                frame.size() < SMALL_FRAME_BYTES ? Math.min(MAX_GROWTH_BYTES, settings.segmentBytes() / 4) : 0;
+    void write(Payload frame) throws IOException {
+        long growthBytes = frame.length() < SMALL_FRAME_BYTES
+                ? Math.min(FrameWriter.MAX_GROWTH_BYTES, settings.segmentBytes() / 4)
+                : 0;
         requireNonNull(current).write(frame, (int) growthBytes);
     }
 

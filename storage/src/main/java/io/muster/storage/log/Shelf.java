@@ -2,6 +2,7 @@ package io.muster.storage.log;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import io.muster.storage.Store.LoggedEntry;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
@@ -40,7 +41,7 @@ public record Shelf(int group, FilePosition end, long firstIndex, long lastIndex
     void read(Disk disk, Consumer<LoggedEntry> entries) {
         boolean whole = SnapshotFile.readWhole(disk, name(), end, frame -> {
             for (ByteReader in = new ByteReader(frame); in.hasMore(); ) {
-                if (Change.decode(in) instanceof Change.Append(int _, long index, long term, byte[] entry)
+                if (Change.decode(in) instanceof Change.Append(int _, long index, long term, Payload entry)
                         && index >= firstIndex
                         && index <= lastIndex) {
                     entries.accept(new LoggedEntry(group, index, term, entry));

@@ -1,9 +1,10 @@
 package io.muster.storage.log;
 
+import io.muster.protocol.Payload;
+import io.muster.protocol.PayloadWriter;
 import io.muster.storage.Store.LoggedEntry;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
-import io.muster.storage.disk.Frame;
 import io.muster.storage.disk.FrameWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +26,7 @@ final class ShelfWriter {
     private final Disk disk;
     private final Source source;
     private final long mostBytes;
-    private final Frame frame = new Frame();
+    private final PayloadWriter frame = new PayloadWriter();
     private long nextIndex;
     private long bytes;
 
@@ -69,7 +70,7 @@ final class ShelfWriter {
     private void add(LoggedEntry entry, FrameWriter file) {
         if (entry.group() == source.group && entry.index() == nextIndex) {
             Change append = new Change.Append(source.group, nextIndex++, entry.term(), entry.bytes());
-            append.addTo(frame);
+            frame.attach(append.encoded());
             bytes += append.size();
             if (frame.size() >= FRAME_BYTES) {
                 writeFrame(file);
@@ -79,12 +80,13 @@ final class ShelfWriter {
 
     /** Each is synced, since one long sync at the end would hold up the log's. */
     private void writeFrame(FrameWriter file) {
+        Payload whole = frame.take();
         try {
             if (bytes <= mostBytes) {
-                file.write(frame);
+                file.write(whole);
                 file.sync();
             }
-            frame.reset();
+
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -3,11 +3,11 @@ package io.muster.storage.log;
 import static io.muster.protocol.Invariants.invariant;
 
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Payload;
 import io.muster.storage.Store;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FilePosition;
-import io.muster.storage.disk.Frame;
 import io.muster.storage.disk.FrameScanner;
 import io.muster.storage.disk.FrameWriter;
 import io.muster.storage.disk.FreeSpace;
@@ -164,7 +164,7 @@ final class SnapshotFile implements Store.SnapshotWriter {
     }
 
     private void writeChunk(byte[] chunk) throws IOException {
-        file().write(new Frame().add(chunk));
+        file().write(Payload.of(chunk));
         unsyncedBytes += chunk.length;
         boolean behind = backlogBytes.get() > syncBytes;
         if (unsyncedBytes >= (behind ? BEHIND_SYNC_FACTOR : 1) * syncBytes) {

@@ -3,11 +3,11 @@ package io.muster.storage.upgrade;
 import static java.util.Objects.requireNonNull;
 
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Payload;
 import io.muster.storage.FolderTrial;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FilePosition;
-import io.muster.storage.disk.Frame;
 import io.muster.storage.disk.FrameScanner;
 import io.muster.storage.disk.FrameWriter;
 import io.muster.storage.disk.Framing;
@@ -89,10 +89,9 @@ public final class FolderUpgrade implements FolderTrial {
     @Override
     public void commit(byte[] decided) {
         try {
-            Frame frame = new Frame();
-            frame.out.raw(decided);
+
             try (var file = FrameWriter.begin(disk().open(VERDICT), trial)) {
-                file.write(frame);
+                file.write(Payload.of(decided));
                 file.sync();
             }
             requireNonNull(overlay).commit();

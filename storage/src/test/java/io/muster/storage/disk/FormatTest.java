@@ -8,6 +8,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.LittleEndian;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Payload;
 import io.muster.storage.Machine;
 import io.muster.storage.Model;
 import io.muster.storage.Store;
@@ -57,7 +58,7 @@ class FormatTest {
                         new FileOrigin(1, 2, 3),
                         List.of(new Shelf(0, place, 1, 2)))
                 .encode(out);
-        new Change.Append(0, 1, 1, new byte[9]).encode(out);
+        new Change.Append(0, 1, 1, Payload.of(new byte[9])).encode(out);
         new Change.Save(0, new byte[3]).encode(out);
         new Change.Adopt(0, place, 1, true).encode(out);
         new Change.Erase(0).encode(out);

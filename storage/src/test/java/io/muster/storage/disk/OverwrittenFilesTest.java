@@ -4,6 +4,7 @@ import static io.muster.storage.Machine.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.muster.protocol.Payload;
 import io.muster.storage.RealStore;
 import io.muster.storage.Store.SnapshotWriter;
 import io.muster.storage.StoreSettings;
@@ -126,7 +127,7 @@ class OverwrittenFilesTest {
         snapshot.finish();
         run.await(snapshot::isFinished);
         run.store.adopt(0, snapshot, 10, false);
-        run.store.append(0, 11, 1, bytes("entry"));
+        run.store.append(0, 11, 1, Payload.of(bytes("entry")));
         run.store.rollLog();
         for (int i = 0; i < 3; i++) {
             vote(run);

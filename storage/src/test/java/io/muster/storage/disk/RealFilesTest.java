@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.protocol.LittleEndian;
+import io.muster.protocol.Payload;
 import io.muster.storage.Machine;
 import io.muster.storage.RealStore;
 import io.muster.storage.Store.SnapshotCondition;
@@ -176,7 +177,7 @@ class RealFilesTest {
             run.await(snapshot::isFinished);
             run.store.adopt(0, snapshot, 10, false);
             run.store.saveRecord(-1, megabyte);
-            run.store.append(0, 11, 3, large);
+            run.store.append(0, 11, 3, Payload.of(large));
             run.sync();
         }
         try (var run = new RealStore(folder, StoreSettings.defaults())) {
@@ -186,7 +187,11 @@ class RealFilesTest {
             assertThat(Arrays.mismatch(run.contents.records().get(-1), megabyte))
                     .isNegative();
             assertThat(Arrays.mismatch(
-                            Machine.entriesOf(run.contents, 0).getFirst().bytes(), large))
+                            Machine.entriesOf(run.contents, 0)
+                                    .getFirst()
+                                    .bytes()
+                                    .toArray(),
+                            large))
                     .isNegative();
         }
     }
@@ -199,7 +204,7 @@ class RealFilesTest {
             task.run();
         })) {
             for (int index = 0; index < written.size(); index++) {
-                run.store.append(0, index + 1, 1, bytes(written.get(index)));
+                run.store.append(0, index + 1, 1, Payload.of(bytes(written.get(index))));
                 run.store.flush();
             }
             run.sync();

@@ -5,6 +5,7 @@ import static io.muster.storage.Machine.entries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.muster.protocol.Payload;
 import io.muster.storage.Machine;
 import io.muster.storage.Model;
 import io.muster.storage.Store;
@@ -28,7 +29,7 @@ class LogStoreTest {
     @Test
     void flushesThatWaitForTheWriterShareOneWriteAndOneSync() {
         for (int group = 0; group < 5; group++) {
-            store.append(group, 1, 1, bytes("entry"));
+            store.append(group, 1, 1, Payload.of(bytes("entry")));
             store.flush();
         }
         assertThat(store.synced()).isZero();
@@ -165,8 +166,9 @@ class LogStoreTest {
 
     @Test
     void aGapInALogAndAnUnfinishedSnapshotAreRefused() {
-        store.append(0, 7, 1, bytes("any first index will do"));
-        assertThatThrownBy(() -> store.append(0, 9, 1, bytes("gap"))).hasMessageContaining("no gaps");
+        store.append(0, 7, 1, Payload.of(bytes("any first index will do")));
+        assertThatThrownBy(() -> store.append(0, 9, 1, Payload.of(bytes("gap"))))
+                .hasMessageContaining("no gaps");
         assertThatThrownBy(() -> store.adopt(0, store.beginSnapshot(0), 7, true))
                 .hasMessageContaining("finished");
     }

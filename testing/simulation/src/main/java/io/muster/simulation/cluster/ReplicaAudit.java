@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.muster.node.replica.GroupReplica;
 import io.muster.placement.map.ReplicaReport;
+import io.muster.protocol.Payload;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ final class ReplicaAudit {
     record EntryId(int group, long index, long term) {}
 
     /** An entry in one machine's log. It may count once it is synced and its replica has recovered, or has died. */
-    record Copy(Machine machine, byte[] bytes, BooleanSupplier mayBeDurable) {}
+    record Copy(Machine machine, Payload bytes, int hashWhenLogged, BooleanSupplier mayBeDurable) {}
 
     private record StateId(int group, long index) {}
 
@@ -45,9 +45,9 @@ final class ReplicaAudit {
     /** Two logs agree wherever index and term do. An entry that never left its folder may be lost, and replaced. */
     void appended(EntryId id, Copy copy) {
         List<Copy> copies = entries.computeIfAbsent(id, _ -> new ArrayList<>(3));
-        copies.removeIf(other -> isSameFolder(other.machine, copy.machine) && !Arrays.equals(other.bytes, copy.bytes));
+        copies.removeIf(other -> isSameFolder(other.machine, copy.machine) && !other.bytes.equals(copy.bytes));
         for (Copy other : copies) {
-            if (!Arrays.equals(other.bytes, copy.bytes)) {
+            if (!other.bytes.equals(copy.bytes)) {
                 throw new Violation(copy.machine + " and " + other.machine + " logged different bytes as " + id);
             }
         }
@@ -86,6 +86,11 @@ final class ReplicaAudit {
 
     /** While one voter takes another's place, it takes a majority without the one, and also without the other. */
     private void requireMajority(EntryId id, ReplicaReport primary, List<Integer> swapping) {
+        for (Copy copy : entries.getOrDefault(id, List.of())) {
+            if (copy.bytes.hashCode() != copy.hashWhenLogged) {
+                throw new Violation(copy.machine + " changed the bytes of " + id + " after it logged them");
+            }
+        }
         for (int leftOut : swapping.isEmpty() ? List.of(-1) : swapping) {
             List<Integer> voters =
                     primary.voters().stream().filter(node -> node != leftOut).toList();

@@ -2,6 +2,7 @@ package io.muster.simulation.cluster;
 
 import io.muster.node.replica.GroupReplica;
 import io.muster.placement.map.ReplicaReport;
+import io.muster.protocol.Payload;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -29,7 +30,7 @@ final class WatchedStore implements Store {
     }
 
     @Override
-    public void append(int group, long index, long term, byte[] entry) {
+    public void append(int group, long index, long term, Payload entry) {
         store.append(group, index, term, entry);
         long ticket = store.written();
         audit.appended(
@@ -37,6 +38,7 @@ final class WatchedStore implements Store {
                 new ReplicaAudit.Copy(
                         machine,
                         entry,
+                        entry.hashCode(),
                         () -> !life.isAlive()
                                 || (store.synced() >= ticket
                                         && (trustedThrough.get(group) >= ticket || !isRecovering(group)))));

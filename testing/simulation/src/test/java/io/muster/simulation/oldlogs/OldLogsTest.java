@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.entry.Commands;
 import io.muster.objects.tasks.Format2Tasks;
+import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
 import io.muster.simulation.oldlogs.History.Snapshot;
 import io.muster.simulation.oldlogs.History.Step;
@@ -64,7 +65,8 @@ class OldLogsTest {
     void theFirstEntryOfThisReleaseLeavesNoSetOfTasksOfFormat2(History history) {
         Replay replay = replayWhole(history, Integer.MAX_VALUE);
         for (int group : replay.states.keySet()) {
-            replay.apply(group, Commands.calls(0, 0, Room.UNLIMITED, new byte[0], 0, 0));
+            replay.apply(
+                    group, Commands.calls(0, 0, Room.UNLIMITED, Payload.EMPTY).toArray());
             for (NamespaceState space :
                     ((StateMachine) replay.states.get(group)).namespaces().all()) {
                 space.objects.forEach((object, _) -> assertThat(object.live).isNotInstanceOf(Format2Tasks.class));

@@ -50,8 +50,8 @@ public final class SimulatedLogs {
             switch (entry.kind()) {
                 case Commands.PIECE -> pieces.add(entry);
                 case Commands.LAST_PIECE ->
-                    groups.apply(group, Pieces.join(pieces.take(entry)).bytes());
-                default -> groups.apply(group, entry.bytes());
+                    groups.apply(group, Pieces.join(pieces.take(entry)).bytes().toArray());
+                default -> groups.apply(group, entry.bytes().toArray());
             }
             if (index % ENTRIES_PER_SNAPSHOT == 0) {
                 groups.snapshot(group);

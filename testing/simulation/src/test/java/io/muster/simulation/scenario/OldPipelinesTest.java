@@ -15,6 +15,7 @@ import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Operation;
+import io.muster.protocol.Payload;
 import io.muster.protocol.Values;
 import io.muster.replication.Entry;
 import io.muster.simulation.cluster.Machine;
@@ -81,8 +82,9 @@ class OldPipelinesTest extends TrialStory {
     void stepsThatWereLoggedInPiecesAreFound() {
         for (ByteWriter step : List.of(hold(WAVE), WAVE.run(SLOT, 2))) {
             byte[] run = envelope(step);
-            log.add(Commands.piece(run, 0, 30));
-            log.add(Commands.asLastPiece(entry(Arrays.copyOfRange(run, 30, run.length))));
+            log.add(Commands.piece(Payload.of(run, 0, 30)).toArray());
+            log.add(entry(Arrays.copyOfRange(run, 30, run.length)));
+            log.getLast()[0] = (byte) Commands.LAST_PIECE;
         }
         assertThat(salvagedCount()).isEqualTo(10);
     }

@@ -6,6 +6,7 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.identity.GroupRecord;
+import io.muster.protocol.Payload;
 import io.muster.replication.HardState;
 import io.muster.replication.LogPosition;
 import io.muster.simulation.cluster.Machine;
@@ -74,7 +75,7 @@ abstract class TrialStory extends Story {
         GroupRecord record = GroupRecord.decode(store.load().records().get(GROUP));
         long index = last.index();
         for (byte[] entry : committed) {
-            store.append(GROUP, ++index, last.term(), entry);
+            store.append(GROUP, ++index, last.term(), Payload.of(entry));
         }
         HardState was = record.hardState();
         HardState now =
