@@ -2,6 +2,7 @@ package io.muster.node.relay;
 
 import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.tasks.BatcherPort;
+import io.muster.node.tasks.WorkerCalls;
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -23,6 +24,7 @@ import java.util.function.LongSupplier;
 final class TaskPort implements BatcherPort {
     private final Relay relay;
     private final AttemptBatchers batchers;
+    private final WorkerCalls workers;
     private final Executor thread;
     private final Deque<Runnable> due = new ArrayDeque<>();
     private final Deque<Outcome> answers = new ArrayDeque<>();
@@ -42,6 +44,7 @@ final class TaskPort implements BatcherPort {
         this.relay = relay;
         this.batchers = batchers;
         this.thread = thread;
+        workers = new WorkerCalls(batchers, this);
     }
 
     /** Takes the call that the view is on, if it is for a batcher or about turns. It then waits without its bytes. */
@@ -49,8 +52,8 @@ final class TaskPort implements BatcherPort {
         Session session = call.session();
         if (TurnCalls.include(view)) {
             relay.turns.accept(view, call.tag);
-        } else if (!session.role().isNode() && AttemptBatchers.takes(view)) {
-            call.taskSlots = batchers.accept(view, this, call.tag, session::isClosed);
+        } else if (!session.role().isNode() && WorkerCalls.takes(view)) {
+            call.taskSlots = workers.accept(view, call.tag, session::isClosed);
         } else {
             return false;
         }

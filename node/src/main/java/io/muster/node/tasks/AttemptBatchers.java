@@ -1,47 +1,26 @@
 package io.muster.node.tasks;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.muster.objects.core.Arguments;
-import io.muster.objects.tasks.Claim;
 import io.muster.objects.values.Refusal;
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
-import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
-import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
-import io.muster.protocol.TaskCalls;
-import io.muster.protocol.Values;
-import io.muster.state.core.Slots;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** Takes workers' calls of {@code claim}, {@code stage} and {@code finish} to the node's batcher for their set. Thread-safe. */
+/** A node's batchers, one for each set, and the memory that they share. Thread-safe. */
 public final class AttemptBatchers {
-    private static final byte[] TYPE = TaskCalls.TYPE.getBytes(UTF_8);
-    private static final Set<String> WORKERS_METHODS = Set.of("claim", "stage", "finish");
-    private static final Set<String> NODES_METHODS =
-            Set.of("grant", "grant-next", "watch", "decide", "applied", "settle", "is-won", "join", "commit");
+    private static final long RETRY_NANOS = 1_000_000;
     private static final long UNUSED_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     /** What is added up on any node, and on a large one. Larger operands' exact total could outgrow a call. */
     private static final int LEAST_OPERAND_BYTES = 4 << 20;
 
     private static final int MOST_OPERAND_BYTES = Limits.MODEST_PAYLOAD_BYTES;
-
-    private static final long LONGEST_LIMIT_MILLIS = 1L << 40;
 
     public final TaskSources sources = new TaskSources();
 
@@ -58,155 +37,47 @@ public final class AttemptBatchers {
         this.maxBytes = maxBytes;
     }
 
-    /** Whether a client's call ends here, instead of going to the set. */
-    public static boolean takes(CallView call) {
-        if (!call.type().is(TYPE)) {
-            return false;
+    /**
+     * Takes a whole attempt. Each of the parts is at a list of writes.
+     *
+     * @param free ends the loan of the parts' bytes, which hold a place in the window. Without it, none of them is kept.
+     */
+    void finish(AttemptBatcher batcher, WorkerCall caller, List<Arguments> parts, @Nullable Runnable free) {
+        List<AttemptWrite> writes = readWrites(parts);
+        if (tryAdd(batcher, caller, writes, free)) {
+            return;
         }
-        String method = call.method().toString();
-        return WORKERS_METHODS.contains(method) || NODES_METHODS.contains(method);
+        if (free == null) {
+            throw new Refusal(Status.NOT_SENT, "the node has too many writes to stage");
+        }
+        caller.port.poll(() -> tryAdd(batcher, caller, writes, free) ? -1 : RETRY_NANOS);
     }
 
-    /** Keeps none of the call's bytes. It is answered through the port. Returns the slots that it touches, in rising order. */
-    public int[] accept(CallView call, BatcherPort port, long tag, BooleanSupplier gone) {
-        IntArrayList slots = IntArrayList.of(Slots.of(call));
-        String method = call.method().toString();
-        try {
-            if (!WORKERS_METHODS.contains(method)) {
-                throw new Refusal(Status.DENIED, "only nodes may call tasks " + method);
-            }
-            if (call.isWithdrawal()) {
-                throw new Refusal(Status.WITHDRAWN, "the call was taken back");
-            }
-            ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
-            Arguments arguments = new Arguments(method, in);
-            SetAddress set = SetAddress.of(call.namespace(), call.name().toArray());
-            Key key = new Key(set, (int) arguments.integer("COUNT", 0, Integer.MAX_VALUE));
-            long limit = call.waitLimitMillis();
-            long deadline = limit < 0 || limit > LONGEST_LIMIT_MILLIS
-                    ? WorkerCall.NO_DEADLINE
-                    : nanos() + TimeUnit.MILLISECONDS.toNanos(limit);
-            WorkerCall caller = new WorkerCall(port, tag, arguments.integer("WORKER"), call.isRetry(), deadline, gone);
-            switch (method) {
-                case "claim" -> {
-                    readClaim(caller, arguments, in);
-                    batcherOf(key, caller).claim(caller);
-                }
-                case "stage" -> stage(set, caller, arguments, in, slots);
-                default -> finish(key, caller, arguments, in, slots);
-            }
-            if (caller.finalRead != null) {
-                slots.add(Slots.ofName(caller.finalRead.map()));
-            }
-        } catch (Refusal e) {
-            port.answer(tag, e.result());
-        } catch (MalformedException e) {
-            port.answer(tag, Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage()));
-        }
-        slots.unstableSort(null);
-        return slots.toIntArray();
-    }
-
-    private void finish(Key key, WorkerCall caller, Arguments arguments, ByteReader in, IntList slots) {
-        caller.task = (int) arguments.integer("TASK", 0, key.count - 1L);
-        long[] staged = in.hasMore() && in.peek() == Values.LONGS ? readStaged(arguments) : null;
-        if (staged == null) {
-            readWrites(arguments, in, slots, writes -> {
-                readAnyClaim(caller, arguments, in);
-                batcherOf(key, caller).finish(caller, writes);
-            });
-        } else {
-            readAnyClaim(caller, arguments, in);
-            batcherOf(key, caller).finishStaged(caller, staged[0], Arrays.copyOfRange(staged, 1, staged.length));
-        }
-    }
-
-    /** The worker keeps the receipts, so no node has to remember a part, and the next may go to another. */
-    private void stage(SetAddress set, WorkerCall caller, Arguments arguments, ByteReader in, IntList slots) {
-        long given = arguments.integer("BATCH", 0, Long.MAX_VALUE);
-        int part = (int) arguments.integer("PART", 0, TaskCalls.MAX_PARTS - 1);
-        BatchWrites gathered = newWrites();
-        readWrites(arguments, in, slots, writes -> {
-            arguments.end();
-            gathered.add(writes);
-        });
-        long batch = given == 0 ? AttemptBatch.newId(caller.port) : given;
-        List<WorkerCall> callers = List.of(caller);
-        Upload.Label label = new Upload.Label(set, batch, caller.worker);
-        long turn = BatchWrites.firstTurnOf(part, caller.port.random());
-        caller.port.atEndOfTurn(() ->
-                gathered.stage(caller.port, List.of(), label, turn, null, () -> WorkerCall.moveOn(callers), staged -> {
-                    gathered.release();
-                    byte[] failure = staged.failure();
-                    if (failure == null) {
-                        LongStream all = LongStream.concat(LongStream.of(batch), Arrays.stream(staged.receipts()));
-                        WorkerCall.answer(callers, Values.result(all.toArray()));
-                    } else {
-                        WorkerCall.fail(callers, failure);
-                    }
-                }));
+    List<AttemptWrite> readWrites(List<Arguments> parts) {
+        return AttemptWrite.readAll(parts, Math.clamp(maxBytes / 8, LEAST_OPERAND_BYTES, MOST_OPERAND_BYTES));
     }
 
     /** They are counted until their batch counts them, or every relay could let in an attempt that takes all the room. */
-    private void readWrites(Arguments arguments, ByteReader in, IntList slots, Consumer<List<AttemptWrite>> batch) {
-        ByteReader ahead = new ByteReader(in.array(), in.position(), in.remaining());
-        int count = ahead.hasMore() && ahead.u8() == Values.LIST ? ahead.count() : 0;
-        long expected = (long) Math.min(count, TaskCalls.MAX_WRITES) * BatchWrites.BYTES_PER_PLACE;
-        try {
-            if (heldBytes.getAndAdd(expected) > maxBytes) {
-                throw new Refusal(Status.NOT_SENT, "the node has too many writes to stage");
-            }
-            long mostGrowth = Math.clamp(maxBytes / 8, LEAST_OPERAND_BYTES, MOST_OPERAND_BYTES);
-            List<AttemptWrite> writes = AttemptWrite.readAll(arguments, mostGrowth);
-            writes.forEach(write -> slots.add(write.slot()));
-            batch.accept(writes);
-        } finally {
-            heldBytes.addAndGet(-expected);
+    private boolean tryAdd(
+            AttemptBatcher batcher, WorkerCall caller, List<AttemptWrite> writes, @Nullable Runnable free) {
+        long expected = (long) writes.size() * BatchWrites.BYTES_PER_PLACE;
+        boolean fits = heldBytes.getAndAdd(expected) <= maxBytes;
+        if (fits) {
+            batcher.finish(caller, writes);
         }
+        heldBytes.addAndGet(-expected);
+        if (fits && free != null) {
+            free.run();
+        }
+        return fits;
     }
 
-    private static void readAnyClaim(WorkerCall caller, Arguments arguments, ByteReader in) {
-        if (in.hasMore()) {
-            readClaim(caller, arguments, in);
-        }
-    }
-
-    private static long[] readStaged(Arguments arguments) {
-        long[] staged = arguments.longs("WRITES");
-        boolean valid =
-                staged.length % StagedPiece.LONGS == 1 && staged.length <= 1 + StagedPiece.LONGS * TaskCalls.MAX_WRITES;
-        if (!valid
-                || Arrays.stream(staged).anyMatch(number -> number < 0)
-                || StagedPiece.listOf(Arrays.copyOfRange(staged, 1, staged.length)).stream()
-                        .anyMatch(receipt -> receipt.slot() >= Slots.COUNT)) {
-            throw arguments.bad("WRITES must be a list, or a batch and the receipts that 'stage' returned for it");
-        }
-        return staged;
-    }
-
-    /** It is checked here, since a bad one would spoil the call that it shares. */
-    private static void readClaim(WorkerCall caller, Arguments arguments, ByteReader in) {
-        int start = in.position();
-        Claim claim = Claim.read(caller.worker, arguments);
-        int length = in.position() - start;
-        if (in.hasMore()) {
-            caller.finalRead = new FinalRead(arguments.text("MAP"), arguments.text("KEY"));
-        }
-        arguments.end();
-        ByteWriter out = new ByteWriter(16 + length);
-        Values.write(out, caller.worker);
-        caller.claim = out.raw(in.array(), start, length).toArray();
-        caller.tasksWanted = claim.tasks();
-        long[] hint = claim.hint();
-        caller.hasMoreToDo = hint == null || hint.length > 0;
-    }
-
-    private AttemptBatcher batcherOf(Key key, WorkerCall caller) {
+    AttemptBatcher batcherOf(SetAddress set, int count, BatcherPort port) {
+        Key key = new Key(set, count);
         AttemptBatcher batcher = batchers.get(key);
         return batcher != null
                 ? batcher
-                : batchers.computeIfAbsent(
-                        key, _ -> new AttemptBatcher(this, key.set, key.count, caller.port.random()));
+                : batchers.computeIfAbsent(key, _ -> new AttemptBatcher(this, set, count, port.random()));
     }
 
     void dropUnused() {

@@ -61,42 +61,49 @@ record AttemptWrite(
         NONE
     }
 
-    /** Reads WRITES, or throws having kept nothing. Operands that take more than {@code mostGrowth} are not added up. */
-    static List<AttemptWrite> readAll(Arguments arguments, long mostGrowth) {
-        ByteReader in = arguments.expect("WRITES", Values.LIST);
-        int count = in.count();
-        if (count > TaskCalls.MAX_WRITES) {
-            throw new Refusal(Status.TOO_LARGE, "a task makes " + TaskCalls.MAX_WRITES + " writes at most");
-        }
-        List<AttemptWrite> writes = new ArrayList<>(count);
+    /** Reads each part's WRITES, or throws having kept nothing. Operands that take more than {@code mostGrowth} are not added up. */
+    static List<AttemptWrite> readAll(List<Arguments> parts, long mostGrowth) {
+        List<AttemptWrite> writes = new ArrayList<>();
         CallView call = new CallView();
         Company last = Company.NONE;
         String lastObject = "";
         long unpackedBytes = 0;
-        for (int step = -1; writes.size() < count; ) {
-            int length = arguments.expect("each of WRITES", Values.BYTES).count();
-            int offset = in.skip(length);
-            requireAllowed(call.wrapOperation(in.array(), offset, length), arguments);
-            String object = objectOf(call, offset);
-            Partial partial = partialOf(call);
-            boolean isSum = partial == null
-                    ? (call.type().is(COUNTER) && call.method().is(ADD))
-                            || (call.type().is(ALLREDUCE) && call.method().is(CONTRIBUTE))
-                    : partial.isSum();
-            unpackedBytes += partial == null ? 0 : Math.max(0, partial.bytes() - length);
-            if (partial != null && (partial.growth(null) > mostGrowth || unpackedBytes > MOST_UNPACKED_BYTES)) {
-                partial = null;
+        int step = -1;
+        for (Arguments arguments : parts) {
+            ByteReader in = arguments.expect("WRITES", Values.LIST);
+            int count = writes.size() + in.count();
+            requireFewEnough(count);
+            while (writes.size() < count) {
+                int length = arguments.expect("each of WRITES", Values.BYTES).count();
+                int offset = in.skip(length);
+                requireAllowed(call.wrapOperation(in.array(), offset, length), arguments);
+                String object = objectOf(call, offset);
+                Partial partial = partialOf(call);
+                boolean isSum = partial == null
+                        ? (call.type().is(COUNTER) && call.method().is(ADD))
+                                || (call.type().is(ALLREDUCE) && call.method().is(CONTRIBUTE))
+                        : partial.isSum();
+                unpackedBytes += partial == null ? 0 : Math.max(0, partial.bytes() - length);
+                if (partial != null && (partial.growth(null) > mostGrowth || unpackedBytes > MOST_UNPACKED_BYTES)) {
+                    partial = null;
+                }
+                Company company = isSum ? Company.SUMS : partial == null ? Company.SAME_OBJECT : Company.NONE;
+                boolean shares = company == last && (isSum || (partial == null && object.equals(lastObject)));
+                step += shares ? 0 : 1;
+                int namesLength = call.argumentsOffset() - offset;
+                writes.add(new AttemptWrite(
+                        step, Slots.of(call), object, in.array(), offset, namesLength, length, partial, !shares));
+                last = company;
+                lastObject = object;
             }
-            Company company = isSum ? Company.SUMS : partial == null ? Company.SAME_OBJECT : Company.NONE;
-            boolean shares = company == last && (isSum || (partial == null && object.equals(lastObject)));
-            step += shares ? 0 : 1;
-            int namesLength = call.argumentsOffset() - offset;
-            writes.add(new AttemptWrite(
-                    step, Slots.of(call), object, in.array(), offset, namesLength, length, partial, !shares));
-            last = company;
-            lastObject = object;
         }
         return writes;
+    }
+
+    static void requireFewEnough(int count) {
+        if (count > TaskCalls.MAX_WRITES) {
+            throw new Refusal(Status.TOO_LARGE, "a task makes " + TaskCalls.MAX_WRITES + " writes at most");
+        }
     }
 
     /** Reads what {@link SlotWrites.Entry#writeTo} wrote. */

@@ -50,6 +50,9 @@ final class WorkerCall {
     /** False once it has done all the tasks that it asked for. */
     boolean hasMoreToDo = true;
 
+    /** Whether it would like its next task as soon as its home holds this attempt. */
+    boolean overlaps;
+
     /** What it is told. It is set by whoever takes the caller from its batcher. */
     private byte[] result = SEND_AGAIN;
 

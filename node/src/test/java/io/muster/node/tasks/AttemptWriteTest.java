@@ -25,6 +25,6 @@ class AttemptWriteTest {
         Values.write(write, 1);
         ByteWriter writes = new ByteWriter();
         Values.write(writes, List.of(write.toArray()));
-        return AttemptWrite.readAll(new Arguments("finish", new ByteReader(writes.toArray())), Long.MAX_VALUE);
+        return AttemptWrite.readAll(List.of(new Arguments("finish", new ByteReader(writes.toArray()))), Long.MAX_VALUE);
     }
 }

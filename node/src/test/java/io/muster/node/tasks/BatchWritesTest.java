@@ -8,6 +8,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Operation;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.Values;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,7 @@ class BatchWritesTest {
                 attempt,
                 IntStream.range(0, 200).mapToObj(i -> sparseMerge(i / 2)).toList());
         BatchWrites writes = new AttemptBatchers(() -> 0, 1 << 20).newWrites();
-        writes.add(AttemptWrite.readAll(new Arguments("finish", new ByteReader(attempt.toArray())), 4 << 20));
+        writes.add(AttemptWrite.readAll(List.of(new Arguments("finish", new ByteReader(attempt.toArray()))), 4 << 20));
         assertThat(writes.bytes()).isLessThan(2L * attempt.size());
     }
 }
