@@ -325,6 +325,11 @@ public enum LogRules {
         return isSince(5);
     }
 
+    /** Before, a set of tasks had no waves, and its time ran on after its end. */
+    public boolean hasWaves() {
+        return isSince(5);
+    }
+
     /** Before, no namespace could be marked as gone back in time. */
     public boolean hasEras() {
         return isSince(5);

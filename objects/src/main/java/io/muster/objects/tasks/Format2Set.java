@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Reads a set from a snapshot of format 2, as far as is needed to know which of its tasks are done. Release 0.3.0 read logs
- * of that format in the same rough way, so that holds for the folders that it ran on. Others get {@link Format2Tasks}.
+ * of that format in the same rough way, so that holds for the folders that it ran on. Others get {@code Format2Tasks}.
  */
 final class Format2Set {
     static final int PROGRESS = 1;

@@ -2,23 +2,17 @@ package io.muster.objects.tasks;
 
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
-import io.muster.objects.core.Context;
 import io.muster.objects.core.Invocation;
-import io.muster.objects.tasks.TiedBatches.Batch;
+import io.muster.objects.tasks.compat.TiedBatches;
 import io.muster.objects.values.CommonResults;
-import io.muster.objects.values.Refusal;
-import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The methods that a home node calls for many of its workers at once:
@@ -28,15 +22,14 @@ import org.jspecify.annotations.Nullable;
  *       for each claim, how many tasks it gets and which.
  *   <li>{@code grant-next}: the same for workers that have just finished tasks. Their leases take the place of those that
  *       ended, so a full node or namespace allows them.
- *   <li>{@code decide COUNT BATCH TASKS RECEIPTS DESK [SHARES]}: a list of whether the batch is committed or else never will be,
- *       the number of unclaimed tasks, those of its tasks that others have won, and those that are kept for others.
- *       With SHARES, it waits for the {@link TiedBatches}.
+ *   <li>{@code decide COUNT BATCH TASKS RECEIPTS DESK}: a list of whether the batch is committed or else never will be,
+ *       the number of unclaimed tasks, those of its tasks that others have won, and those that are reserved or kept for others.
  *   <li>{@code applied BATCH [ERROR]}: whether all are done.
  *   <li>{@code settle BATCH WORKER}: whether the batch's staged writes may yet be applied. If not, they never will.
  *   <li>{@code is-won TASK}: whether an attempt at it has been committed. A full node answers too.
  * </ul>
  */
-record NodeCalls(SetState set) {
+record NodeCalls(SetState set) implements TiedBatches.Judge {
     private static final long[] NONE = {};
 
     void grant(Arguments arguments, Invocation call) {
@@ -59,6 +52,9 @@ record NodeCalls(SetState set) {
                 set.abort("a task's writes were cut off before the cluster was upgraded, and cannot be finished", call);
             } else {
                 grants = grantEach(claims, live, call.now());
+                if (call.rules().hasWaves() && grants.length > 1 + claims.size()) {
+                    set.wavesOf(live, claims.get(0).worker()).closing.onStart(call.now());
+                }
             }
         } catch (Schedule.Hopeless e) {
             set.abort(String.valueOf(e.getMessage()), call); // The workers get no tasks, and learn why when they wait.
@@ -95,104 +91,85 @@ record NodeCalls(SetState set) {
             return;
         }
         set.requireLive(wanted);
-        requireTasks(tasks, arguments);
+        set.requireTasks(tasks, arguments);
         Schedule live = set.schedule;
         if (live == null) {
             call.complete(decision(false, tasks, NONE));
             return;
         }
-        Batch asked = new Batch(batch, desk, tasks, receipts, shares);
+        long now = call.now();
         if (shares.length > 0) {
-            call.reserve(asked.bytes());
-            if (set.tied.isCompletedBy(asked)) {
-                call.complete(
-                        decideTied(live, asked, call)
-                                ? decision(true, NONE, NONE)
-                                : decision(false, lostOf(asked, live), NONE));
-            } else {
-                set.tied.add(call.park(), asked, live.greatestAge(tasks, call.now()), call.now());
-            }
+            set.tied.decide(
+                    new TiedBatches.Batch(batch, desk, tasks, receipts, shares),
+                    live.greatestAge(tasks, now),
+                    this,
+                    call);
             return;
         }
         call.reserve(receipts.length + tasks.length <= 64 ? 0 : Commits.bytesOf(receipts) + 8L * tasks.length);
-        long[] lost = lostOf(asked, live);
-        long[] open =
-                Arrays.stream(tasks).filter(task -> !live.isWon((int) task)).toArray();
-        long[] barred = set.reservations.barring(desk, open, call.now());
-        boolean commits = lost.length == 0 && barred.length == 0 && !set.commits.wasGivenUp(batch);
-        if (commits) {
-            commit(asked, live, call.now());
-        } else if (open.length > barred.length) {
-            live.onSentBack(call.now());
+        if (mayCommit(batch, desk, tasks, now)) {
+            commit(batch, desk, tasks, receipts, now);
+            call.complete(decision(true, tasks, NONE));
+            return;
+        }
+        long[] open = Arrays.stream(tasks).filter(task -> !isWon(task)).toArray();
+        long[] barred = barredOf(desk, open, now);
+        if (open.length > barred.length) {
+            live.onSentBack(now);
             Set<Long> taken = Arrays.stream(barred).boxed().collect(Collectors.toSet());
-            set.reservations.onRefused(
+            set.precedence.onRefused(
                     desk,
                     Arrays.stream(open).filter(task -> !taken.contains(task)).toArray(),
-                    call.now());
+                    now);
         }
-        if (!commits && lost.length == 0) {
+        if (open.length == tasks.length) {
             set.commits.giveUp(batch); // Its writes will be discarded, so the refusal must outlast its reason.
         }
-        call.complete(decision(commits, lost, barred));
+        call.complete(decision(false, tasks, barred));
     }
 
-    /** Commits those that wait and the last that they need, or none of them. Without the last, none. */
-    boolean decideTied(Schedule live, @Nullable Batch last, Context context) {
-        long now = context.now();
-        Map<Long, Batch> waiting = set.tied.takeAll();
-        List<Batch> all = Stream.concat(waiting.values().stream(), Stream.ofNullable(last))
-                .toList();
-        Set<Long> tasks = new HashSet<>();
-        boolean commits = last != null
-                && all.stream()
-                        .allMatch(batch -> !set.commits.wasGivenUp(batch.id())
-                                && set.reservations.barring(batch.desk(), batch.tasks(), now).length == 0
-                                && Arrays.stream(batch.tasks())
-                                        .allMatch(task -> !live.isWon((int) task) && tasks.add(task)));
-        for (Batch batch : all) {
-            if (commits) {
-                commit(batch, live, now);
-            } else {
-                set.commits.giveUp(batch.id());
-                live.onSentBack(now);
-            }
-        }
-        waiting.forEach((waiter, batch) ->
-                context.wake(waiter, decision(commits, commits ? NONE : lostOf(batch, live), NONE)));
-        return commits;
-    }
-
-    private void commit(Batch batch, Schedule live, long now) {
-        Arrays.stream(batch.tasks()).forEach(task -> live.win((int) task, now));
-        set.commits.commit(batch.id(), batch.tasks().length, batch.receipts(), now);
-        set.done += batch.receipts().length == 0 ? set.commits.complete(batch.id()) : 0;
-        set.reservations.onCommitted(batch.desk(), batch.tasks().length);
-    }
-
-    private static long[] lostOf(Batch batch, Schedule live) {
-        return Arrays.stream(batch.tasks())
-                .filter(task -> live.isWon((int) task))
+    private long[] barredOf(long desk, long[] open, long now) {
+        return LongStream.concat(
+                        Arrays.stream(set.precedence.barring(desk, open, now)),
+                        Arrays.stream(open).filter(task -> live().isReserved((int) task)))
+                .distinct()
                 .toArray();
     }
 
-    private byte[] decision(boolean committed, long[] lost, long[] barred) {
-        int unclaimed = set.schedule == null ? 0 : set.schedule.unclaimed();
-        return Values.result(List.of(committed, unclaimed, lost, barred));
+    @Override
+    public boolean mayCommit(long batch, long desk, long[] tasks, long now) {
+        return !set.commits.wasGivenUp(batch)
+                && Arrays.stream(tasks).noneMatch(this::isWon)
+                && barredOf(desk, tasks, now).length == 0;
     }
 
-    private void requireTasks(long[] tasks, Arguments arguments) {
-        if (!set.joined || !set.cutOff.isEmpty()) {
-            throw new Refusal(Status.FAILED, "no task has been handed out");
-        }
-        long[] sorted = tasks.clone();
-        Arrays.sort(sorted);
-        boolean valid = sorted.length > 0 && sorted[0] >= 0 && sorted[sorted.length - 1] < set.count;
-        for (int i = 1; i < sorted.length; i++) {
-            valid &= sorted[i - 1] < sorted[i];
-        }
-        if (!valid) {
-            throw arguments.bad("TASKS must hold some of the set's tasks, each once");
-        }
+    @Override
+    public void commit(long batch, long desk, long[] tasks, long[] receipts, long now) {
+        Arrays.stream(tasks).forEach(task -> live().win((int) task, now));
+        set.commits.commit(batch, tasks.length, receipts, now);
+        set.done += receipts.length == 0 ? set.commits.complete(batch) : 0;
+        set.precedence.onCommitted(desk, tasks.length);
+    }
+
+    @Override
+    public void sendBack(long batch, long now) {
+        set.commits.giveUp(batch);
+        live().onSentBack(now);
+    }
+
+    @Override
+    public byte[] decision(boolean committed, long[] tasks, long[] barred) {
+        long[] lost =
+                committed ? NONE : Arrays.stream(tasks).filter(this::isWon).toArray();
+        return Values.result(List.of(committed, set.schedule == null ? 0 : set.schedule.unclaimed(), lost, barred));
+    }
+
+    private boolean isWon(long task) {
+        return set.schedule == null || set.schedule.isWon((int) task);
+    }
+
+    private Schedule live() {
+        return Objects.requireNonNull(set.schedule);
     }
 
     /** A batch that was committed is applied even if the set has been aborted since, so that no task is left half done. */
@@ -203,6 +180,9 @@ record NodeCalls(SetState set) {
         int tasks = set.commits.complete(batch);
         if (error == null) {
             set.done += tasks;
+            if (set.waves != null) {
+                set.waves.onApplied(batch, call.now());
+            }
         } else if (tasks > 0) {
             set.abort(error, call);
         }
@@ -220,7 +200,9 @@ record NodeCalls(SetState set) {
         long batch = arguments.integer("BATCH");
         long worker = arguments.integer("WORKER");
         arguments.end();
-        if (set.commits.isPending(batch) || mayBeStaging(worker, batch, rules)) {
+        if (set.commits.isPending(batch)
+                || (set.waves != null && set.waves.isGathering(batch))
+                || mayBeStaging(worker, batch, rules)) {
             return true;
         }
         if (set.abortMessage == null && !set.isDone()) {

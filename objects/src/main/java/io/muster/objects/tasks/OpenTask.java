@@ -24,6 +24,10 @@ final class OpenTask {
 
     int attempts;
     long grantedAt;
+
+    /** It gets no attempt before this: never while it is reserved, and not at once when it is freed. */
+    long restsUntil = Long.MIN_VALUE;
+
     private int errors;
     private long failedAt;
     private String failedBy = "";
@@ -31,6 +35,10 @@ final class OpenTask {
 
     OpenTask(int index) {
         this.index = index;
+    }
+
+    boolean isReserved() {
+        return restsUntil == Schedule.NEVER;
     }
 
     int liveLeases() {
@@ -55,7 +63,7 @@ final class OpenTask {
 
     /** The earliest time of its next attempt. */
     long retryAt() {
-        return errors == 0 ? Long.MIN_VALUE : failedAt + pauseMillis();
+        return errors == 0 ? restsUntil : Math.max(restsUntil, failedAt + pauseMillis());
     }
 
     /**
@@ -93,9 +101,9 @@ final class OpenTask {
                 + lastFailure();
     }
 
-    /** 0 for a task that has had an error, 1 for one whose worker is silent, and 2 for the rest. */
+    /** 0 for a task that has had an error, 1 for one whose worker is silent, 3 for a reserved one, and 2 for the rest. */
     int concern() {
-        return errors > 0 ? 0 : failures() > 0 ? 1 : 2;
+        return isReserved() ? 3 : errors > 0 ? 0 : failures() > 0 ? 1 : 2;
     }
 
     Map<String, Object> describe(long now) {
@@ -118,6 +126,7 @@ final class OpenTask {
     void shiftTimes(long millis) {
         grantedAt += millis;
         failedAt += millis;
+        restsUntil = isReserved() ? restsUntil : Long.MIN_VALUE;
     }
 
     long bytes() {

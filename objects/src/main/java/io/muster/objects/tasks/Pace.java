@@ -58,10 +58,14 @@ final class Pace {
         return Math.max(LEAST_PATIENCE_MILLIS, age);
     }
 
+    long meanMillis() {
+        return totalMillis / Math.max(1, tasks);
+    }
+
     /** How long unclaimed tasks are kept for the workers that may be about to ask for them. */
     long graceMillis(int unclaimedTasks) {
         long forClaims = LEAST_PATIENCE_MILLIS + Math.min(unclaimedTasks, 10_000) / CLAIMS_PER_MILLI;
-        return Math.max(forClaims, totalMillis / Math.max(1, tasks) / 4);
+        return Math.max(forClaims, meanMillis() / 4);
     }
 
     void write(ByteWriter out) {

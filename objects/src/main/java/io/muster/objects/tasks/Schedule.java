@@ -27,6 +27,7 @@ final class Schedule {
     private static final int LEASE = 12;
     private static final int OFFERED = 13;
     private static final int SPARE = 19;
+    private static final int RESTING = 27;
 
     private static final int DEFAULT_MAX_ATTEMPTS = 10;
     private static final int MAX_OPEN = 1_000_000;
@@ -34,6 +35,9 @@ final class Schedule {
 
     /** A claim passes over no more than this many tasks that its worker may not have. */
     private static final int MOST_PASSED_OVER = 64;
+
+    /** How long the worker of a freed task has to send its attempt again, before another runs it. */
+    private static final long RESEND_MILLIS = 1000;
 
     private static final int REVIEWED_PER_MILLI = 200;
     private static final long LEAST_REVIEW_INTERVAL_MILLIS = 10;
@@ -48,6 +52,7 @@ final class Schedule {
     private boolean duplicates = true;
     private int maxAttempts = DEFAULT_MAX_ATTEMPTS;
     private long reviewAt = NEVER;
+    private int reserved;
 
     /** A task has used up its attempts. The message is for the set's driver. */
     static final class Hopeless extends Exception {
@@ -76,6 +81,40 @@ final class Schedule {
 
     boolean isWon(int task) {
         return !unclaimed.contains(task) && taskLeases.task(task) == null;
+    }
+
+    boolean isReserved(int task) {
+        OpenTask open = reserved == 0 ? null : taskLeases.task(task);
+        return open != null && open.isReserved();
+    }
+
+    int reserved() {
+        return reserved;
+    }
+
+    int liveLeases() {
+        return taskLeases.liveLeases();
+    }
+
+    boolean hasOffers() {
+        return !offered.isEmpty();
+    }
+
+    long meanMillis() {
+        return pace.meanMillis();
+    }
+
+    long graceMillis() {
+        return pace.graceMillis(unclaimed());
+    }
+
+    /** When an attempt that began then is late, once some task has finished. */
+    long lateAt(long startAt) {
+        return Math.max(startAt + pace.lateAfterMillis(0), stalledAt());
+    }
+
+    private long stalledAt() {
+        return pace.stalledAt(taskLeases.tasks().size() - reserved);
     }
 
     boolean isWorking(long worker) {
@@ -139,7 +178,7 @@ final class Schedule {
                 throw new Hopeless(task);
             }
             boolean alone = task.failures() > 0 || !task.leases.isEmpty();
-            if ((alone && !lease.tasks.isEmpty()) || !task.mayGoTo(claim, taskLeases.anyoneIsBusy(), now)) {
+            if ((alone && !lease.tasks.isEmpty()) || !task.mayGoTo(claim, liveLeases() > 0, now)) {
                 passed++;
                 continue;
             }
@@ -168,9 +207,7 @@ final class Schedule {
         long leaseMillis = task.leases.get(task.leases.size() - 1).millis;
         long lateAt =
                 task.grantedAt + (pace.lateAfterMillis(leaseMillis) << (2 * Math.min(Math.max(0, holders - 2), 8)));
-        return Math.max(
-                Math.max(task.retryAt(), lateAt),
-                pace.stalledAt(taskLeases.tasks().size()));
+        return Math.max(Math.max(task.retryAt(), lateAt), stalledAt());
     }
 
     /** How long ago the earliest of these tasks was handed out, of those that are open. */
@@ -189,13 +226,53 @@ final class Schedule {
             unclaimed.take(index);
             return;
         }
+        if (task.isReserved()) {
+            reserved--;
+        } else {
+            noteFinished(task, now);
+        }
+        taskLeases.close(task);
+    }
+
+    /** The task counts as finished, though that may be undone. Returns how many of its leases have other tasks. */
+    int reserve(int index, long now) {
+        OpenTask task = taskLeases.task(index);
+        if (task == null) {
+            task = open(index);
+            task.grantedAt = now;
+        }
+        noteFinished(task, now);
+        int leasesLeft = 0;
+        for (Lease lease : task.leases) {
+            if (lease.tasks.size() > 1) {
+                lease.tasks.get(1).grantedAt = now; // Or each wait for a wave would lengthen the next.
+                leasesLeft++;
+            }
+        }
+        taskLeases.takeFromLeases(task);
+        rest(index, NEVER);
+        return leasesLeft;
+    }
+
+    /** Undoes a reservation, which is no failure of the task. */
+    void free(int index, long now) {
+        reserved--;
+        rest(index, now + RESEND_MILLIS);
+        reviewSoon(now);
+    }
+
+    private void rest(int index, long until) {
+        Objects.requireNonNull(taskLeases.task(index)).restsUntil = until;
+        reserved += until == NEVER ? 1 : 0;
+    }
+
+    private void noteFinished(OpenTask task, long now) {
         if (task.attempts == 1) {
             pace.onProgress(now);
         }
         pace.add(now - task.grantedAt);
-        taskLeases.close(task);
         if (!offered.isEmpty()) {
-            offered.remove(index);
+            offered.remove(task.index);
         }
         reviewSoon(now); // The others may be late by the new pace.
     }
@@ -231,8 +308,8 @@ final class Schedule {
     /** Gives a worker that has done a task a lease on it, whoever else has one. Returns false unless the task is open. */
     boolean hold(Lease wanted, int index, long now) {
         OpenTask task = taskLeases.task(index);
-        if (task == null) {
-            return false;
+        if (task == null || task.isReserved()) {
+            return task != null;
         }
         Lease held = taskLeases.leaseOf(wanted.worker);
         if (held != null && held.tasks.contains(task)) {
@@ -266,7 +343,7 @@ final class Schedule {
 
     void fail(long worker, int index, String error, long now) throws Hopeless {
         Lease lease = taskLeases.leaseOf(worker);
-        OpenTask task = taskLeases.task(index);
+        OpenTask task = isReserved(index) ? null : taskLeases.task(index);
         if (task != null) {
             taskLeases.fail(task, lease == null ? "" : lease.holder, error, now);
             reviewSoon(now);
@@ -351,6 +428,12 @@ final class Schedule {
         unclaimed.write(progress);
         unclaimed.save(records.add(PROGRESS, progress), TAKEN, SPARE);
         taskLeases.save(records, TASK, LEASE);
+        records.addNow(
+                RESTING,
+                taskLeases.tasks().stream()
+                        .filter(task -> task.restsUntil != Long.MIN_VALUE)
+                        .toList(),
+                (task, out) -> out.varint(task.index).i64(task.restsUntil));
         records.add(OFFERED, offered.stream().mapToLong(task -> task).toArray());
     }
 
@@ -367,6 +450,7 @@ final class Schedule {
             case SPARE -> unclaimed.restoreSpare(in.natural());
             case TASK -> taskLeases.open(OpenTask.read(in));
             case LEASE -> taskLeases.restoreLease(in);
+            case RESTING -> rest(in.natural(), in.i64());
             case OFFERED -> offered.add(in.natural());
             default -> throw RecordRuns.unknown(tag);
         }

@@ -2,16 +2,20 @@ package io.muster.objects.tasks;
 
 import static io.muster.objects.tasks.Schedule.NEVER;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.RecordRuns;
 import io.muster.objects.core.Waiters;
+import io.muster.objects.tasks.compat.TiedBatches;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +32,10 @@ final class SetState {
     private static final int OBSERVER = 7;
     private static final int PROGRESS = 8;
     private static final int CUT_OFF = 18;
+    private static final int TOOK = 28;
 
     final Commits commits = new Commits();
-    final Reservations reservations = new Reservations();
+    final Precedence precedence = new Precedence();
     final TiedBatches tied = new TiedBatches();
     final Waiters observers = new Waiters();
     Watchers watchers = new Watchers();
@@ -39,6 +44,10 @@ final class SetState {
     @Nullable
     Schedule schedule;
 
+    /** Null without a schedule, and while only earlier releases have run the set. */
+    @Nullable
+    SetWaves waves;
+
     int count = UNSET;
 
     /** How many tasks have had their writes applied. */
@@ -46,6 +55,9 @@ final class SetState {
 
     boolean joined;
     long joinedAt;
+
+    /** How long it ran, once it has ended. Earlier releases kept no record of that. */
+    long tookMillis;
 
     /** Tasks whose writes a worker of format 2 had begun to make. Nothing can finish them now. */
     final Set<Integer> cutOff = new TreeSet<>();
@@ -79,6 +91,31 @@ final class SetState {
         }
     }
 
+    void requireJoined() {
+        if (!joined || !cutOff.isEmpty()) {
+            throw new Refusal(Status.FAILED, "no task has been handed out");
+        }
+    }
+
+    long[] requireTasks(long[] tasks, Arguments arguments) {
+        requireJoined();
+        long[] sorted = tasks.clone();
+        Arrays.sort(sorted);
+        boolean valid = sorted.length > 0 && sorted[0] >= 0 && sorted[sorted.length - 1] < count;
+        for (int i = 1; i < sorted.length; i++) {
+            valid &= sorted[i - 1] < sorted[i];
+        }
+        if (!valid) {
+            throw arguments.bad("TASKS must hold some of the set's tasks, each once");
+        }
+        return tasks;
+    }
+
+    SetWaves wavesOf(Schedule live, long seed) {
+        waves = waves == null ? new SetWaves(live, seed) : waves;
+        return waves;
+    }
+
     /** Returns how many workers and drivers were waiting. */
     long abort(String message, Context context) {
         if (abortMessage != null) {
@@ -98,33 +135,38 @@ final class SetState {
 
     void end(byte[] result, Context context) {
         schedule = null;
+        waves = null;
         cutOff.clear();
         watchers = new Watchers();
         commits.forgetGivenUp();
-        reservations.clear();
+        precedence.clear();
         tied.takeAll();
         observers.clear();
         context.wakeAll(result);
     }
 
-    void setTimer(Context context) {
+    void afterChange(Context context) {
+        if (waves != null) {
+            waves.advance(context);
+        }
         long now = context.now();
         long due = schedule == null ? NEVER : Math.min(schedule.reviewAt(), watchers.callAt(schedule.workAt(now)));
-        due = Math.min(due, tied.giveUpAt());
+        due = Math.min(Math.min(due, tied.giveUpAt()), waves == null ? NEVER : waves.advanceAt(now));
         due = Math.min(Math.min(due, commits.nextOverdueAt(now)), now + IDLE_TIMER_MILLIS);
         context.wakeAt((isDone() || deleted) && commits.isEmpty() ? -1 : due);
     }
 
-    Map<String, Object> status(long now) {
+    Map<String, Object> status(long now, LogRules rules) {
         Map<String, Object> status = new HashMap<>();
         Schedule shown = schedule != null ? schedule : new Schedule(joined ? 0 : Math.max(0, count));
         shown.describe(status, now);
         status.put("count", Math.max(0, count));
         status.put("done", done);
-        status.put("writing", commits.tasks());
+        status.put("writing", commits.tasks() + shown.reserved());
         status.put("unclaimed", shown.unclaimed());
         status.put("idle", watchers.idle());
-        status.put("millis", joined ? Math.max(0, now - joinedAt) : 0);
+        boolean running = rules.hasWaves() ? schedule != null : joined;
+        status.put("millis", running ? Math.max(0, now - joinedAt) : tookMillis);
         if (abortMessage != null) {
             status.put("aborted", abortMessage);
         }
@@ -135,20 +177,23 @@ final class SetState {
         long now = context.now();
         if (schedule != null) {
             if (tied.giveUpAt() <= now) {
-                new NodeCalls(this).decideTied(schedule, null, context);
+                tied.decideAll(null, new NodeCalls(this), context);
             }
             schedule.reviewIfDue(now);
             if (watchers.callAt(schedule.workAt(now)) <= now) {
                 watchers.call(schedule.available(now), context);
             }
         }
-        setTimer(context);
+        afterChange(context);
     }
 
     boolean withdraw(long waiter) {
         watchers.remove(waiter);
         observers.remove(waiter);
         tied.remove(waiter);
+        if (waves != null) {
+            waves.withdraw(waiter);
+        }
         return true;
     }
 
@@ -157,9 +202,12 @@ final class SetState {
         commits.shiftTimes(millis);
         tied.shiftTimes(millis);
         watchers.shiftTimes();
-        reservations.clear();
+        precedence.clear();
         if (schedule != null) {
             schedule.shiftTimes(millis);
+        }
+        if (waves != null) {
+            waves.shiftTimes(millis);
         }
     }
 
@@ -171,10 +219,13 @@ final class SetState {
         commits.save(
                 records.add(CUT_OFF, cutOff.stream().mapToLong(task -> task).toArray()));
         watchers.save(records);
-        reservations.save(records);
-        tied.save(records);
+        precedence.save(records);
+        tied.save(records.add(TOOK, tookMillis == 0 ? new long[0] : new long[] {tookMillis}));
         if (schedule != null) {
             schedule.save(records);
+        }
+        if (waves != null) {
+            waves.save(records);
         }
         return records;
     }
@@ -183,12 +234,15 @@ final class SetState {
         RecordRuns.read(part, tag -> {
             switch (tag) {
                 case PROGRESS -> restoreProgress(part);
+                case TOOK -> tookMillis = part.varint();
+                case SetWaves.PROGRESS, SetWaves.HOME, SetWaves.RESERVATION, SetWaves.RIVAL ->
+                    wavesOf(Objects.requireNonNull(schedule), 0).restore(tag, part);
                 case OBSERVER -> observers.add(part.varint());
                 case CUT_OFF -> cutOff.add(part.natural());
                 case Commits.PENDING -> commits.restorePending(part);
                 case Commits.GIVEN_UP -> commits.giveUp(part.varint());
                 case Commits.KEPT -> commits.keepFor(part.varint(), part.natural());
-                case Reservations.TAG -> reservations.restore(part);
+                case Precedence.TAG -> precedence.restore(part);
                 case TiedBatches.TAG -> tied.restore(part);
                 case Watchers.PROGRESS -> watchers.restoreProgress(part);
                 case Watchers.WATCHER -> watchers.add(part.varint(), part.natural());
@@ -222,8 +276,9 @@ final class SetState {
         return 80
                 + text
                 + commits.bytes()
-                + reservations.bytes()
+                + precedence.bytes()
                 + tied.bytes()
+                + (waves == null ? 0 : waves.bytes())
                 + watchers.bytes()
                 + observers.bytes()
                 + (schedule == null ? 0 : schedule.bytes());

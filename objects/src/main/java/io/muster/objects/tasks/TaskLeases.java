@@ -30,8 +30,8 @@ final class TaskLeases {
         return leases.get(worker);
     }
 
-    boolean anyoneIsBusy() {
-        return liveLeases > 0;
+    int liveLeases() {
+        return liveLeases;
     }
 
     OpenTask open(OpenTask task) {
@@ -43,12 +43,17 @@ final class TaskLeases {
     void close(OpenTask task) {
         tasks.remove(task.index);
         bytes -= task.bytes();
+        takeFromLeases(task);
+    }
+
+    void takeFromLeases(OpenTask task) {
         for (Lease lease : task.leases) {
             lease.tasks.remove(task);
             if (lease.tasks.isEmpty()) {
                 forget(lease);
             }
         }
+        task.leases.clear();
     }
 
     void add(Lease lease) {

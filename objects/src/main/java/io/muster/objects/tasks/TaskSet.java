@@ -36,6 +36,12 @@ public final class TaskSet implements LiveObject {
                     entry("applied", SHRINKS),
                     entry("settle", SHRINKS),
                     entry("is-won", SHRINKS),
+                    entry("reserve", UPDATES),
+                    entry("attend", UPDATES),
+                    entry("await-rivals", UPDATES),
+                    entry("decide-wave", UPDATES),
+                    entry("give-up", SHRINKS),
+                    entry("dismiss", SHRINKS),
                     entry("renew", UPDATES),
                     entry("hold", UPDATES),
                     entry("release", UPDATES),
@@ -69,15 +75,19 @@ public final class TaskSet implements LiveObject {
         Arguments arguments = new Arguments(call);
         if (call.method().equals("status")) {
             arguments.end();
-            call.complete(Values.result(set.status(call.now())));
+            call.complete(Values.result(set.status(call.now(), call.rules())));
             return;
         }
+        boolean wasRunning = set.schedule != null;
         change(arguments, call);
         if (set.done == set.count && set.schedule != null) {
             call.roundEnded(call.now() - set.joinedAt);
             set.end(CommonResults.NULL, call);
         }
-        set.setTimer(call);
+        if (wasRunning && set.schedule == null && call.rules().hasWaves()) {
+            set.tookMillis = Math.max(0, call.now() - set.joinedAt);
+        }
+        set.afterChange(call);
     }
 
     private void change(Arguments arguments, Invocation call) {
@@ -87,6 +97,12 @@ public final class TaskSet implements LiveObject {
             case "applied" -> new NodeCalls(set).applied(arguments, call);
             case "settle" -> call.complete(CommonResults.of(new NodeCalls(set).settle(arguments, call.rules())));
             case "is-won" -> call.complete(CommonResults.of(new NodeCalls(set).isWon(arguments)));
+            case "reserve" -> new WaveCalls(set).reserve(arguments, call);
+            case "attend" -> new WaveCalls(set).attend(arguments, call);
+            case "await-rivals" -> new WaveCalls(set).awaitRivals(arguments, call);
+            case "decide-wave" -> call.complete(CommonResults.of(new WaveCalls(set).decide(arguments, call)));
+            case "give-up" -> call.complete(CommonResults.of(new WaveCalls(set).giveUp(arguments, call.now())));
+            case "dismiss" -> new WaveCalls(set).dismiss(arguments, call);
             case "await", "watch" -> await(arguments, call);
             case "renew", "release", "fail" -> changeLease(arguments, call);
             case "hold" -> call.complete(CommonResults.of(hold(arguments, call)));

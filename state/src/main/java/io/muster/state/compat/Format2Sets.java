@@ -1,6 +1,5 @@
 package io.muster.state.compat;
 
-import io.muster.objects.tasks.Format2Tasks;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;

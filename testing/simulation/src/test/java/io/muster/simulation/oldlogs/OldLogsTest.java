@@ -3,13 +3,13 @@ package io.muster.simulation.oldlogs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.entry.Commands;
-import io.muster.objects.tasks.Format2Tasks;
 import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
 import io.muster.simulation.oldlogs.History.Snapshot;
 import io.muster.simulation.oldlogs.History.Step;
 import io.muster.state.api.GroupState;
 import io.muster.state.apply.StateMachine;
+import io.muster.state.compat.Format2Tasks;
 import io.muster.state.core.Room;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.snapshot.SnapshotLines;

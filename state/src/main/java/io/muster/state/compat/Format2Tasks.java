@@ -1,10 +1,10 @@
-package io.muster.objects.tasks;
+package io.muster.state.compat;
 
 import static io.muster.objects.core.ObjectType.Effect.GROWS;
 import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
-import static io.muster.objects.tasks.Format2Leases.NEVER;
-import static io.muster.objects.tasks.Format2Leases.NO_PLAN;
+import static io.muster.state.compat.Format2Leases.NEVER;
+import static io.muster.state.compat.Format2Leases.NO_PLAN;
 
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
@@ -14,6 +14,7 @@ import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.RecordRuns;
 import io.muster.objects.core.Waiters;
+import io.muster.objects.tasks.TaskSet;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Key;
 import io.muster.objects.values.Refusal;

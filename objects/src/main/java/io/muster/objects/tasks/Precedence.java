@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * A large batch takes long to gather and stage, and one rival that wins meanwhile has it refused. So that a trickle of
  * rivals cannot do that time after time, the tasks of a refused batch are kept for its node's next for a short while.
  */
-final class Reservations {
+final class Precedence {
     static final int TAG = 20;
 
     /** A smaller batch is as quick as its rivals. */

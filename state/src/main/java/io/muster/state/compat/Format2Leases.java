@@ -1,4 +1,4 @@
-package io.muster.objects.tasks;
+package io.muster.state.compat;
 
 import io.muster.objects.core.RecordRuns;
 import io.muster.protocol.ByteReader;
