@@ -105,6 +105,10 @@ public final class SeededRun {
         }
         world.note("setup", setup);
         this.cluster = new Cluster(world, setup);
+        if (memoryDice.chance(0.3)) {
+            cluster.network().uplinks().limit(memoryDice.spread(2 << 20, 128 << 20));
+            world.count("network", "limited links");
+        }
     }
 
     public static Outcome run(long seed, @Nullable Consumer<String> trace) {

@@ -29,6 +29,7 @@ public final class SimulatedNetwork {
     private Weather weather = Weather.FAIR;
     private int largestClientFrameBytes;
     private long bulkNanosPerByte;
+    private final Uplinks uplinks = new Uplinks();
 
     /** The chances that a packet is lost, that it breaks its link, that it comes twice and that it comes late. */
     public record Weather(double loss, double breakage, double repetition, double lateness) {
@@ -81,6 +82,10 @@ public final class SimulatedNetwork {
     /** From now on, each bulk lane carries only so much. */
     public void limitBulk(long bytesPerSecond) {
         bulkNanosPerByte = SECOND / bytesPerSecond;
+    }
+
+    public Uplinks uplinks() {
+        return uplinks;
     }
 
     public Cut drop(Predicate<Packet> stops) {
@@ -140,7 +145,7 @@ public final class SimulatedNetwork {
     /** Whether a packet is part of the way across a bulk lane that is limited. */
     boolean isCarryingBulk(Machine from, Machine to) {
         Packet some = new Packet(from, to, Lane.BULK, new byte[0]);
-        return bulkNanosPerByte > 0
+        return (bulkNanosPerByte > 0 || uplinks.areLimited())
                 && lastArrivalByLane.get(laneOf(some)) > world.now()
                 && cuts.stream().noneMatch(cut -> cut.stops.test(some));
     }
@@ -161,7 +166,7 @@ public final class SimulatedNetwork {
 
     private void deliverInOrder(Packet packet) {
         long lane = laneOf(packet);
-        long arrival = Math.max(world.now() + delay(), lastArrivalByLane.get(lane));
+        long arrival = Math.max(uplinks.carry(packet, world.now()) + delay(), lastArrivalByLane.get(lane));
         arrival += packet.lane == Lane.BULK && packet.bytes != null ? packet.bytes.length * bulkNanosPerByte : 0;
         lastArrivalByLane.put(lane, arrival);
         world.at(arrival, () -> arrive(packet));
