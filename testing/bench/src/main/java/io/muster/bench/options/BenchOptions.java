@@ -17,6 +17,7 @@ public final class BenchOptions {
     private static final int MAX_BYTES = 16 << 20;
     private static final int MAX_OBJECTS = 60_000_000;
     private static final int MAX_WORKERS = 1_000_000;
+    private static final int MAX_LEVEL = 11;
     private static final int MAX_SPREAD_MILLIS = 30_000;
     private static final int MAX_SECONDS = 7 * 24 * 3600;
 
@@ -24,6 +25,7 @@ public final class BenchOptions {
     public enum Kind {
         ROUND(256, 0),
         TASKS(256, 0),
+        LEVELS(32, 0),
         ALLREDUCE(1, 0),
         MIX(3_000_000, 300_000),
         HOT(1, 0),
@@ -60,8 +62,24 @@ public final class BenchOptions {
     @Parameters(paramLabel = "WORKLOAD", description = "One of ${COMPLETION-CANDIDATES}.")
     private Kind kind = Kind.ROUND;
 
-    @Option(names = "--workers", paramLabel = "N", description = "Workers in the whole fleet (default: 6000).")
-    private int workers = 6000;
+    @Option(
+            names = "--workers",
+            paramLabel = "N",
+            description = "Workers in the whole fleet (default: 6000; 48 for levels).")
+    private @Nullable Integer workers;
+
+    @Option(
+            names = "--tasks",
+            paramLabel = "N",
+            description = "For levels: the tasks that merge (default: one for each worker).")
+    private @Nullable Integer tasks;
+
+    @Option(
+            names = "--level",
+            paramLabel = "L",
+            description =
+                    "For levels: a task's counts take from 40 KiB at level 0 to 70 MiB at 11 (default: 8, with 10 MiB).")
+    private @Nullable Integer level;
 
     @Option(names = "--connections", paramLabel = "N", description = "Connections that they share (default: one each).")
     private @Nullable Integer connections;
@@ -98,7 +116,8 @@ public final class BenchOptions {
     @Option(
             names = "--spread",
             paramLabel = "MS",
-            description = "For round, tasks and allreduce: workers arrive evenly over MS milliseconds (default: 0).")
+            description =
+                    "For round, tasks, levels and allreduce: workers arrive evenly over MS milliseconds (default: 0).")
     private int spread;
 
     @Option(
@@ -167,7 +186,12 @@ public final class BenchOptions {
     public void validate() {
         require(part() < parts(), "--part counts from 0, so I must be below N");
         require(parts() == 1 || run != null, "--part needs --run NAME, the same for every part");
-        requireRange("--workers", workers, parts(), MAX_WORKERS);
+        requireRange("--workers", workers(), parts(), MAX_WORKERS);
+        requireRange("--tasks", tasks(), 1, MAX_WORKERS);
+        requireOnlyFor("--tasks", tasks != null, Kind.LEVELS);
+        requireRange("--level", level(), 0, MAX_LEVEL);
+        requireOnlyFor("--level", level != null, Kind.LEVELS);
+        require(objects == null || kind != Kind.LEVELS, "--objects does not apply to levels");
         requireRange("--connections", connections(), parts(), MAX_WORKERS);
         requireRange("--rate", rate(), kind == Kind.CHURN ? 1 : 0, 100_000_000);
         requireRange(
@@ -191,7 +215,7 @@ public final class BenchOptions {
         requireRange("--beside", beside, 0, 100_000_000);
         requireOnlyFor("--beside", beside > 0, Kind.ROUND, Kind.TASKS, Kind.ALLREDUCE);
         requireRange("--spread", spread, 0, MAX_SPREAD_MILLIS);
-        requireOnlyFor("--spread", spread > 0, Kind.ROUND, Kind.TASKS, Kind.ALLREDUCE);
+        requireOnlyFor("--spread", spread > 0, Kind.ROUND, Kind.TASKS, Kind.LEVELS, Kind.ALLREDUCE);
         requireOnlyFor("--one-by-one", oneByOne, Kind.ROUND);
         requireOnlyFor("--parked", parked > 0, Kind.MIX, Kind.HOT, Kind.SPREAD);
         requireOnlyFor("--even", even, Kind.SPREAD);
@@ -217,9 +241,10 @@ public final class BenchOptions {
     /** Everything that the parts of a fleet must agree on. */
     public String shape() {
         return "%s --workers %d --connections %d --rate %d --objects %d --bytes %d --parked %d --bulk %d in %d parts"
-                        .formatted(kind, workers, connections(), rate(), objects(), bytes(), parked, bulk, parts())
+                        .formatted(kind, workers(), connections(), rate(), objects(), bytes(), parked, bulk, parts())
                 + " for " + warmup + " + " + seconds() + " s" + (even ? " --even" : "") + (record ? " --record" : "")
-                + " --values " + values() + " --beside " + beside + " --spread " + spread;
+                + " --values " + values() + " --beside " + beside + " --spread " + spread
+                + (kind == Kind.LEVELS ? " --tasks " + tasks() + " --level " + level() : "");
     }
 
     public Kind kind() {
@@ -227,11 +252,19 @@ public final class BenchOptions {
     }
 
     public int workers() {
-        return workers;
+        return workers != null ? workers : kind == Kind.LEVELS ? 48 : 6000;
+    }
+
+    public int tasks() {
+        return tasks == null ? workers() : tasks;
+    }
+
+    public int level() {
+        return level == null ? 8 : level;
     }
 
     public int connections() {
-        return connections == null ? workers : Math.min(connections, workers);
+        return connections == null ? workers() : Math.min(connections, workers());
     }
 
     public int rate() {
@@ -285,7 +318,7 @@ public final class BenchOptions {
     /** A round's last call waits for all of its bytes, for which this allows 50 MB a second. */
     private double deadlineSeconds() {
         double roundBytes =
-                kind == Kind.ROUND || kind == Kind.TASKS || kind == Kind.ALLREDUCE ? 2.0 * workers * bytes() : 0;
+                kind == Kind.ROUND || kind == Kind.TASKS || kind == Kind.ALLREDUCE ? 2.0 * workers() * bytes() : 0;
         return deadline != null ? deadline : Math.clamp(roundBytes / 50e6, 60, MAX_SECONDS);
     }
 

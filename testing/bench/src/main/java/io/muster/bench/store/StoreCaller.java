@@ -1,5 +1,6 @@
 package io.muster.bench.store;
 
+import io.muster.client.Muster;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls that workloads make, over one connection. Tests put a store with planted faults behind it. */
 public interface StoreCaller extends Merger, AutoCloseable {
+    /** For a workload that is written on the client itself. */
+    default Muster muster() {
+        throw new UnsupportedOperationException("this caller does not lend its client");
+    }
+
     /** One party's place in one round of an allreduce. */
     record Party(String allreduce, int parties, int number, long round) {}
 

@@ -31,6 +31,7 @@ public interface BenchWorkload {
                 switch (run.options().kind()) {
                     case ROUND -> new RoundWorkload(run);
                     case TASKS -> new TaskRounds(run);
+                    case LEVELS -> new Levels(run);
                     case ALLREDUCE -> new AllreduceWorkload(run);
                     case MIX -> new Mix(run);
                     case HOT, SPREAD -> new Increments(run);
