@@ -23,7 +23,6 @@ import io.muster.node.relay.RelayBudget;
 import io.muster.node.relay.RelayNode;
 import io.muster.node.relay.Role;
 import io.muster.node.replica.GroupReplica;
-import io.muster.node.replica.LogWindow;
 import io.muster.node.replica.ReplicaServices;
 import io.muster.node.replica.Replicas;
 import io.muster.node.replica.TrialFindings;
@@ -157,7 +156,6 @@ public final class Node {
                 replyBatcher,
                 condition,
                 new MemoryBudget(settings),
-                new LogWindow(settings.pieceBytes(), relayBudget::hasSmallCalls, outside.nodeThread()),
                 counters,
                 this::map));
         epochs = new Epochs(

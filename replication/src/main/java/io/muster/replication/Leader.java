@@ -367,18 +367,25 @@ public final class Leader {
     }
 
     private void send(Progress progress, LogPosition previous, List<Entry> entries, boolean urgent) {
-        state.host.send(
-                progress.node,
-                new Append(
-                        state.term(),
-                        previous,
-                        entries,
-                        state.commit(),
-                        trimIndex(),
-                        round,
-                        progress.epoch,
-                        log.membership().version(),
-                        urgent));
+        Append append = new Append(
+                state.term(),
+                previous,
+                entries,
+                state.commit(),
+                trimIndex(),
+                round,
+                progress.epoch,
+                log.membership().version(),
+                urgent);
+        long end = previous.index() + entries.size();
+        if (Payload.isBulk(log.bytesAfter(previous.index()) - log.bytesAfter(end))) {
+            progress.bulkIndex = end;
+        }
+        if (!urgent && progress.matchIndex < progress.bulkIndex) {
+            state.host.sendAsBulk(progress.node, append);
+        } else {
+            state.host.send(progress.node, append);
+        }
     }
 
     /** The highest value that a quorum of the voters has reached. */

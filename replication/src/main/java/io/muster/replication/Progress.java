@@ -13,6 +13,10 @@ final class Progress {
     long matchIndex;
 
     long sentIndex;
+
+    /** The end of the last message that was bulk. Until that has arrived, others go the same way, or they would overtake it and be refused. */
+    long bulkIndex;
+
     long confirmedRound;
     long epoch;
     long life;

@@ -14,6 +14,11 @@ public interface ReplicaHost {
 
     void send(int node, RaftMessage message);
 
+    /** The same by a way that other messages may overtake, so that other groups' small entries need not wait for these. */
+    default void sendAsBulk(int node, RaftMessage.Append append) {
+        send(node, append);
+    }
+
     /** Whether much that was sent to the node has not left yet. */
     default boolean isLinkBusy(int node) {
         return false;

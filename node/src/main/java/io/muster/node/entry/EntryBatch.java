@@ -29,8 +29,8 @@ public final class EntryBatch {
     }
 
     /** Copies a run of whole envelopes. */
-    public void add(byte[] bytes, int offset, int length) {
-        gathered.raw(bytes, offset, length);
+    public void add(Payload run) {
+        run.writeTo(gathered);
         if (gathered.size() - (entryEnds.isEmpty() ? 0 : entryEnds.topInt()) >= ENTRY_BYTES) {
             entryEnds.add(gathered.size());
         }

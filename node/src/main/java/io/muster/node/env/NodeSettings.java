@@ -44,6 +44,8 @@ public record NodeSettings(
     /** With its headers, a whole mebibyte would take two of a small heap's regions. */
     private static final int LONGEST_PIECE_BYTES = 1023 << 10;
 
+    private static final int PIECES_IN_WINDOW = 4;
+
     public static NodeSettings defaults(long memoryBytes) {
         return new NodeSettings(
                 Timing.DEFAULT,
@@ -66,6 +68,16 @@ public record NodeSettings(
     /** An entry of this size is applied off the node thread, and calls of over twice this are logged in such pieces. */
     public int pieceBytes() {
         return Math.clamp(queuedBytes / 8, 1 << 10, LONGEST_PIECE_BYTES);
+    }
+
+    /** Whether a run of calls is bulk. With budgets as small as the simulator's, so is any that is logged in pieces. */
+    public boolean isBulk(int runBytes) {
+        return Payload.isBulk(runBytes) || runBytes > 2 * pieceBytes();
+    }
+
+    /** The bulk that a node's primaries may have on its way to the disks. */
+    public long bulkWindowBytes() {
+        return (long) PIECES_IN_WINDOW * pieceBytes();
     }
 
     public long halfHeapBytes() {

@@ -29,9 +29,6 @@ public final class Peers {
     /** TCP backs off for many seconds on a link that was cut, so a silent peer gets fresh ones. */
     private static final long REOPEN_AFTER_MILLIS = 1500;
 
-    /** Messages of this size or more belong on the bulk lane. */
-    private static final int BULK_BYTES = 24 << 10;
-
     /** Up to this width of the grid, timeouts are as they are written. */
     private static final int PROMPT_WIDTH = 8;
 
@@ -133,12 +130,14 @@ public final class Peers {
     }
 
     public static Lane laneFor(int bytes) {
-        return bytes >= BULK_BYTES ? Lane.BULK : Lane.DATA;
+        return Payload.isBulk(bytes) ? Lane.BULK : Lane.DATA;
     }
 
     /** Starts a message, whose fields the caller writes at once. One to this node itself arrives in a later turn. */
     public ByteWriter begin(int node, Lane lane, Topic topic) {
-        if (lastBegun != null && lastBegun.isFull()) {
+        if (lastBegun != null
+                && lastBegun.isFull()
+                && topic != Topic.MARK) { // A mark shares the fate of what it follows.
             send(lastBegun); // Or a largest call would be held once for each peer.
         }
         Peer peer = peer(node);

@@ -1,6 +1,5 @@
 package io.muster.node.replica;
 
-import io.muster.node.entry.AppendLanes;
 import io.muster.node.env.Lane;
 import io.muster.node.flow.RoomOffer;
 import io.muster.node.flow.RoomReport;
@@ -25,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** Carries out one replica's effects on the node's store and links. */
 final class GroupHost implements ReplicaHost {
     private static final long BUSY_LINK_BYTES = 1 << 20;
-
-    final AppendLanes lanes = new AppendLanes();
 
     private final ReplicaServices services;
     private final Replicas groups;
@@ -93,7 +90,7 @@ final class GroupHost implements ReplicaHost {
 
     @Override
     public void send(int node, RaftMessage message) {
-        ByteWriter out = send(services.peers(), node, lanes.laneFor(node, message), id, message);
+        ByteWriter out = send(services.peers(), node, id, message);
         if (message instanceof RaftMessage.Ack) {
             new RoomReport(
                             offer.room(),
@@ -102,6 +99,11 @@ final class GroupHost implements ReplicaHost {
                             groups.longDeletes.offeredBytes())
                     .write(out);
         }
+    }
+
+    @Override
+    public void sendAsBulk(int node, RaftMessage.Append append) {
+        send(services.peers(), node, Lane.BULK, id, append);
     }
 
     @Override

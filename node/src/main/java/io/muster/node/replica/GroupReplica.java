@@ -11,6 +11,7 @@ import io.muster.node.identity.GroupRecord;
 import io.muster.node.status.Absence;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ReplicaReport;
+import io.muster.protocol.Payload;
 import io.muster.replication.HardState;
 import io.muster.replication.Leader;
 import io.muster.replication.Log;
@@ -246,8 +247,30 @@ public final class GroupReplica {
         }
     }
 
+    /**
+     * Logs a run of calls that the caller has made room for, so it is never put off. Returns false, and does nothing, if
+     * this is not the primary or its folder is on trial.
+     *
+     * @param applied runs on the node thread once the run has been applied, unless this has ceased to be the primary
+     */
+    public boolean log(Payload run, Runnable applied) {
+        noticeLeadership();
+        if (primary == null || services.trial().isOn()) {
+            return false;
+        }
+        primary.proposer.add(run, applied);
+        services.memory().onQueued(run.length());
+        groups.activate(this);
+        return true;
+    }
+
+    /** The bulk that this replica has taken as the primary, and has yet to apply. */
+    public long waitingBulkBytes() {
+        return primary == null ? 0 : primary.proposer.bulkBytes();
+    }
+
     void onRoomReport(int from, RaftMessage.Ack ack, RoomReport report) {
-        host.lanes.onAck(from, ack);
+
         if (primary != null && ack.term() == replica.term()) {
             long now = services.clock().now();
             primary.offers.onAck(from, ack, report, now);
@@ -298,13 +321,12 @@ public final class GroupReplica {
         return replica.log().bytesAfter(applier.index) - replica.log().bytesAfter(replica.commit());
     }
 
-    void replicate() {
+    void propose() {
         replica.advance();
         noticeLeadership();
         if (primary != null) {
             primary.propose();
         }
-        replica.flush();
     }
 
     /** The turn after a slow entry is for all that has waited, before the next takes the state away again. */

@@ -2,6 +2,7 @@ package io.muster.node.replica;
 
 import io.muster.node.entry.CallRuns;
 import io.muster.node.entry.Commands;
+import io.muster.node.entry.EntryBatch;
 import io.muster.node.env.Inflow;
 import io.muster.node.flow.FollowerOffers;
 import io.muster.node.status.PathEvent;
@@ -9,6 +10,7 @@ import io.muster.node.tasks.OfferedPieces;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
 import io.muster.replication.Leader;
 import io.muster.state.api.GroupState;
@@ -41,13 +43,10 @@ final class Primary {
     /** So that the time which a failover loses is not taken for a step of a wall clock, and left out of waits' ages. */
     private static final long WAITING_CLOCK_ENTRY_MILLIS = GroupClocks.LONGEST_GAP_MILLIS / 2;
 
-    /** Smaller runs of calls are taken while bulk has filled the node's log, so that they need not wait behind it. */
-    static final int BULK_BYTES = 16 << 10;
-
     final Leader leader;
     final FollowerOffers offers = new FollowerOffers();
     final FollowerLags lags = new FollowerLags();
-    final HeldCalls held;
+    final Proposer proposer;
     final VouchedReplies answers;
     final TrialPrimary onTrial;
 
@@ -55,13 +54,13 @@ final class Primary {
     private final GroupReplica group;
     private final Envelopes envelopes = new Envelopes();
     private final RetryLookup lookup;
-    private final Proposer proposer;
+
     private final OfferedPieces offered;
 
     private final Deque<Reads> reads = new ArrayDeque<>();
 
     /** Retries are looked up in the state, so they wait here while another thread has that, or it is behind. */
-    private final Deque<BulkCalls.Run> retries = new ArrayDeque<>(0);
+    private final Deque<ByteReader> retries = new ArrayDeque<>(0);
 
     /** Of both. */
     private long readBytes;
@@ -86,9 +85,8 @@ final class Primary {
         answers = new VouchedReplies(group.eras, group);
         lookup = new RetryLookup(group.eras);
         proposer = new Proposer(services, group, leader, this::room);
-        held = proposer.held;
 
-        offered = new OfferedPieces(services.clock()::nanos, services.settings().queuedBytes() / 2, held::add);
+        offered = new OfferedPieces(services.clock()::nanos, services.settings().queuedBytes() / 2, this::log);
         nextAuditAt = services.clock().now()
                 + services.random().nextLong(services.settings().auditMillis())
                 + services.settings().auditMillis() / 2;
@@ -99,7 +97,7 @@ final class Primary {
         return proposer.hasWork() || !reads.isEmpty() || !retries.isEmpty() || !offered.isEmpty();
     }
 
-    /** The bytes of reads are kept, and must not change. */
+    /** The bytes are kept, and must not change. */
     void accept(int from, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
         if (kind == Envelopes.Kind.COMBINED
                 && mayLookUp()
@@ -118,13 +116,17 @@ final class Primary {
             services.counters()
                     .add(PathEvent.COMBINED_CALLS_ADDED_AT_PRIMARY, proposer.totals.add(from, bytes, offset, length));
         } else if (kind == Envelopes.Kind.RETRIES && group.isBusy() && !busy) {
-            retries.add(new BulkCalls.Run(bytes, offset, length));
+            retries.add(new ByteReader(bytes, offset, length));
             readBytes += length;
         } else {
             sift(kind == Envelopes.Kind.RETRIES && mayLookUp(), busy, bytes, offset, length);
         }
         services.memory().onQueued(queuedBytes() - queuedBefore);
         proposer.proposeIfFull();
+    }
+
+    private void log(byte[] bytes, int offset, int length) {
+        proposer.add(Payload.of(bytes, offset, length), null);
     }
 
     void propose() {
@@ -139,9 +141,9 @@ final class Primary {
         proposer.onApplied();
         answers.releaseVouched();
         for (int left = retries.size(); left > 0; left--) {
-            BulkCalls.Run run = retries.removeFirst();
-            readBytes -= run.length();
-            sift(mayLookUp(), false, run.bytes(), run.offset(), run.length());
+            ByteReader run = retries.removeFirst();
+            readBytes -= run.remaining();
+            sift(mayLookUp(), false, run.array(), run.position(), run.remaining());
         }
         int served = 0;
         boolean justBack = readAside;
@@ -239,7 +241,7 @@ final class Primary {
                 continue;
             }
             if (!busy) {
-                held.add(run.array(), run.start(), run.end() - run.start());
+                log(run.array(), run.start(), run.end() - run.start());
             } else if (!run.isCombined()) {
                 replies.send(run.origin(), run.tag(), BUSY);
             } else {
@@ -258,14 +260,14 @@ final class Primary {
     private boolean isOverloaded(int length) {
         long limit = services.settings().queuedBytes();
         return queuedBytes() - proposer.bytesPassedBy(length) > limit
-                || !held.hasRoomFor(length)
-                || (length >= BULK_BYTES && !services.memory().hasRoomForBulk())
+                || !proposer.hasRoomFor(length)
+                || (Payload.isBulk(length) && !services.memory().hasRoomForBulk())
                 || (services.store().unsyncedBytes() > 4 * limit && !takesKeptRoom(length));
     }
 
     /** A long call travels alone, and a long run of small ones is not held back. */
     private boolean tryAdmitToHeap(byte[] bytes, int offset, int length) {
-        if (length < BULK_BYTES) {
+        if (!Payload.isBulk(length)) {
             return true;
         }
         Envelopes run = new Envelopes().wrap(bytes, offset, length);
@@ -276,9 +278,9 @@ final class Primary {
     private boolean takesKeptRoom(int length) {
         if (services.store().synced() >= keptRoomTicket) {
             keptRoomTicket = services.store().written();
-            keptRoomBytes = Math.min(services.settings().queuedBytes(), BULK_BYTES);
+            keptRoomBytes = Math.min(services.settings().queuedBytes(), EntryBatch.ENTRY_BYTES);
         }
-        boolean takes = keptRoomBytes > 0 && proposer.isSmall(length);
+        boolean takes = keptRoomBytes > 0 && !services.settings().isBulk(length);
         keptRoomBytes -= takes ? length : 0;
         return takes;
     }

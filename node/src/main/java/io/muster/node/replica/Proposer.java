@@ -3,45 +3,48 @@ package io.muster.node.replica;
 import io.muster.node.combine.PrimaryCombiner;
 import io.muster.node.entry.Commands;
 import io.muster.node.entry.EntryBatch;
+import io.muster.node.flow.BulkWindow;
+import io.muster.node.flow.PacedLine;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
 import io.muster.replication.Leader;
 import io.muster.state.core.Room;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Makes log entries of the writes that a primary has taken: small ones in batches, and bulk as there is room for it. */
-final class Proposer {
+final class Proposer implements BulkWindow.Source {
     /** While this many batches await their commit, calls gather: so batches grow with load, without a timer. */
     private static final int BATCHES_IN_FLIGHT = 2;
-
-    private static final int PIECES_IN_FLIGHT = 4;
 
     /** A batch takes this part of the totals that wait, so that most stay open for the nodes that are still sending. */
     private static final int TOTALS_PARTS = 4;
 
     private static final int LEAST_TOTALS_BYTES = 128 << 10;
 
-    final HeldCalls held = new HeldCalls(this::gather);
     final PrimaryCombiner totals;
 
     private final ReplicaServices services;
     private final GroupReplica group;
     private final Leader leader;
     private final Supplier<Room> room;
-    private final LogWindow.User window;
+    private final PacedLine small = new PacedLine();
     private final EntryBatch gathered = new EntryBatch();
-    private final BulkCalls bulk = new BulkCalls();
+    private final PacedLine bulk = new PacedLine();
 
     /** The last index of each batch that is not known to be committed. */
     private final LongArrayFIFOQueue batchEnds = new LongArrayFIFOQueue();
 
-    /** The pieces in the log that were not yet applied when this was last looked at, and their bytes. */
-    private final Queue<LoggedPiece> loggedPieces = new ArrayDeque<>(0);
+    /** The entries that are bulk or awaited, until they are known to be applied. */
+    private final Queue<Logged> logged = new ArrayDeque<>(0);
 
-    private long loggedPieceBytes;
+    private final List<Runnable> awaitingGathered = new ArrayList<>(0);
+
     private long lastProposalAt;
     private long lastTotalsIndex;
 
@@ -53,24 +56,21 @@ final class Proposer {
 
     private long totalsTurnAt;
 
-    private record LoggedPiece(long index, long bytes) {}
+    private record Logged(
+            long index, int bulkBytes, @Nullable Runnable applied) {}
 
     Proposer(ReplicaServices services, GroupReplica group, Leader leader, Supplier<Room> room) {
         this.services = services;
         this.group = group;
         this.leader = leader;
         this.room = room;
-        window = services.logWindow().new User();
+
         totals = new PrimaryCombiner(services.clock()::nanos, services.replies());
         lastProposalAt = services.clock().now();
     }
 
     boolean hasWork() {
-        return !gathered.isEmpty() || held.bytes() > 0 || !bulk.isEmpty() || !totals.isEmpty();
-    }
-
-    boolean hasGathered() {
-        return !gathered.isEmpty();
+        return !gathered.isEmpty() || small.bytes() > 0 || bulk.bytes() > 0 || !logged.isEmpty() || !totals.isEmpty();
     }
 
     long lastProposalAt() {
@@ -79,30 +79,55 @@ final class Proposer {
 
     /** The writes that have been taken and not yet applied. */
     long queuedBytes() {
-        return totals.bytes() + held.bytes() + bulk.bytes() + gathered.bytes() + unappliedBytes();
+        return totals.bytes() + small.bytes() + bulk.bytes() + gathered.bytes() + unappliedBytes();
     }
 
     /** Those of them that a new run of this length would not wait for. */
     long bytesPassedBy(int length) {
-        return isSmall(length)
-                ? bulk.bytes() + unappliedPieceBytes() + group.lazyState().asideBytes()
-                : 0;
+        return isBulk(length)
+                ? 0
+                : bulk.bytes()
+                        + bulkBytesAfter(group.appliedIndex())
+                        + group.lazyState().asideBytes();
     }
 
-    boolean isSmall(int length) {
-        return length < Primary.BULK_BYTES && !isLong(length);
+    /** The bulk among them. */
+    long bulkBytes() {
+        return bulk.bytes() + bulkBytesAfter(0);
     }
 
-    private long unappliedPieceBytes() {
-        while (!loggedPieces.isEmpty() && loggedPieces.element().index <= group.appliedIndex()) {
-            loggedPieceBytes -= loggedPieces.remove().bytes;
+    boolean hasRoomFor(int length) {
+        return (isBulk(length) ? bulk : small).hasRoom();
+    }
+
+    void add(Payload run, @Nullable Runnable applied) {
+        if (isBulk(run.length())) {
+            bulk.add(Payload.of(run.reader()).compact(), applied);
+        } else {
+            small.add(small.isHeldBack() ? run.compact() : run, applied);
+            gatherSmall();
         }
-        return loggedPieceBytes;
     }
 
-    /** For the primary's own calls, which no pace holds back. */
-    void addOwn(byte[] call) {
-        gathered.add(call, 0, call.length);
+    /** Each class keeps to the pace by itself, so that small calls never wait for bulk's share. */
+    void setPace(long pace, long now) {
+        small.setPace(pace, now);
+        bulk.setPace(pace, now);
+        gatherSmall();
+    }
+
+    private void gatherSmall() {
+        while (small.isDue()) {
+            PacedLine.Stretch run = small.take(Integer.MAX_VALUE);
+            gathered.add(run.bytes());
+            if (run.applied() != null) {
+                awaitingGathered.add(run.applied());
+            }
+        }
+    }
+
+    private boolean isBulk(int length) {
+        return services.settings().isBulk(length);
     }
 
     /** The time since the last entry never reaches the group's clock. */
@@ -111,7 +136,12 @@ final class Proposer {
     }
 
     void onApplied() {
-        window.onApplied(group.appliedIndex());
+        while (!logged.isEmpty() && logged.element().index <= group.appliedIndex()) {
+            Runnable applied = logged.remove().applied;
+            if (applied != null) {
+                services.nodeThread().execute(applied);
+            }
+        }
     }
 
     void proposeIfFull() {
@@ -125,7 +155,8 @@ final class Proposer {
             batchEnds.dequeueLong();
         }
         boolean logHasRoom = batchEnds.size() < BATCHES_IN_FLIGHT;
-        boolean totalsGo = leader.acceptsProposals() && !totals.isEmpty() && isTurnOfTotals(logHasRoom);
+        boolean totalsGo =
+                leader.acceptsProposals() && !totals.isEmpty() && isTurnOfTotals(logHasRoom && uncommittedBytes() == 0);
         if (totalsGo) {
             gatherTotals();
         }
@@ -135,23 +166,12 @@ final class Proposer {
         if (totalsGo || totals.isEmpty()) {
             totalsDueIndex = group.replica.log().lastIndex() + 1;
         }
-        int pieceBytes = services.settings().pieceBytes();
-        while (!bulk.isEmpty()
-                && leader.acceptsProposals()
-                && hasRoomForBulk()
-                && window.admits(bulk.nextBytes(pieceBytes), group.replica.log().lastIndex() + 1)) {
-            bulk.takeNext(pieceBytes, this::proposeBulk);
-        }
     }
 
     /** They combine best if they are left to wait, but no stream of other calls may keep them waiting for ever. */
     private boolean isTurnOfTotals(boolean logHasRoom) {
         return (logHasRoom || group.replica.commit() >= totalsDueIndex)
-                && (waitingBulkBytes() == 0 || loggedBulkBytes >= totalsTurnAt);
-    }
-
-    private long waitingBulkBytes() {
-        return bulk.bytes() + held.bulkBytes();
+                && (bulk.bytes() == 0 || loggedBulkBytes >= totalsTurnAt);
     }
 
     private long unappliedBytes() {
@@ -159,14 +179,48 @@ final class Proposer {
                 + group.lazyState().asideBytes();
     }
 
-    /** Bulk is let in by the time that it will take. Pieces take none, and go as fast as they are committed. */
-    private boolean hasRoomForBulk() {
-        if (bulk.isWithinRun()) {
-            long uncommittedBytes = group.replica.log().bytesAfter(group.replica.commit());
-            return uncommittedBytes
-                    < (long) PIECES_IN_FLIGHT * services.settings().pieceBytes();
+    @Override
+    public long uncommittedBytes() {
+        return bulkBytesAfter(group.replica.commit());
+    }
+
+    /** The group's own small calls also wait while bulk is applied. Only a run's last piece takes time to apply. */
+    @Override
+    public boolean hasBulkDue() {
+        long limit = services.settings().bulkWindowBytes();
+        return bulk.isDue()
+                && leader.acceptsProposals()
+                && (bulk.isWithinRun()
+                        ? uncommittedBytes() < limit
+                        : bulkBytesAfter(0) < limit && !group.lazyState().cost.isBacklog(unappliedBytes()));
+    }
+
+    @Override
+    public int logBulk() {
+        if (!gathered.isEmpty()) {
+            proposeGathered();
         }
-        return !group.lazyState().cost.isBacklog(unappliedBytes() + gathered.bytes());
+        PacedLine.Stretch next = bulk.take(services.settings().pieceBytes());
+        Payload bytes = next.bytes();
+        if (!next.endsRun()) {
+            leader.propose(Commands.piece(bytes));
+        } else if (next.beginsRun()) {
+            leader.propose(entryOf(room.get(), bytes));
+        } else {
+            leader.propose(
+                    Commands.lastPiece(takeElapsedMillis(), services.clock().clusterTime(), room.get(), bytes));
+        }
+        logged.add(new Logged(group.replica.log().lastIndex(), bytes.length(), next.applied()));
+        loggedBulkBytes += bytes.length();
+        return bytes.length();
+    }
+
+    private long bulkBytesAfter(long index) {
+        long bytes = 0;
+        for (Logged entry : logged) {
+            bytes += entry.index > index ? entry.bulkBytes : 0;
+        }
+        return bytes;
     }
 
     /** Each run becomes an entry, which is applied in one go. */
@@ -178,59 +232,15 @@ final class Proposer {
             while (more && run.size() < EntryBatch.ENTRY_BYTES) {
                 more = totals.takeNext(run, idle);
             }
+            wanted -= run.size();
             if (!run.isEmpty()) {
-                lastTotalsIndex = group.replica.log().lastIndex() + 1; // First, as a large run is proposed at once.
-                long waitingBefore = waitingBulkBytes();
-                held.add(run.array(), 0, run.size());
-                if (waitingBulkBytes() > waitingBefore) {
-                    totalsTurnAt = loggedBulkBytes + waitingBulkBytes();
+                lastTotalsIndex = group.replica.log().lastIndex() + 1;
+                long waitingBefore = bulk.bytes();
+                add(run.takePayload(), null);
+                if (bulk.bytes() > waitingBefore) {
+                    totalsTurnAt = loggedBulkBytes + bulk.bytes();
                 }
             }
-            wanted = services.logWindow().holdsBack(run.size()) ? 0 : wanted - run.size();
-        }
-    }
-
-    /** A large run would be proposed at once anyway, so it is spared the copy. */
-    private void gather(byte[] bytes, int offset, int length) {
-        if (isLong(length)
-                || services.logWindow().holdsBack(length)
-                || (length >= Primary.BULK_BYTES && (!bulk.isEmpty() || !hasRoomForBulk()))) {
-            bulk.add(bytes, offset, length);
-            return;
-        }
-        loggedBulkBytes += length >= Primary.BULK_BYTES ? length : 0;
-        if (length < EntryBatch.FULL_BYTES || !leader.acceptsProposals()) {
-            gathered.add(bytes, offset, length);
-            return;
-        }
-        if (!gathered.isEmpty()) {
-            proposeGathered();
-        }
-        leader.propose(entryOf(room.get(), Payload.of(bytes, offset, length).compact()));
-        batchEnds.enqueue(group.replica.log().lastIndex());
-    }
-
-    private boolean isLong(int length) {
-        return length > 2 * services.settings().pieceBytes();
-    }
-
-    private void proposeBulk(BulkCalls.Run run, int from, int to) {
-        Payload part = Payload.of(run.bytes(), run.offset() + from, to - from);
-        if (to < run.length()) {
-            leader.propose(Commands.piece(part));
-        } else {
-            loggedBulkBytes += run.length();
-            leader.propose(
-                    from == 0
-                            ? entryOf(room.get(), part)
-                            : Commands.lastPiece(
-                                    takeElapsedMillis(), services.clock().clusterTime(), room.get(), part));
-        }
-        if (to - from < run.length()) {
-            long index = group.replica.log().lastIndex();
-            LoggedPiece piece = new LoggedPiece(index, group.replica.log().bytesAfter(index - 1));
-            loggedPieceBytes = unappliedPieceBytes() + piece.bytes;
-            loggedPieces.add(piece);
         }
     }
 
@@ -238,7 +248,10 @@ final class Proposer {
     void proposeGathered() {
         Room offered = room.get();
         gathered.drainTo(run -> leader.propose(entryOf(offered, run)));
-        batchEnds.enqueue(group.replica.log().lastIndex());
+        long end = group.replica.log().lastIndex();
+        batchEnds.enqueue(end);
+        awaitingGathered.forEach(applied -> logged.add(new Logged(end, 0, applied)));
+        awaitingGathered.clear();
     }
 
     private Payload entryOf(Room offered, Payload run) {

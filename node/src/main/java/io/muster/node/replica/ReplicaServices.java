@@ -32,6 +32,6 @@ public record ReplicaServices(
         ReplyBatcher replies,
         NodeCondition condition,
         MemoryBudget memory,
-        LogWindow logWindow,
+
         PathCounters counters,
         Supplier<ClusterMap> map) {}

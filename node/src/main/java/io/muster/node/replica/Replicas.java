@@ -3,6 +3,7 @@ package io.muster.node.replica;
 import io.muster.node.entry.ApplyCost;
 import io.muster.node.entry.CallRuns;
 import io.muster.node.entry.LazyState;
+import io.muster.node.flow.BulkWindow;
 import io.muster.node.flow.RoomOffer;
 import io.muster.node.flow.RoomReport;
 import io.muster.node.identity.GroupRecord;
@@ -65,6 +66,8 @@ public final class Replicas {
     private final Int2ObjectMap<GroupReplica> byId = new Int2ObjectOpenHashMap<>();
 
     private final List<GroupReplica> active = new ArrayList<>();
+    private final List<Proposer> withBulk = new ArrayList<>();
+    private final BulkWindow bulkWindow;
     private @Nullable GroupLoader loader;
     private long nextLookForCopiesAt;
 
@@ -75,6 +78,7 @@ public final class Replicas {
         leftOut = new LeftOutGroups(services, this);
         lifecycle = new ReplicaLifecycle(services, this, intact);
         trust = new ReplicaTrust(this, intact, marked);
+        bulkWindow = new BulkWindow(services.settings().bulkWindowBytes());
         longDeletes = new LongDeletes(services);
         missedEntries = new MissedEntries(services);
         followerWorker = new LazyState.Worker(
@@ -258,12 +262,22 @@ public final class Replicas {
     public long replicate() {
         long unapplied = 0;
         long queued = 0;
-        services.logWindow().beginTurn(services.clock().now());
+        withBulk.clear();
         for (GroupReplica group : active) {
             if (!group.retired) {
-                group.replicate();
+                group.propose();
+                Primary primary = group.primary();
+                if (primary != null && primary.proposer.bulkBytes() > 0) {
+                    withBulk.add(primary.proposer);
+                }
                 unapplied += group.isPrimary() ? group.unappliedBytes() : 0;
                 queued += group.queuedBytes();
+            }
+        }
+        bulkWindow.fill(withBulk, services.clock().now());
+        for (GroupReplica group : active) {
+            if (!group.retired) {
+                group.replica.flush();
             }
         }
         services.memory().setQueued(queued);
@@ -300,7 +314,7 @@ public final class Replicas {
         if (leftOut.needsRoom()) {
             leftOut.makeRoom(0);
         }
-        return more;
+        return more || bulkWindow.hasWork();
     }
 
     /** Works on snapshots and audits, and returns whether there is more to do at once. */

@@ -1,0 +1,63 @@
+package io.muster.node.flow;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the bulk that a node's primaries have logged and not yet committed. All groups share one disk and the links, so
+ * a small call waits for all of that. Primaries take turns, one entry each. Owned by the node thread.
+ */
+public final class BulkWindow {
+    /** A group that cannot commit holds up the others for no longer. */
+    private static final long PATIENCE_MILLIS = 100;
+
+    /** One primary's bulk. */
+    public interface Source {
+        long uncommittedBytes();
+
+        boolean hasBulkDue();
+
+        /** Logs one entry, and returns its size. */
+        int logBulk();
+    }
+
+    private final long limitBytes;
+
+    /** The sources that have any bulk, in the order of their turns, and until when each one's bytes count. */
+    private final SequencedMap<Source, Long> countedUntil = new LinkedHashMap<>();
+
+    private long roomBytes;
+
+    public BulkWindow(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    /** Lets in what fits. The sources are all that have bulk waiting or uncommitted. */
+    public void fill(Collection<? extends Source> sources, long now) {
+        countedUntil.keySet().retainAll(sources);
+        roomBytes = limitBytes;
+        for (Source source : sources) {
+            roomBytes -= now < countedUntil.computeIfAbsent(source, _ -> now) ? source.uncommittedBytes() : 0;
+        }
+        for (Source next = nextDue(); next != null; next = nextDue()) {
+            roomBytes -= next.logBulk();
+            countedUntil.putLast(next, now + PATIENCE_MILLIS);
+        }
+    }
+
+    /** Whether {@link #fill} would let more in at once. */
+    public boolean hasWork() {
+        return !countedUntil.isEmpty() && nextDue() != null;
+    }
+
+    private @Nullable Source nextDue() {
+        for (Source source : countedUntil.keySet()) {
+            if (roomBytes > 0 && source.hasBulkDue()) {
+                return source;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,75 @@
+package io.muster.node.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BulkWindowTest {
+    private static final int ENTRY_BYTES = 100;
+
+    private final BulkWindow window = new BulkWindow(3 * ENTRY_BYTES);
+    private final StringBuilder turns = new StringBuilder();
+    private final Endless first = new Endless('a');
+    private final Endless second = new Endless('b');
+
+    @Test
+    void primariesTakeTurnsAsTheirEntriesCommit() {
+        fill(0);
+        fill(1);
+        assertThat(turns).hasToString("aba");
+        assertThat(window.hasWork()).isFalse();
+
+        first.uncommitted -= ENTRY_BYTES;
+        fill(2);
+        assertThat(turns).hasToString("abab");
+    }
+
+    @Test
+    void aGroupThatCannotCommitDoesNotStopTheOthers() {
+        window.fill(List.of(first), 0);
+        fill(99);
+        assertThat(second.uncommitted).isZero();
+
+        fill(100);
+        assertThat(second.uncommitted).isPositive();
+    }
+
+    @Test
+    void aPrimaryThatHasGoneLeavesItsRoom() {
+        window.fill(List.of(first), 0);
+        window.fill(List.of(second), 1);
+
+        assertThat(turns).hasToString("aaabbb");
+    }
+
+    private void fill(long now) {
+        window.fill(List.of(first, second), now);
+    }
+
+    private final class Endless implements BulkWindow.Source {
+        private final char name;
+        long uncommitted;
+
+        Endless(char name) {
+            this.name = name;
+        }
+
+        @Override
+        public long uncommittedBytes() {
+            return uncommitted;
+        }
+
+        @Override
+        public boolean hasBulkDue() {
+            return true;
+        }
+
+        @Override
+        public int logBulk() {
+            turns.append(name);
+            uncommitted += ENTRY_BYTES;
+            return ENTRY_BYTES;
+        }
+    }
+}
