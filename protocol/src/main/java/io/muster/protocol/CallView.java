@@ -57,11 +57,6 @@ public final class CallView {
             return new String(bytes(), offset, length, StandardCharsets.UTF_8);
         }
 
-        private void copy(Span other) {
-            offset = other.offset;
-            length = other.length;
-        }
-
         private void read(int count) {
             length = count;
             offset = in.skip(count);
@@ -82,16 +77,12 @@ public final class CallView {
         return readNames();
     }
 
-    /** Parses a call that is only a header, and has the operation of another in the same array. */
-    public CallView wrapLike(CallView other, int offset, int length) {
-
-        readHeader(other.bytes(), offset, length);
-        operationOffset = other.operationOffset;
-        type.copy(other.type);
-        name.copy(other.name);
-        method.copy(other.method);
-        in.wrap(bytes(), other.argumentsOffset(), other.argumentsLength());
-        return this;
+    /** Moves to a call in the same array that is only a header, and has the operation of this one. */
+    public void takeHeader(int offset, int length) {
+        int argumentsOffset = argumentsOffset();
+        int argumentsLength = argumentsLength();
+        readHeader(bytes(), offset, length);
+        in.wrap(bytes(), argumentsOffset, argumentsLength);
     }
 
     private void readHeader(byte[] bytes, int offset, int length) {

@@ -53,6 +53,6 @@ class CombinedCallsTest extends MergesAsOneStory {
         }
         ByteWriter out = new ByteWriter();
         total.writeTo(out);
-        return group.state.applyCombined(members, new ByteReader(out.toArray()), group.full, group.inbox);
+        return group.state.applyCombined(CallLists.of(members), new ByteReader(out.toArray()), group.full, group.inbox);
     }
 }

@@ -33,7 +33,7 @@ class LegacyFoldsTest extends MergesAsOneStory {
             members.add(new Envelope().wrap(1, ++lastTag, fingerprint, logged.bytes(), 0, logged.end()));
         }
         group.state.allow(Room.OF_VERSION_1);
-        if (!group.state.applyFold(members, group.full, group.inbox)) {
+        if (!group.state.applyFold(CallLists.of(members), group.full, group.inbox)) {
             return List.of();
         }
         return members.stream().map(member -> group.answer(member.tag())).toList();

@@ -114,7 +114,10 @@ class WorkingCopiesTest {
             Objects.requireNonNull(total).writeTo(combined);
 
             assertThat(group.state.applyCombined(
-                            List.of(new Envelope(call, 1, 0)), new ByteReader(combined.toArray()), false, group.inbox))
+                            CallLists.of(List.of(new Envelope(call, 1, 0))),
+                            new ByteReader(combined.toArray()),
+                            false,
+                            group.inbox))
                     .isEqualTo(GroupState.Combined.RAN);
         }
 

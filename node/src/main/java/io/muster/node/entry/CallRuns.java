@@ -10,6 +10,7 @@ import io.muster.replication.Entry;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
+import io.muster.state.records.CallList;
 import io.muster.state.records.Envelope;
 import java.util.Arrays;
 import java.util.List;
@@ -88,13 +89,16 @@ public final class CallRuns {
     private void parse(GroupState state, byte[] bytes, int offset, int length, Replies replies) {
         try {
             for (envelopes.wrap(bytes, offset, length); envelopes.next(); ) {
-                if (count == RUN || envelopes.isCombined() || envelopes.isFold()) {
+                boolean beginsList = envelopes.listGoesOn();
+                if (count == RUN || beginsList || envelopes.isCombined() || envelopes.isFold()) {
                     runParsed(state, replies);
                 }
                 if (envelopes.isCombined()) {
                     total += combined.apply(state, CombinedView.read(envelopes.body()), full, replies);
                 } else if (envelopes.isFold()) {
                     total += combined.applyFold(state, envelopes.body(), full, replies);
+                } else if (beginsList) {
+                    runList(state, envelopes.takeList(), replies);
                 } else {
                     envelopes.parseInto(calls[count]);
                     count++;
@@ -116,18 +120,32 @@ public final class CallRuns {
         }
         for (int i = 0; i < parsed; i++) {
             beginEntryAt(i, state, replies);
-            Envelope next = calls[i];
-            if (!next.call().isRead()) {
-                state.apply(next, full, replies);
-            } else if (EraTable.isAskedFor(next.call())) {
-                replies.sendEras(next.origin(), next.tag(), Slots.of(next.call()));
-            } else if (!replies.putsOffRead(next.origin(), next.tag())) {
-                state.read(next, replies);
-            }
-            next.call().release();
+            run(state, calls[i], replies);
+            calls[i].call().release();
         }
         beginEntryAt(parsed, state, replies);
         total += parsed;
+    }
+
+    private void runList(GroupState state, CallList list, Replies replies) {
+        if (list.moveTo(0).call().isRead()) {
+            for (int i = 0; i < list.size(); i++) {
+                run(state, list.moveTo(i), replies);
+            }
+        } else {
+            state.applyAll(list, full, replies);
+        }
+        total += list.size();
+    }
+
+    private void run(GroupState state, Envelope call, Replies replies) {
+        if (!call.call().isRead()) {
+            state.apply(call, full, replies);
+        } else if (EraTable.isAskedFor(call.call())) {
+            replies.sendEras(call.origin(), call.tag(), Slots.of(call.call()));
+        } else if (!replies.putsOffRead(call.origin(), call.tag())) {
+            state.read(call, replies);
+        }
     }
 
     private void beginEntryAt(int index, GroupState state, Replies replies) {

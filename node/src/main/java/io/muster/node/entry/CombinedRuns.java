@@ -9,11 +9,11 @@ import io.muster.protocol.Values;
 import io.muster.state.api.GroupState;
 import io.muster.state.api.GroupState.Combined;
 import io.muster.state.core.Replies;
+import io.muster.state.records.CallList;
 import io.muster.state.records.CombinedMembers;
 import io.muster.state.records.Envelope;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,12 +26,10 @@ final class CombinedRuns {
     private static final byte[] RESEND_ALONE = Status.RESEND_ALONE.result("");
 
     private final Envelopes envelopes = new Envelopes();
-    private Envelope[] parsed = {};
-    private int used;
 
     /** Returns how many calls ran. */
     int apply(GroupState state, CombinedView call, boolean full, Replies replies) {
-        List<Envelope> members = parse(state, call.members());
+        CallList members = membersOf(call.members());
         if (call.isProbe()) {
             answerOrRecall(state, members, RESEND, replies);
             return 0;
@@ -54,16 +52,13 @@ final class CombinedRuns {
 
     /** Applies what a log of version 1 has in place of a combined call. */
     int applyFold(GroupState state, ByteReader run, boolean full, Replies replies) {
-        List<Envelope> members = parse(state, run);
+        CallList members = membersOf(run);
         return state.applyFold(members, full, replies) ? members.size() : 0;
     }
 
     /** Lets go of the entries that the last calls were in. */
     void release() {
         envelopes.release();
-        for (; used > 0; used--) {
-            parsed[used - 1].call().release();
-        }
     }
 
     /**
@@ -100,20 +95,11 @@ final class CombinedRuns {
         }
     }
 
-    private List<Envelope> parse(GroupState state, ByteReader run) {
-        int size = 0;
-        for (envelopes.wrap(run); size < CombinedMembers.MAX && envelopes.next(); size++) {
-            if (size == parsed.length) {
-                parsed = Arrays.copyOf(parsed, Math.max(16, 2 * size));
-                Arrays.setAll(parsed, i -> parsed[i] == null ? new Envelope() : parsed[i]);
-            }
-            used = Math.max(used, size + 1);
-            envelopes.parseInto(parsed[size]);
-        }
-        if (size == 0 || envelopes.next()) {
+    private CallList membersOf(ByteReader run) {
+        CallList members = envelopes.listOf(run);
+        if (members.isEmpty() || members.size() > CombinedMembers.MAX) {
             throw new MalformedException("a combined call must have 1 to " + CombinedMembers.MAX + " members");
         }
-        state.prefetch(parsed, size);
-        return Arrays.asList(parsed).subList(0, size);
+        return members;
     }
 }

@@ -2,20 +2,28 @@ package io.muster.node.wire;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.LittleEndian;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** Writes a run of {@link Envelopes}, in which a call that is like the one before joins its cohort. */
+/** Writes a run of {@link Envelopes}, in which a call that has the operation of the one before joins its list. */
 public final class EnvelopeWriter {
-    private static final int NO_OPERATION = -1;
+    private static final int NONE = -1;
 
     /** Groups judge a call's work and growth by its bytes in the log, so a longer operation is written every time. */
     private static final int MOST_SHARED_BYTES = 256;
 
+    /** A list is read whole before its first member runs, so it should fit in the processor's cache. */
+    private static final int MOST_ROWS = 511;
+
     private final ByteWriter out;
+    private @Nullable MemberRows rows;
+
+    // Of the last whole call, if others may join it.
+    private int envelopeStart = NONE;
     private int operationStart;
-    private int operationEnd = NO_OPERATION;
-    private int lastOrigin;
-    private long lastFingerprint;
+    private int operationEnd;
+    private int rowCount;
 
     /** A call's bytes, whose header ends where its operation begins. They may be cut before its arguments. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -30,51 +38,51 @@ public final class EnvelopeWriter {
     }
 
     public void add(Call call) {
-        if (operationEnd == NO_OPERATION
-                || operationEnd - operationStart > MOST_SHARED_BYTES
+        if (envelopeStart == NONE
+                || rowCount == MOST_ROWS
+                || !mayBeListed(call)
                 || !Arrays.equals(
                         out.array(), operationStart, operationEnd, call.bytes, call.operationStart, call.end)) {
             addWhole(call);
             return;
         }
-        int headerLength = call.operationStart - call.start;
-        boolean sameOrigin = call.origin == lastOrigin;
-        boolean sameFingerprint = call.fingerprint == lastFingerprint;
-        out.i32(headerLength
-                | Envelopes.SAME_OPERATION
-                | (sameOrigin ? Envelopes.SAME_ORIGIN : 0)
-                | (sameFingerprint ? Envelopes.SAME_FINGERPRINT : 0));
-        if (!sameOrigin) {
-            out.i32(call.origin);
-            lastOrigin = call.origin;
+        if (rows == null) {
+            rows = new MemberRows();
         }
-        out.i64(call.tag);
-        if (!sameFingerprint) {
-            out.i64(call.fingerprint);
-            lastFingerprint = call.fingerprint;
+        if (rowCount++ == 0) {
+            ByteReader first = new ByteReader(out.array(), envelopeStart, operationStart - envelopeStart);
+            first.skip(Integer.BYTES);
+            rows.startFrom(first.i32(), first.i64(), first.i64(), first.array(), first.position(), first.remaining());
+            out.i32(0).u8(first.remaining());
         }
-        out.raw(call.bytes, call.start, headerLength);
+        rows.write(call, out);
+        LittleEndian.putInt(out.array(), operationEnd, Envelopes.ROWS | (out.size() - operationEnd - Integer.BYTES));
     }
 
     /** For a call that must be able to leave its run, as a retry does when it has no record. */
     public void addWhole(Call call) {
         int length = call.end - call.start;
+        envelopeStart = mayBeListed(call) ? out.size() : NONE;
         out.i32(length).i32(call.origin).i64(call.tag).i64(call.fingerprint).raw(call.bytes, call.start, length);
         operationEnd = out.size();
         operationStart = operationEnd - (call.end - call.operationStart);
-        lastOrigin = call.origin;
-        lastFingerprint = call.fingerprint;
+        rowCount = 0;
     }
 
     /** Copies another run, whose reader is left as it is. */
     public void addRun(ByteReader run) {
         out.raw(run.array(), run.position(), run.remaining());
-        operationEnd = NO_OPERATION;
+        envelopeStart = NONE;
     }
 
     /** Returns the run, and begins another. */
     public byte[] take() {
-        operationEnd = NO_OPERATION;
+        envelopeStart = NONE;
         return out.take();
+    }
+
+    private static boolean mayBeListed(Call call) {
+        return call.end - call.operationStart <= MOST_SHARED_BYTES
+                && call.operationStart - call.start <= MemberRows.MOST_HEADER_BYTES;
     }
 }

@@ -2,18 +2,22 @@ package io.muster.node.wire;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
 import io.muster.protocol.LittleEndian;
 import io.muster.protocol.MalformedException;
+import io.muster.state.records.CallList;
 import io.muster.state.records.Envelope;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run of calls on their way from relays to a group, and into its log: each is a 32-bit length, its return address
  * (a 32-bit origin and a 64-bit tag), its 64-bit fingerprint and the call as the client sent it. Runs are joined by
  * concatenation. An envelope with no address holds a combined call, or in a log of version 1, a fold.
  *
- * <p>Calls that have the same operation and come one after another are a cohort. All but the first are only a header,
- * and leave out the origin and the fingerprint too where those are as before. Flags in the length say so.
+ * <p>Calls that have the same operation and come one after another are a list. Only its first has an envelope. That is followed by
+ * a flagged 32-bit length, a byte with the length of the first's header, and the others' {@link MemberRows}.
  */
 public final class Envelopes {
     /** The bit of a tag by which a relay asks to be told if its call parks. */
@@ -22,14 +26,20 @@ public final class Envelopes {
     /** The bit by which it says that the call may read a whole map, so that node threads need not parse the others to know. */
     public static final long MAY_READ_WHOLE = ASKS_IF_PARKED << 1;
 
+    /** Above these, a tag is a serial number. */
+    public static final int LOWER_TAG_BITS = Long.numberOfTrailingZeros(MAY_READ_WHOLE) + 1;
+
     private static final int RELAY_BITS = 8;
     public static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
     private static final int FOLD = -1;
     private static final int COMBINED = -2;
 
-    static final int SAME_OPERATION = 1 << 31;
-    static final int SAME_ORIGIN = 1 << 30;
-    static final int SAME_FINGERPRINT = 1 << 29;
+    static final int ROWS = 1 << 30;
+
+    // Logs before version 5 have a member's whole header, after a length with these flags.
+    private static final int OLD_MEMBER = 1 << 31;
+    private static final int SAME_ORIGIN = 1 << 30;
+    private static final int SAME_FINGERPRINT = 1 << 29;
     private static final int LENGTH_MASK = SAME_FINGERPRINT - 1;
 
     public static final int MAX_RELAYS = 1 << RELAY_BITS;
@@ -40,13 +50,15 @@ public final class Envelopes {
     private long tag;
     private long fingerprint;
     private int callOffset;
-    private boolean follows;
+    private int callLength;
 
-    // The latest whole call, which is parsed again when another turns out to follow it.
-    private final Envelope first = new Envelope();
-    private int firstOffset;
-    private int firstLength;
-    private boolean firstIsParsed;
+    // The latest whole call, whose operation the members after it have.
+    private int wholeOffset;
+    private int wholeLength;
+
+    private @Nullable MemberRows rows;
+    private int rowsEnd;
+    private CallList.@Nullable Builder members;
 
     /** How the primary treats a run. */
     public enum Kind {
@@ -138,7 +150,8 @@ public final class Envelopes {
 
     public Envelopes wrap(byte[] bytes, int offset, int length) {
         in.wrap(bytes, offset, length);
-        firstLength = -1;
+        wholeLength = -1;
+        rowsEnd = 0;
         return this;
     }
 
@@ -150,7 +163,6 @@ public final class Envelopes {
     /** As {@link ByteReader#release}. */
     public void release() {
         in.release();
-        first.call().release();
     }
 
     /** Moves to the next call, if there is one. */
@@ -159,21 +171,103 @@ public final class Envelopes {
             return false;
         }
         start = in.position();
+        if (start < rowsEnd) {
+            readRow();
+            return true;
+        }
+
         int head = in.i32();
-        follows = (head & SAME_OPERATION) != 0;
-        if (follows ? firstLength < 0 : head > LENGTH_MASK) {
+        boolean isWhole = (head & ~LENGTH_MASK) == 0;
+        boolean beginsRows = (head & ~LENGTH_MASK) == ROWS;
+        if (!isWhole && (wholeLength < 0 || (!beginsRows && (head & OLD_MEMBER) == 0))) {
             throw new MalformedException("an envelope refers to a call before it, and there is none");
+        }
+        if (beginsRows) {
+            beginRows(head & LENGTH_MASK);
+            readRow();
+            return true;
         }
         origin = (head & SAME_ORIGIN) == 0 ? in.i32() : origin;
         tag = in.i64();
         fingerprint = (head & SAME_FINGERPRINT) == 0 ? in.i64() : fingerprint;
-        callOffset = in.skip(head & LENGTH_MASK);
-        if (!follows) {
-            firstOffset = callOffset;
-            firstLength = isCombined() || isFold() ? -1 : callLength();
-            firstIsParsed = false;
+        callLength = head & LENGTH_MASK;
+        callOffset = in.skip(callLength);
+        if (isWhole) {
+            wholeOffset = callOffset;
+            wholeLength = isCombined() || isFold() ? -1 : callLength;
         }
         return true;
+    }
+
+    private void beginRows(int length) {
+        rowsEnd = in.position() + length;
+        int headerLength = in.u8();
+        if (headerLength > Math.min(wholeLength, MemberRows.MOST_HEADER_BYTES)) {
+            throw new MalformedException("a list's first call is shorter than its header");
+        }
+        if (rows == null) {
+            rows = new MemberRows();
+        }
+        rows.startFrom(origin, tag, fingerprint, in.array(), wholeOffset, headerLength);
+    }
+
+    private void readRow() {
+        MemberRows row = Objects.requireNonNull(rows);
+        row.read(in);
+        if (in.position() > rowsEnd) {
+            throw new MalformedException("a member goes past the end of its list");
+        }
+        origin = row.origin;
+        tag = row.tag;
+        fingerprint = row.fingerprint;
+        callOffset = 0;
+        callLength = row.headerLength;
+    }
+
+    /** Whether the next call has this one's operation. */
+    public boolean listGoesOn() {
+        return in.position() < rowsEnd
+                || (in.remaining() >= Integer.BYTES
+                        && (LittleEndian.getInt(in.array(), in.position()) & ~LENGTH_MASK) != 0);
+    }
+
+    /** This call, which must be whole, and the members after it. It moves to the last of them. */
+    public CallList takeList() {
+        CallList.Builder list = beginList();
+        addTo(list);
+        while (listGoesOn() && next()) {
+            addTo(list);
+        }
+        return list.build();
+    }
+
+    /** All the calls of a run, such as a total's members. The reader is left as it is. */
+    public CallList listOf(ByteReader run) {
+        CallList.Builder list = beginList();
+        for (wrap(run); next(); ) {
+            addTo(list);
+        }
+        return list.build();
+    }
+
+    private CallList.Builder beginList() {
+        if (members == null) {
+            members = new CallList.Builder();
+        }
+        members.clear();
+        return members;
+    }
+
+    private void addTo(CallList.Builder list) {
+        list.add(origin, tag, fingerprint, isWhole(), callArray(), callOffset, callLength);
+    }
+
+    private boolean isWhole() {
+        return callOffset == wholeOffset;
+    }
+
+    private byte[] callArray() {
+        return start < rowsEnd ? Objects.requireNonNull(rows).header : in.array();
     }
 
     public int origin() {
@@ -196,8 +290,9 @@ public final class Envelopes {
         return in.position();
     }
 
+    /** Of a list's later members, only the header counts. */
     public int callLength() {
-        return end() - callOffset;
+        return callLength;
     }
 
     public boolean isFold() {
@@ -218,15 +313,17 @@ public final class Envelopes {
         return new ByteReader(in.array(), callOffset, callLength());
     }
 
+    /** A list's later member is copied, so {@link #takeList} is quicker for many. */
     public Envelope parseInto(Envelope envelope) {
-        if (!follows) {
-            return envelope.wrap(origin, tag, fingerprint, in.array(), callOffset, callLength());
+        if (isWhole()) {
+            return envelope.wrap(origin, tag, fingerprint, in.array(), callOffset, callLength);
         }
-        if (!firstIsParsed) {
-            first.wrap(origin, tag, fingerprint, in.array(), firstOffset, firstLength);
-            firstIsParsed = true;
-        }
-        return envelope.wrapLike(first, origin, tag, fingerprint, callOffset, callLength());
+        CallView whole = envelope.call().wrap(in.array(), wholeOffset, wholeLength);
+        int operationLength = whole.end() - whole.operationOffset();
+        ByteWriter call = new ByteWriter(callLength + operationLength)
+                .raw(callArray(), callOffset, callLength)
+                .raw(in.array(), whole.operationOffset(), operationLength);
+        return envelope.wrap(origin, tag, fingerprint, call.array(), 0, call.size());
     }
 
     public byte[] array() {

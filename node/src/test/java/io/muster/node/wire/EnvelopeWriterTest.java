@@ -1,15 +1,20 @@
 package io.muster.node.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallNumber;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Values;
+import io.muster.state.records.CallList;
 import io.muster.state.records.Envelope;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -23,7 +28,7 @@ class EnvelopeWriterTest {
     void everyCallIsReadAsItWasWritten(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         List<EnvelopeWriter.Call> calls = IntStream.range(0, 50)
-                .mapToObj(worker -> add(worker, random.nextInt(2), random.nextInt(2), random.nextInt(2)))
+                .mapToObj(worker -> anyCall(worker, random, random.nextInt(5) / 4))
                 .toList();
         byte[] run = write(calls);
 
@@ -37,13 +42,42 @@ class EnvelopeWriterTest {
                     .isEqualTo(List.of(call.origin(), call.tag(), call.fingerprint()));
         }
         assertThat(in.next()).isFalse();
+
+        CallList list = in.listOf(new ByteReader(run));
+        assertThat(list.size()).isEqualTo(calls.size());
+        for (int i = 0; i < calls.size(); i++) {
+            EnvelopeWriter.Call call = calls.get(i);
+            for (Envelope member : List.of(list.moveTo(i), list.get(i))) {
+                assertThat(describe(member.call()))
+                        .isEqualTo(describe(new CallView().wrap(call.bytes(), 0, call.end())));
+                assertThat(List.of(member.origin(), member.tag(), member.fingerprint()))
+                        .isEqualTo(List.of(call.origin(), call.tag(), call.fingerprint()));
+            }
+        }
     }
 
     @Test
-    void aCohortsMembersTakeOnlyTheirHeadersAndTags() {
-        EnvelopeWriter.Call first = add(1, 0, 0, 1);
-        int more = write(List.of(first, add(2, 0, 0, 1))).length - write(List.of(first)).length;
-        assertThat(more).isEqualTo(Integer.BYTES + Long.BYTES + first.operationStart());
+    void aNamedWorkerThatKeepsInStepTakesUnderEightBytes() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<EnvelopeWriter.Call> calls = new ArrayList<>();
+        for (long serial = 0; serial < 2000; serial++) {
+            long tag = serial << Envelopes.LOWER_TAG_BITS | random.nextInt(700);
+            calls.add(call(named("worker-" + random.nextInt(1000, 6000), 500), 0, tag, 0, 1));
+        }
+        assertThat(write(calls)).hasSizeLessThan(8 * calls.size());
+    }
+
+    @Property(tries = 2000, seed = "1")
+    void aDamagedListIsReadOrCalledMalformed(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        byte[] run = write(IntStream.range(0, 8)
+                .mapToObj(worker -> anyCall(worker, random, 1))
+                .toList());
+        run[random.nextInt(run.length)] = (byte) random.nextInt();
+        Throwable thrown = catchThrowable(() -> new Envelopes().listOf(new ByteReader(run)));
+        assertThat(thrown == null || thrown instanceof MalformedException)
+                .as("%s", thrown)
+                .isTrue();
     }
 
     @Test
@@ -78,9 +112,29 @@ class EnvelopeWriterTest {
     private static EnvelopeWriter.Call add(int worker, int origin, long fingerprint, Object amount) {
         ByteWriter out = new ByteWriter();
         CallHeader.generated(out, 0, worker % 3, worker % 5 - 1, worker, 0, worker + 1, 1, 0);
+        return call(out, origin, worker, fingerprint, amount);
+    }
+
+    private static EnvelopeWriter.Call anyCall(int worker, SplittableRandom random, int amount) {
+        if (random.nextInt(4) == 0) {
+            return add(worker, random.nextInt(2), random.nextInt(2), amount);
+        }
+        String name = "w".repeat(random.nextInt(10) == 0 ? random.nextInt(1, 300) : 1) + random.nextInt(20);
+        return call(
+                named(name, random.nextInt(126, 130)), random.nextInt(2), random.nextLong(), random.nextInt(2), amount);
+    }
+
+    private static ByteWriter named(String name, long number) {
+        ByteWriter out = new ByteWriter();
+        CallHeader.numbered(
+                out, 0, 1, CallHeader.NO_WAIT_LIMIT, name.getBytes(UTF_8), new CallNumber(number, 1, 1, false, 0));
+        return out;
+    }
+
+    private static EnvelopeWriter.Call call(ByteWriter out, int origin, long tag, long fingerprint, Object amount) {
         int operationStart = out.size();
         Values.write(out.text("counter").text("indices").text("add"), amount);
-        return new EnvelopeWriter.Call(origin, worker, fingerprint, out.array(), 0, operationStart, out.size());
+        return new EnvelopeWriter.Call(origin, tag, fingerprint, out.array(), 0, operationStart, out.size());
     }
 
     private static List<Object> describe(CallView call) {

@@ -5,6 +5,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
+import io.muster.state.records.CallList;
 import io.muster.state.records.Envelope;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,9 @@ public interface GroupState {
     /** Runs a committed call at most once. With {@code full}, a call that could add data is refused. */
     void apply(Envelope call, boolean full, Replies replies);
 
+    /** Has the effect of applying each in turn. All must have one operation. */
+    void applyAll(CallList calls, boolean full, Replies replies);
+
     /** What became of a combined call. Unless it ran, nothing has changed and no member has been answered. */
     enum Combined {
         RAN,
@@ -73,10 +77,10 @@ public interface GroupState {
      * @param members the calls without their arguments
      * @param total what their {@link io.muster.objects.core.Partial} wrote
      */
-    Combined applyCombined(List<Envelope> members, ByteReader total, boolean full, Replies replies);
+    Combined applyCombined(CallList members, ByteReader total, boolean full, Replies replies);
 
     /** The same for a log of version 1, in which the first member is a merge of the total. Returns whether it ran. */
-    boolean applyFold(List<Envelope> members, boolean full, Replies replies);
+    boolean applyFold(CallList members, boolean full, Replies replies);
 
     /** A hint that the first {@code count} of these calls come next. It changes nothing. */
     default void prefetch(Envelope[] calls, int count) {}

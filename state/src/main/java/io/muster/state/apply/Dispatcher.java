@@ -49,6 +49,20 @@ public final class Dispatcher {
     /** As last given to {@code GroupState.foreseeHolds}. */
     public Map<Long, HoldEvidence> foreseenHolds = Map.of();
 
+    /** What the members of a list all call. */
+    static final class Callee {
+        private final TypeTable.Method method;
+        private final StoredObject object;
+
+        /** Of a method that only reads, once it has run. */
+        private byte @Nullable [] result;
+
+        private Callee(TypeTable.Method method, StoredObject object) {
+            this.method = method;
+            this.object = object;
+        }
+    }
+
     Dispatcher(TypeTable types, GroupNamespaces namespaces, ObjectHost host, HotSampler sampler, Extension extension) {
         this.types = types;
         this.namespaces = namespaces;
@@ -109,9 +123,35 @@ public final class Dispatcher {
 
     /** Runs a committed call. Returns false, having done nothing, if there is no room for it. */
     public boolean applyMethod(NamespaceState space, CallView call, long key, boolean full, Replies replies) {
+        return applyMethod(space, call, key, null, full, replies);
+    }
+
+    /**
+     * The call's method and object, which stay the same for as long as only calls with its operation run. Null if they may not,
+     * or if the call is not for a method of an object that exists.
+     */
+    @Nullable
+    Callee calleeOf(Envelope envelope) {
+        CallView call = envelope.call();
+        NamespaceState space = namespaces.find(call.namespace());
+        StoredObject object = space == null ? null : space.objectOf(call, envelope.objectKey());
+        if (object == null || BuiltInMethods.isReceipt(call) || hook.claims(call)) {
+            return null;
+        }
         try {
             TypeTable.Method method = types.methodOf(call);
-            StoredObject found = find(space, key, call, method.type());
+            return method.deletes() || method.type() != object.live.type() ? null : new Callee(method, object);
+        } catch (Refusal _) {
+            return null;
+        }
+    }
+
+    /** The same, with the callee if that is known. */
+    boolean applyMethod(
+            NamespaceState space, CallView call, long key, @Nullable Callee callee, boolean full, Replies replies) {
+        try {
+            TypeTable.Method method = callee == null ? types.methodOf(call) : callee.method;
+            StoredObject found = callee == null ? find(space, key, call, method.type()) : count(space, callee.object);
             host.account.limitByQuota(space.quotaStep);
             if (LeaseCalls.isOnLease(call) && host.rules().hasLeases()) {
                 applyOnLease(space, call, key, method, found, replies);
@@ -121,7 +161,7 @@ public final class Dispatcher {
             if (method.deletes()) {
                 delete(space, key, found, call, replies);
             } else if (method.effect() == Effect.READS && !(method.type() instanceof StoredType)) {
-                host.read(found == null ? create(call, method.type()) : found, method.name(), call);
+                read(found == null ? create(call, method.type()) : found, method, call, callee);
                 checkResult(space.clients.results);
             } else if (full && !method.alwaysHasRoom() && (found == null || method.effect() == Effect.GROWS)) {
                 return false;
@@ -224,6 +264,17 @@ public final class Dispatcher {
                 call.method().toString(), new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
     }
 
+    private void read(StoredObject object, TypeTable.Method method, CallView call, @Nullable Callee callee) {
+        if (callee != null && callee.result != null) {
+            host.complete(callee.result);
+            return;
+        }
+        host.read(object, method.name(), call);
+        if (callee != null && host.ending() == ObjectHost.Ending.BYTES) {
+            callee.result = host.result();
+        }
+    }
+
     /** A read has changed nothing, so it can still be refused once the size of its result is known. */
     private void checkResult(ResultPool results) {
         if (host.ending() == ObjectHost.Ending.BYTES && host.needsRoomFor(host.result(), results)) {
@@ -260,6 +311,10 @@ public final class Dispatcher {
             throw new Refusal(
                     Status.WRONG_TYPE, "'" + call.name() + "' is a " + actual.name() + ", not a " + wanted.name());
         }
+        return count(space, object);
+    }
+
+    private StoredObject count(NamespaceState space, StoredObject object) {
         sampler.count(space.generation, object);
         return object;
     }

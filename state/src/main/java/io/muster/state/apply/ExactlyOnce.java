@@ -17,13 +17,13 @@ import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.namespace.Waiter;
+import io.muster.state.records.CallList;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
 import io.muster.state.records.CombinedMembers;
 import io.muster.state.records.Envelope;
 import io.muster.state.records.Refusals;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +43,7 @@ final class ExactlyOnce {
     private final HotSampler sampler;
     private final KnownCalls known;
     private final CallRecord record = new CallRecord();
+    private final Prefetcher prefetcher = new Prefetcher();
 
     ExactlyOnce(Dispatcher dispatcher, HotSampler sampler) {
         this.dispatcher = dispatcher;
@@ -54,10 +55,45 @@ final class ExactlyOnce {
     }
 
     void apply(Envelope envelope, boolean full, Replies replies) {
+        NamespaceState space = namespaces.change(envelope.call().namespace());
+        apply(space, space.clients.find(envelope), envelope, null, full, replies);
+    }
+
+    /**
+     * Applies a list's members from this one on, whose operation the group serves, and looks that up once for them all. Returns
+     * the place of the first that must be applied by itself.
+     */
+    int applyAlike(CallList calls, ListedClients clients, int from, boolean full, Replies replies) {
+        Envelope first = calls.moveTo(from);
+        long namespace = first.call().namespace();
+        Dispatcher.Callee callee = dispatcher.calleeOf(first);
+        if (callee == null) {
+            return from;
+        }
+        NamespaceState space = namespaces.change(namespace);
+        for (int place = from; place < calls.size(); place++) {
+            Envelope member = calls.moveTo(place);
+            CallView call = member.call();
+            if (call.namespace() != namespace
+                    || call.kind() == CallHeader.UNRECORDED
+                    || call.isWithdrawal()
+                    || old.include(call)) {
+                return place;
+            }
+            apply(space, clients.find(space.clients, place, member), member, callee, full, replies);
+        }
+        return calls.size();
+    }
+
+    private void apply(
+            NamespaceState space,
+            @Nullable Client client,
+            Envelope envelope,
+            Dispatcher.@Nullable Callee callee,
+            boolean full,
+            Replies replies) {
         CallView call = envelope.call();
-        NamespaceState space = namespaces.change(call.namespace());
         Clients clients = space.clients;
-        Client client = clients.find(envelope);
         if (call.isWithdrawal()
                 && old.include(call)
                 && old.withdraw(space, known.waiterOf(client, envelope), envelope, replies)) {
@@ -92,7 +128,7 @@ final class ExactlyOnce {
         if (client != null) {
             clients.heardFrom(client, call);
         }
-        if (!runs(space, client, envelope, full, replies)) {
+        if (!runs(space, client, envelope, callee, full, replies)) {
             byte[] refusal = refusalForWantOfRoom(space, call);
             boolean hopeless = Status.of(refusal[0]) == Status.NO_ROOM && couldNeverJoinItsRound(space, envelope);
             host.account.cancel();
@@ -146,22 +182,24 @@ final class ExactlyOnce {
         return envelope.call().extendsLimit() ? known.waiterOf(client, envelope) : null;
     }
 
-    Combined applyCombined(List<Envelope> members, ByteReader total, boolean full, Replies replies) {
-        Envelope first = members.getFirst();
-        if (!CombinedMembers.goTogether(members)) {
+    Combined applyCombined(CallList members, ByteReader total, boolean full, Replies replies) {
+        if (!members.mayBeCombined()) {
             return Combined.REFUSED;
         }
-        NamespaceState space = namespaces.change(first.call().namespace());
-        if (!areAllNew(space, members)) {
+        NamespaceState space = namespaces.change(members.moveTo(0).call().namespace());
+        ListedClients clients = new ListedClients(members, prefetcher);
+        if (!areAllNew(space, members, clients)) {
             known.reportRepeats(space.clients, members, replies);
             return Combined.NOT_NEW;
         }
+
+        Envelope first = members.moveTo(0);
         host.account.begin(first.call(), space.overQuota, members.size() * Client.bytesOfRecord(first.call(), true));
         host.account.standFor(members.size(), total.remaining());
         host.combineNext(total, members.size());
         boolean ran = dispatcher.apply(space, first.call(), first.objectKey(), full || space.overQuota, replies);
         if (host.endCombined() && ran && !host.hasFailed()) {
-            recordMembers(space, members, replies);
+            recordMembers(space, members, clients, replies);
             host.releaseResult();
             return Combined.RAN;
         }
@@ -171,12 +209,15 @@ final class ExactlyOnce {
         return putOff ? Combined.PUT_OFF : Combined.REFUSED;
     }
 
-    boolean applyFold(List<Envelope> members, boolean full, Replies replies) {
+    boolean applyFold(CallList members, boolean full, Replies replies) {
         Envelope total = members.getFirst();
         if (total.call().method().toString().equals("merge") && !host.hasSpentLegacyBudget()) {
             NamespaceState space = namespaces.change(total.call().namespace());
-            if (areAllNew(space, members) && runs(space, null, total, full, replies) && !host.hasFailed()) {
-                recordMembers(space, members, replies);
+            ListedClients clients = new ListedClients(members, prefetcher);
+            if (areAllNew(space, members, clients)
+                    && runs(space, null, total, null, full, replies)
+                    && !host.hasFailed()) {
+                recordMembers(space, members, clients, replies);
                 return true;
             }
             host.account.cancel();
@@ -184,11 +225,12 @@ final class ExactlyOnce {
         return false;
     }
 
-    private void recordMembers(NamespaceState space, List<Envelope> members, Replies replies) {
-        Envelope total = members.getFirst();
+    private void recordMembers(NamespaceState space, CallList members, ListedClients clients, Replies replies) {
+        Envelope total = members.moveTo(0);
         StoredObject map = Objects.requireNonNull(space.objectOf(total.call(), total.objectKey()));
-        for (Envelope member : members) {
-            Client client = space.clients.find(member);
+        for (int place = 0; place < members.size(); place++) {
+            Envelope member = memberAt(members, place);
+            Client client = clients.find(space.clients, place, member);
             if (client == null) {
                 client = create(space.clients, member.call());
             } else {
@@ -207,16 +249,23 @@ final class ExactlyOnce {
     }
 
     /** Whether each member would run if they came one by one, in any order. */
-    private boolean areAllNew(NamespaceState space, List<Envelope> members) {
-        Envelope total = members.getFirst();
-        for (Envelope member : members) {
-            if (!member.isRecordedWith(total)
+    private boolean areAllNew(NamespaceState space, CallList members, ListedClients clients) {
+        long objectKey = members.moveTo(0).objectKey();
+        for (int place = 0; place < members.size(); place++) {
+            Envelope member = memberAt(members, place);
+            if (!member.isRecordedAt(space.generation, objectKey)
                     || isStampedFarAhead(member.call())
-                    || known.include(space.clients.find(member), member)) {
+                    || known.include(clients.find(space.clients, place, member), member)) {
                 return false;
             }
         }
         return CombinedMembers.areIndependent(members);
+    }
+
+    /** An old call's envelope keeps the number that was found for its record. */
+    private Envelope memberAt(CallList members, int place) {
+        Envelope member = members.moveTo(place);
+        return old.include(member.call()) ? members.get(place) : member;
     }
 
     private boolean isStampedFarAhead(CallView call) {
@@ -225,7 +274,12 @@ final class ExactlyOnce {
 
     /** Returns false, having done nothing, if there is no room for the call. */
     private boolean runs(
-            NamespaceState space, @Nullable Client client, Envelope envelope, boolean full, Replies replies) {
+            NamespaceState space,
+            @Nullable Client client,
+            Envelope envelope,
+            Dispatcher.@Nullable Callee callee,
+            boolean full,
+            Replies replies) {
         CallView call = envelope.call();
         host.account.begin(
                 call, space.overQuota, Client.bytesOfRecord(call, client == null) + OldCalls.bytesOfLinks(call));
@@ -244,7 +298,9 @@ final class ExactlyOnce {
             host.complete(CommonResults.NULL);
             return true;
         }
-        return dispatcher.apply(space, call, envelope.objectKey(), full || space.overQuota, replies);
+        return callee == null
+                ? dispatcher.apply(space, call, envelope.objectKey(), full || space.overQuota, replies)
+                : dispatcher.applyMethod(space, call, envelope.objectKey(), callee, full || space.overQuota, replies);
     }
 
     /** A named party may try again, and others wait for that, unless no room that could be made would do. */

@@ -22,8 +22,6 @@ final class Prefetcher {
     private static final int LEAST_ITEMS = 256;
 
     private static final int OBJECT_DEPTH = 4;
-    private static final int CELLS_PER_CACHE_LINE = 8;
-    private static final long[] NO_PAGE = {0};
 
     /** Keeps the compiler from dropping the loads. */
     @SuppressWarnings("UnusedVariable")
@@ -40,47 +38,41 @@ final class Prefetcher {
 
     void fetchClientsOf(List<Waiter> waiters) {
         @Nullable Item[] clients = new Item[waiters.size()];
-        long[] sequences = new long[waiters.size()];
+
         for (int i = 0; i < clients.length; i++) {
             clients[i] = waiters.get(i).client;
-            sequences[i] = waiters.get(i).sequence;
         }
-        fetchRecords(clients, sequences);
+        fetchRecords(clients);
     }
 
     /** All the arithmetic comes first, since misses overlap only if few instructions lie between them. */
     private void fetchClients(KeyTable<Client> table, Envelope[] calls, int count) {
         long[] keys = new long[count];
-        long[] sequences = new long[count];
+
         for (int i = 0; i < count; i++) {
             if (calls[i].call().kind() != CallHeader.UNRECORDED) {
                 keys[i] = calls[i].clientKey();
-                sequences[i] = calls[i].sequence();
             }
         }
-        sink = touch(table, keys);
-        fetchRecords(guess(table, keys), sequences);
+        fetchClients(table, keys);
     }
 
-    private void fetchRecords(@Nullable Item[] clients, long[] sequences) {
+    /** Returns the first client that has each key. */
+    @Nullable
+    Item[] fetchClients(KeyTable<Client> table, long[] keys) {
+        sink = touch(table, keys);
+        @Nullable Item[] clients = guess(table, keys);
+        fetchRecords(clients);
+        return clients;
+    }
+
+    private void fetchRecords(@Nullable Item[] clients) {
         long sum = 0;
         for (Item item : clients) {
             sum += item == null ? 0 : item.weight;
         }
-        long[][] pages = new long[clients.length][];
-        for (int i = 0; i < clients.length; i++) {
-            pages[i] = clients[i] instanceof Client client ? client.pageOf(sequences[i]) : NO_PAGE;
-        }
-        for (int i = 0; i < clients.length; i++) {
-            Item item = clients[i];
-            sum += pages[i].length + (item == null ? 0 : item.name.length);
-        }
-        int[] cells = new int[clients.length];
-        for (int i = 0; i < clients.length; i++) {
-            cells[i] = clients[i] instanceof Client client ? client.cellOf(sequences[i], pages[i]) : 0;
-        }
-        for (int i = 0; i < clients.length; i++) {
-            sum += pages[i][cells[i]] + pages[i][Math.min(cells[i] + CELLS_PER_CACHE_LINE, pages[i].length - 1)];
+        for (Item item : clients) {
+            sum += item instanceof Client client ? client.touchRecords() + client.name.length : 0;
         }
         sink = sum;
     }

@@ -24,9 +24,9 @@ import io.muster.state.namespace.Alarm;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.OpenSnapshot;
+import io.muster.state.records.CallList;
 import io.muster.state.records.Envelope;
 import io.muster.state.types.TypeTable;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -114,8 +114,23 @@ public final class StateMachine implements GroupState {
     }
 
     @Override
-    public Combined applyCombined(List<Envelope> members, ByteReader total, boolean full, Replies replies) {
-        byte[] refusal = refusalOf(members.getFirst());
+    public void applyAll(CallList calls, boolean full, Replies replies) {
+        long namespace = calls.moveTo(0).call().namespace();
+        ListedClients clients = new ListedClients(calls, prefetcher);
+        for (int next = 0; next < calls.size(); ) {
+            Envelope call = calls.moveTo(next);
+            boolean isOrdinary =
+                    !call.call().isSystem() && call.call().namespace() == namespace && refusalOf(call) == null;
+            next = isOrdinary ? once.applyAlike(calls, clients, next, full, replies) : next;
+            if (next < calls.size()) {
+                apply(calls.moveTo(next++), full, replies);
+            }
+        }
+    }
+
+    @Override
+    public Combined applyCombined(CallList members, ByteReader total, boolean full, Replies replies) {
+        byte[] refusal = refusalOf(members.moveTo(0));
         if (refusal != null) {
             return Status.of(refusal[0]).outcome() == Status.Outcome.SEND_AGAIN ? Combined.PUT_OFF : Combined.NOT_NEW;
         }
@@ -123,7 +138,7 @@ public final class StateMachine implements GroupState {
     }
 
     @Override
-    public boolean applyFold(List<Envelope> members, boolean full, Replies replies) {
+    public boolean applyFold(CallList members, boolean full, Replies replies) {
         return refusalOf(members.getFirst()) == null && once.applyFold(members, full, replies);
     }
 

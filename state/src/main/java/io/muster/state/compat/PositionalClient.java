@@ -269,16 +269,6 @@ final class PositionalClient extends Client {
         return Long.BYTES * (directory == null ? only.length : 2L * CELLS * count);
     }
 
-    @Override
-    public long[] pageOf(long sequence) {
-        return tableOf(sequence);
-    }
-
-    @Override
-    public int cellOf(long sequence, long[] page) {
-        return homeOf(page, sequence);
-    }
-
     private void forgetRecords() {
         only = NO_RECORDS;
         directory = null;

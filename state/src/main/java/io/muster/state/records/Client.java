@@ -90,11 +90,10 @@ public abstract class Client extends Item {
     /** What it has set aside for records, which may be more than they need. */
     protected abstract long allocatedBytes();
 
-    /** The array in which that record probably lies or will go, for {@code Prefetcher}. */
-    public abstract long[] pageOf(long sequence);
-
-    /** About where in that array. */
-    public abstract int cellOf(long sequence, long[] page);
+    /** Loads the memory that its next call will use, for {@code Prefetcher}. The result means nothing. */
+    public long touchRecords() {
+        return 0;
+    }
 
     public int recordCount() {
         return count;

@@ -2,6 +2,9 @@ package io.muster.state.records;
 
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -9,8 +12,8 @@ import java.util.List;
 
 /** The rules for which calls may run as one. */
 public final class CombinedMembers {
-    /** The most that are applied in one go, which takes a fraction of a millisecond. */
-    public static final int MAX = 1024;
+    /** The most that are applied in one go. */
+    public static final int MAX = 1 << 16;
 
     private static final long INDEX_MASK = MAX - 1;
 
@@ -25,21 +28,20 @@ public final class CombinedMembers {
                 && call.waitLimitMillis() != 0;
     }
 
-    public static boolean goTogether(List<Envelope> members) {
-        Envelope first = members.getFirst();
-        for (Envelope member : members) {
-            if (!mayInclude(member.call())
-                    || member.call().kind() != first.call().kind()) {
-                return false;
+    /** Whether none could keep another from running, as a copy of it or by its floor. */
+    public static boolean areIndependent(CallList members) {
+        LongSet clients = new LongOpenHashSet(members.size(), Hash.FAST_LOAD_FACTOR);
+        for (int i = 0; i < members.size(); i++) {
+            if (!clients.add(members.clientKeyOf(i))) {
+                return areIndependentByClient(members);
             }
         }
         return true;
     }
 
-    /** Whether none could keep another from running, as a copy of it or by its floor. */
-    public static boolean areIndependent(List<Envelope> members) {
+    private static boolean areIndependentByClient(CallList members) {
         long[] byClient = new long[members.size()];
-        Arrays.setAll(byClient, i -> (members.get(i).clientKey() & ~INDEX_MASK) | i);
+        Arrays.setAll(byClient, i -> (members.clientKeyOf(i) & ~INDEX_MASK) | i);
         Arrays.sort(byClient);
         for (int from = 0, to; from < byClient.length; from = to) {
             for (to = from + 1; to < byClient.length && ((byClient[to] ^ byClient[from]) & ~INDEX_MASK) == 0; ) {

@@ -12,7 +12,7 @@ import io.muster.state.core.Slots;
  * there, and its fingerprint. It is reusable, and hashes the call's names once however often they are looked up.
  */
 public final class Envelope {
-    private static final long NOT_YET = -1;
+    static final long NOT_YET = -1;
 
     private final CallView call;
     private int origin;
@@ -66,15 +66,14 @@ public final class Envelope {
         return this;
     }
 
-    /** Parses a call that is only a header, and has the operation of the first of its cohort. */
-    public Envelope wrapLike(Envelope first, int newOrigin, long newTag, long newFingerprint, int offset, int length) {
+    /** As {@link CallView#takeHeader}. The client's key is {@link #NOT_YET} unless it is known. */
+    Envelope takeHeader(int newOrigin, long newTag, long newFingerprint, long newClientKey, int offset, int length) {
         origin = newOrigin;
         tag = newTag;
         fingerprint = newFingerprint;
-        objectKey = first.call.isSystem() ? NOT_YET : first.objectKey();
-        clientKey = sequence = NOT_YET;
-
-        call.wrapLike(first.call, offset, length);
+        clientKey = newClientKey;
+        sequence = NOT_YET;
+        call.takeHeader(offset, length);
         return this;
     }
 
@@ -119,12 +118,12 @@ public final class Envelope {
         sequence = recordNumber;
     }
 
-    /** Whether its record would lie beside the other's: in the same namespace and slot. */
-    public boolean isRecordedWith(Envelope other) {
+    /** Whether it is a recorded call of that object. */
+    public boolean isRecordedAt(long namespace, long keyOfObject) {
         return call.kind() != CallHeader.UNRECORDED
                 && !call.isSystem()
-                && call.namespace() == other.call.namespace()
-                && objectKey() == other.objectKey();
+                && call.namespace() == namespace
+                && objectKey() == keyOfObject;
     }
 
     /** For two calls with one client's key: whether either can keep the other from running, as a copy or by its floor. */

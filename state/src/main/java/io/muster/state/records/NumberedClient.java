@@ -44,13 +44,8 @@ sealed class NumberedClient extends Client permits NamedWorker {
     }
 
     @Override
-    public long[] pageOf(long sequence) {
-        return newest;
-    }
-
-    @Override
-    public int cellOf(long sequence, long[] page) {
-        return Math.max(end, CELLS) - 1;
+    public long touchRecords() {
+        return newest[Math.max(end - 1, 0)] + newest[Math.min(end + CELLS, newest.length) - 1];
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.muster.state.apply.Staging;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
+import io.muster.state.records.CallList;
 import io.muster.state.records.Envelope;
 import java.util.List;
 import java.util.Map;
@@ -195,6 +196,21 @@ final class WatchedStates implements GroupState.Factory {
             reportBeginning(envelope);
             long waiters = state.view().waiterCount();
             state.apply(envelope, full, replies);
+            reportEnd(envelope, waiters);
+        }
+
+        /** The twin takes them one by one, so that the next audit checks that a list does just the same. */
+        @Override
+        public void applyAll(CallList calls, boolean full, Replies replies) {
+            calls.forEach(call -> onTwin(other -> other.apply(call, full, Replies.NONE)));
+            calls.forEach(WatchedStates.this::reportBeginning);
+            long waiters = state.view().waiterCount();
+            state.applyAll(calls, full, replies);
+            machine.count("list applied");
+            reportEnd(calls.getLast(), waiters);
+        }
+
+        private void reportEnd(Envelope envelope, long waiters) {
             reportShortages(envelope);
             Moment ofTasks = MOMENTS_OF_TASKS.get(envelope.call().method().toString());
             if (ofTasks != null) {
@@ -207,7 +223,7 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
-        public Combined applyCombined(List<Envelope> members, ByteReader total, boolean full, Replies replies) {
+        public Combined applyCombined(CallList members, ByteReader total, boolean full, Replies replies) {
             onTwin(other -> other.applyCombined(members, unread(total), full, Replies.NONE));
             members.forEach(WatchedStates.this::reportBeginning);
             long waiters = state.view().waiterCount();
@@ -229,7 +245,7 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
-        public boolean applyFold(List<Envelope> members, boolean full, Replies replies) {
+        public boolean applyFold(CallList members, boolean full, Replies replies) {
             onTwin(other -> other.applyFold(members, full, Replies.NONE));
             return state.applyFold(members, full, replies);
         }
