@@ -45,15 +45,6 @@ public final class Block {
         return this;
     }
 
-    /** Points the view at what {@link #writeTo} or {@link Packer#bare} wrote, which is trusted, and steps over it. */
-    public Block read(ByteReader in, ElementType newType, int newLength) {
-        int newHeader = in.u8();
-        int newCount = BlockHeader.readCount(in, newHeader, newLength);
-        point(new ByteWindow.OnHeap(in.array()), in.position(), newType, newHeader, newCount, newLength);
-        in.skip(bodyBytes());
-        return this;
-    }
-
     /** Lets go of the array, for a view that is kept for the next time. */
     public void release() {
         point(NOTHING, 0, type, BlockHeader.EMPTY, 0, 0);
@@ -180,7 +171,7 @@ public final class Block {
         }
     }
 
-    /** Writes every element to an array of the type's own, a {@code long[]} for integers or a {@code double[]} for floats. */
+    /** Writes every element to an array of the type's own, a {@code long[]} (with the bits of floats) or a {@code double[]} for floats. */
     public void unpackTo(Object array, int at) {
         if (array instanceof long[] target) {
             Arrays.fill(target, at, at + length, 0);

@@ -11,15 +11,23 @@ public final class CrcPair {
     /** The second CRC finds so much still in the processor's cache. */
     private static final int CACHED_BYTES = 128 << 10;
 
-    private CrcPair() {}
+    private final CRC32C castagnoli = new CRC32C();
+    private final CRC32 ieee = new CRC32();
 
     public static long of(byte[] bytes, int offset, int length) {
-        CRC32C castagnoli = new CRC32C();
-        CRC32 ieee = new CRC32();
+        CrcPair pair = new CrcPair();
+        pair.add(bytes, offset, length);
+        return pair.value();
+    }
+
+    public void add(byte[] bytes, int offset, int length) {
         for (int at = offset, end = offset + length; at < end; at += CACHED_BYTES) {
             castagnoli.update(bytes, at, Math.min(CACHED_BYTES, end - at));
             ieee.update(bytes, at, Math.min(CACHED_BYTES, end - at));
         }
+    }
+
+    public long value() {
         return castagnoli.getValue() << Integer.SIZE | ieee.getValue();
     }
 }

@@ -50,7 +50,12 @@ public enum ElementType {
         return this == FLOAT32 || this == FLOAT64;
     }
 
-    /** Integers of 8 and 16 bits would soon overflow, so clients send them as {@link #INT64} to be added. */
+    /** Whether it is an integer of 8 or 16 bits. */
+    public boolean isSmallInteger() {
+        return !hasSum() && this != BOOL;
+    }
+
+    /** Small integers would soon overflow, so clients send them as {@link #INT64} to be added. */
     public boolean hasSum() {
         return width >= Integer.BYTES;
     }

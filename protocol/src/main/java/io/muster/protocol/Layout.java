@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** The type and shape of a number or an array: all that its encoding says before the elements. Immutable. */
 public final class Layout {
     /** Shorter arrays are written whole, which is quicker for so few. */
-    private static final int LEAST_PACKED_LENGTH = 64;
+    static final int LEAST_PACKED_LENGTH = 64;
 
     private static final int FULL_BLOCK_BITS = 16;
     private static final int MAX_BLOCKS = 4096;
@@ -103,7 +103,11 @@ public final class Layout {
 
     /** Whether such a value is written in blocks. */
     public boolean isPacked() {
-        return length >= LEAST_PACKED_LENGTH || blockBits != FULL_BLOCK_BITS;
+        return length >= LEAST_PACKED_LENGTH || hasShortBlocks();
+    }
+
+    boolean hasShortBlocks() {
+        return blockBits != FULL_BLOCK_BITS;
     }
 
     /** The elements of each block but the last: a power of two. */

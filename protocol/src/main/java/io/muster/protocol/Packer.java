@@ -24,7 +24,11 @@ public final class Packer {
     }
 
     Packer(ByteWriter out, Layout layout, Consumer<Elements> dense) {
-        this(out, layout, dense, layout.isPacked());
+        this.out = out;
+        this.layout = layout;
+        this.dense = dense;
+        type = layout.type();
+        inBlocks = layout.isPacked();
         if (inBlocks) {
             layout.writeTypeAndShape(out.u8(Values.PACKED));
         } else if (layout.length() == 0 && type == ElementType.INT64) {
@@ -32,21 +36,6 @@ public final class Packer {
         } else {
             layout.writeTo(out);
         }
-    }
-
-    private Packer(ByteWriter out, Layout layout, Consumer<Elements> dense, boolean inBlocks) {
-        this.out = out;
-        this.layout = layout;
-        this.dense = dense;
-        this.inBlocks = inBlocks;
-        type = layout.type();
-    }
-
-    /** Writes only blocks, from this one on, which {@link Block#read} reads. It does so for a short array too. */
-    public static Packer bare(ByteWriter out, Layout layout, int firstBlock) {
-        Packer packer = new Packer(out, layout, elements -> elements.writeTo(out), true);
-        packer.nextBlock = firstBlock;
-        return packer;
     }
 
     /**

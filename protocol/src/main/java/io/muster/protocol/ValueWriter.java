@@ -1,5 +1,6 @@
 package io.muster.protocol;
 
+import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +16,7 @@ public final class ValueWriter {
     private static final int LEAST_GAP_BYTES = 256;
 
     private final ByteWriter out;
+    private final ArrayForm form;
     private final boolean leavesGaps;
     private List<Gap> gaps = List.of();
     private long gapBytes;
@@ -22,13 +24,23 @@ public final class ValueWriter {
     /** Where elements belong among the other bytes. */
     public record Gap(int at, Elements elements) {}
 
-    /** The values follow what the writer holds. */
-    public ValueWriter(ByteWriter out) {
-        this(out, true);
+    /** How arrays are written, unless they are short. */
+    public enum ArrayForm {
+        /** With every element, as nodes expect the arguments of their own protocols. */
+        WHOLE,
+        PACKED,
+        /** Packed, with integers of 8 and 16 bits as int64, so that they can be added. */
+        PACKED_FOR_SUM
     }
 
-    ValueWriter(ByteWriter out, boolean leavesGaps) {
+    /** The values follow what the writer holds. */
+    public ValueWriter(ByteWriter out, ArrayForm form) {
+        this(out, form, true);
+    }
+
+    ValueWriter(ByteWriter out, ArrayForm form, boolean leavesGaps) {
         this.out = out;
+        this.form = form;
         this.leavesGaps = leavesGaps;
     }
 
@@ -76,9 +88,9 @@ public final class ValueWriter {
             out.u8(Values.LONG).signed(((Number) value).longValue());
         } else if (value instanceof String text) {
             writeBlob(Values.TEXT, Values.utf8(text));
-        } else if (value instanceof long[] longs) {
+        } else if (value instanceof long[] longs && (longs.length < Layout.LEAST_PACKED_LENGTH || form == ArrayForm.WHOLE)) {
             out.u8(Values.LONGS).varint(longs.length);
-            writePacked(longs);
+            writeNarrowed(longs);
         } else if (value instanceof Boolean truth) {
             out.u8(truth ? Values.TRUE : Values.FALSE);
         } else if (value instanceof Double || value instanceof Float) {
@@ -86,16 +98,11 @@ public final class ValueWriter {
         } else if (value instanceof byte[] bytes) {
             writeBlob(Values.BYTES, bytes);
         } else if (NdArray.isArray(value)) {
-            NdArray array = NdArray.from(value);
-            if (array.layout().blockLength() < 1 << 16 || array.type().compareTo(ElementType.FLOAT64) > 0) {
-                new Packer(out, array.layout(), this::fill).addAll(array.elements());
-            } else {
-                array.layout().writeTo(out);
-                writeElements(array);
-            }
+            writeArray(NdArray.from(value));
         } else if (value instanceof SparseArray sparse) {
             sparse.check();
-            new Packer(out, sparse.layout).addAllSparse(sparse.indices, sparse.values);
+            Layout sent = layoutToSend(sparse.layout);
+            new Packer(out, sent).addAllSparse(sparse.indices, elementsToSend(sparse.layout, sparse.values));
         } else if (value instanceof SparseLongs sparse) {
             writeSparse(Values.SPARSE_LONGS, sparse.length(), sparse.indices(), sparse.values());
         } else if (value instanceof SparseDoubles sparse) {
@@ -110,6 +117,33 @@ public final class ValueWriter {
                     + " cannot be sent as a value: use a number, a boolean, String, byte[], boolean[], int[], long[],"
                     + " float[], double[], NdArray, List or Map");
         }
+    }
+
+    private void writeArray(NdArray array) {
+        Layout layout = layoutToSend(array.layout());
+        Object elements = elementsToSend(array.layout(), array.elements());
+        if (layout.isPacked() && (form != ArrayForm.WHOLE || layout.hasShortBlocks())) {
+            new Packer(out, layout, this::fill).addAll(elements);
+        } else {
+            layout.writeTo(out);
+            writeElements(layout.type(), elements);
+        }
+    }
+
+    private boolean widens(ElementType type) {
+        return form == ArrayForm.PACKED_FOR_SUM && type.isSmallInteger();
+    }
+
+    private Layout layoutToSend(Layout given) {
+        return widens(given.type()) ? Layout.of(ElementType.INT64, given.shape()).inBlocksOf(given.blockLength()) : given;
+    }
+
+    private Object elementsToSend(Layout given, Object elements) {
+        if (!widens(given.type())) {
+            return elements;
+        }
+        int[] ints = (int[]) ElementCasts.toUsual(given.type(), elements, 0, Array.getLength(elements));
+        return Arrays.stream(ints).asLongStream().toArray();
     }
 
     /** In key order, so that a rerun encodes an equal map to equal bytes whatever its iteration order. */
@@ -135,25 +169,21 @@ public final class ValueWriter {
 
     private void writeSparse(int tag, int length, int[] indices, Object values) {
         out.u8(tag).varint(length).varint(indices.length);
-        writePacked(Arrays.stream(indices).asLongStream().toArray());
+        writeNarrowed(Arrays.stream(indices).asLongStream().toArray());
         out.varint(indices.length);
-        writeElements(NdArray.from(values));
+        writeElements(NdArray.from(values).type(), values);
     }
 
-    private void writeElements(NdArray array) {
-        if (array.elements() instanceof long[] longs) {
-            writePacked(longs);
+    private void writeElements(ElementType type, Object elements) {
+        if (elements instanceof long[] longs) {
+            writeNarrowed(longs);
         } else {
-            int length = array.layout().length();
-            fill(new Elements(
-                    ElementCasts.toUsual(array.type(), array.elements(), 0, length),
-                    0,
-                    length,
-                    array.type().width()));
+            int length = Array.getLength(elements);
+            fill(new Elements(ElementCasts.toUsual(type, elements, 0, length), 0, length, type.width()));
         }
     }
 
-    private void writePacked(long[] longs) {
+    private void writeNarrowed(long[] longs) {
         int width = PackedLongs.widthOf(longs);
         out.u8(width);
         fill(new Elements(longs, 0, longs.length, width));

@@ -30,9 +30,9 @@ public final class Values {
 
     private Values() {}
 
-    /** Writes a value, or throws {@link IllegalArgumentException} if it has no encoding. */
+    /** Writes a value with its arrays whole, or throws {@link IllegalArgumentException} if it has no encoding. */
     public static void write(ByteWriter out, @Nullable Object value) {
-        new ValueWriter(out, false).write(value);
+        new ValueWriter(out, ValueWriter.ArrayForm.WHOLE, false).write(value);
     }
 
     /**
@@ -40,20 +40,25 @@ public final class Values {
      * NdArray}, {@link SparseLongs}, {@link SparseDoubles}, a List of values or a Map from String to values.
      */
     public static @Nullable Object read(ByteReader in) {
-        return read(in, 0);
+        return read(in, 0, true);
     }
 
-    /** As {@link #read}, but refuses a list or a map, which can take fifty times its bytes once it is decoded. */
+    /** As {@link #read}, but refuses a list, a map or a packed array, which can take many times its bytes once decoded. */
     public static @Nullable Object readFlat(ByteReader in) {
         if (in.peek() == LIST || in.peek() == MAP) {
             throw new MalformedException("expected neither a list nor a map");
         }
-        return read(in);
+        return readUnpacked(in);
+    }
+
+    /** As {@link #read}, but refuses packed arrays at any depth, so that a few bytes cannot take all of a node's heap. */
+    public static @Nullable Object readUnpacked(ByteReader in) {
+        return read(in, 0, false);
     }
 
     /** A successful result that holds the value. */
     public static byte[] result(@Nullable Object value) {
-        ValueWriter out = new ValueWriter(new ByteWriter().u8(Status.OK.code()));
+        ValueWriter out = new ValueWriter(new ByteWriter().u8(Status.OK.code()), ValueWriter.ArrayForm.WHOLE);
         out.write(value);
         return out.toArray();
     }
@@ -68,12 +73,18 @@ public final class Values {
         return text.getBytes(StandardCharsets.UTF_8);
     }
 
-    private static @Nullable Object read(ByteReader in, int depth) {
+    static void checkDepth(int depth) {
         if (depth > Limits.MAX_NESTING) {
             throw new MalformedException("a value is nested more than " + Limits.MAX_NESTING + " deep");
         }
+    }
+
+    private static @Nullable Object read(ByteReader in, int depth, boolean mayBePacked) {
+        checkDepth(depth);
         int tag = in.peek();
-        if (tag == ARRAY || tag == PACKED) {
+        if (tag == PACKED && !mayBePacked) {
+            throw new MalformedException("expected no packed array");
+        } else if (tag == ARRAY || tag == PACKED) {
             return PackedArray.read(in).unpack();
         }
         in.skip(1);
@@ -91,7 +102,7 @@ public final class Values {
             case LIST -> {
                 List<@Nullable Object> list = new ArrayList<>();
                 for (int left = in.count(); left > 0; left--) {
-                    list.add(read(in, depth + 1));
+                    list.add(read(in, depth + 1, mayBePacked));
                 }
                 yield list;
             }
@@ -101,7 +112,7 @@ public final class Values {
                 Map<String, @Nullable Object> map =
                         new LinkedHashMap<>(depth == 0 ? 2 * Math.min(count, MAX_RESERVED_ENTRIES) : 16);
                 for (int left = count; left > 0; left--) {
-                    map.put(in.text(), read(in, depth + 1));
+                    map.put(in.text(), read(in, depth + 1, mayBePacked));
                 }
                 yield map;
             }

@@ -7,12 +7,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Array;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,10 @@ class PublishedVectorsTest {
 
     static Stream<Arguments> values() throws IOException {
         return cases("values");
+    }
+
+    static Stream<Arguments> packedArrays() throws IOException {
+        return cases("packed_arrays");
     }
 
     static Stream<Arguments> malformedValues() throws IOException {
@@ -46,6 +52,28 @@ class PublishedVectorsTest {
         byte[] encoded = bytes(vector.get("hex"));
         assertThat(encode(build(vector.get("value")))).isEqualTo(encoded);
         assertThat(encode(Values.read(new ByteReader(encoded)))).isEqualTo(encoded);
+    }
+
+    /** Each run gives where it starts, where it ends, and its elements' value. */
+    @ParameterizedTest
+    @MethodSource("packedArrays")
+    void anArrayIsUnpackedAndPacked(JsonNode vector) {
+        byte[] encoded = bytes(vector.get("hex"));
+        NdArray array = NdArray.from(Values.read(new ByteReader(encoded)));
+        Object expected = array.type().newArray(array.layout().length());
+        for (JsonNode run : vector.get("runs")) {
+            Object value = expected instanceof short[]
+                    ? run.get(2).shortValue()
+                    : JSON.convertValue(run.get(2), expected.getClass().componentType());
+            IntStream.range(run.get(0).asInt(), run.get(1).asInt()).forEach(i -> Array.set(expected, i, value));
+        }
+
+        assertThat(array.type()).hasToString(vector.get("type").asText());
+        assertThat(array.shape()).isEqualTo(JSON.convertValue(vector.get("shape"), int[].class));
+        assertThat(array.elements()).isEqualTo(expected);
+        ValueWriter out = new ValueWriter(new ByteWriter(), ValueWriter.ArrayForm.PACKED);
+        out.write(array);
+        assertThat(out.toArray()).isEqualTo(encoded);
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import static io.muster.state.Replica.FORGET_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.CallView;
+import io.muster.protocol.SparseArray;
 import io.muster.protocol.Status;
 import io.muster.state.core.Slots;
 import java.util.ArrayList;
@@ -88,6 +89,26 @@ class ExactlyOnceTest {
         assertThat(group.call(generated(1, 2).stamp(11).add("c"))).isEqualTo(2L);
         assertThat(group.call(old)).isEqualTo(Status.EXPIRED);
         assertThat(group.restored().call(old)).isEqualTo(Status.EXPIRED);
+    }
+
+    @Test
+    void aStepThatGaveAWholeArrayIsRepeatedByOneThatPacksIt() {
+        for (int length : new int[] {100, 100_000}) {
+            long[] longs = new long[length];
+            float[] floats = new float[length];
+            longs[length - 1] = 40_000;
+            floats[length - 1] = -1;
+            int[] last = {length - 1};
+            Object packedFloats = SparseArray.of(last, new float[] {-1}, length);
+            Object same = List.of(SparseArray.of(last, new long[] {40_000}, length), packedFloats, "end");
+            Object other = List.of(SparseArray.of(last, new long[] {40_001}, length), packedFloats, "end");
+            Caller step = step("w", "s" + length);
+
+            assertThat(group.call(step.call("map", "m", "set", "k" + length, List.of(longs, floats, "end")))).isEqualTo(true);
+
+            assertThat(group.call(step.call("map", "m", "set", "k" + length, same))).isEqualTo(true);
+            assertThat(group.call(step.call("map", "m", "set", "k" + length, other))).isEqualTo(Status.CONFLICT);
+        }
     }
 
     @Test

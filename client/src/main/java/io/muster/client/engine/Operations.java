@@ -10,6 +10,7 @@ import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import io.muster.protocol.ValueWriter;
+import io.muster.protocol.ValueWriter.ArrayForm;
 import io.muster.protocol.Values;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ public final class Operations {
 
     static EncodedOperation of(boolean borrows, String type, String name, String method, @Nullable Object[] arguments) {
         ByteWriter names = new ByteWriter();
-        ValueWriter out = new ValueWriter(names);
+        ValueWriter out = new ValueWriter(names, ArrayForm.WHOLE);
         try {
             writeName(names, "a type's name", type);
             writeName(names, "an object's name", name);

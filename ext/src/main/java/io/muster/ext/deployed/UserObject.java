@@ -11,6 +11,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
+import io.muster.protocol.ValueWalk;
 import io.muster.state.core.Bytes;
 import io.muster.state.core.Room;
 import java.util.ArrayDeque;
@@ -134,7 +135,7 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
     @Override
     public void apply(Invocation call) {
         ByteReader arguments = call.arguments();
-        if (arguments.remaining() > Limits.MODEST_PAYLOAD_BYTES) {
+        if (ValueWalk.unpackedSize(arguments) > Limits.MODEST_PAYLOAD_BYTES) {
             throw new Refusal(Status.TOO_LARGE, "a call of a deployed type takes 16 MiB at most");
         }
         if (calls != null && calls.bytes + arguments.remaining() > MAX_QUEUED_BYTES) {

@@ -2,8 +2,7 @@ package io.muster.ext.redis;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.Layout;
-import io.muster.protocol.PackedArray;
+import io.muster.protocol.ValueWalk;
 import io.muster.protocol.Values;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -65,27 +64,8 @@ public final class Encoded {
         for (int left = in.count(); left > 0; left--) {
             byte[] key = in.blob();
             int start = in.position();
-            skip(in);
+            ValueWalk.skip(in);
             action.accept(key, readRest(new ByteReader(bytes, start, in.position() - start)));
-        }
-    }
-
-    private static void skip(ByteReader in) {
-        if (isShort(in.peek())) {
-            Values.read(in);
-        } else if (Layout.describes(in.peek())) {
-            PackedArray.read(in);
-        } else {
-            int tag = in.u8();
-            int count = in.count();
-            if (tag == Values.TEXT || tag == Values.BYTES) {
-                in.skip(count);
-                return;
-            }
-            for (int i = 0; i < count; i++) {
-                in.skip(tag == Values.MAP ? in.count() : 0);
-                skip(in);
-            }
         }
     }
 

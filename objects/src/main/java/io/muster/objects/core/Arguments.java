@@ -79,10 +79,10 @@ public final class Arguments {
         return key(name).toString();
     }
 
-    /** Any value, as {@link Values#read} gives it. */
+    /** Any value, as {@link Values#readUnpacked} gives it. */
     public @Nullable Object object(String name) {
         peek(name);
-        return Values.read(in);
+        return Values.readUnpacked(in);
     }
 
     /** Any value, checked and copied as a result that holds it. Equal values give equal bytes. */

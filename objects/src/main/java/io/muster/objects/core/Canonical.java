@@ -4,18 +4,23 @@ import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Key;
 import io.muster.objects.values.Refusal;
 import io.muster.objects.vectors.Operand;
+import io.muster.protocol.Block;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Layout;
 import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.PackedArray;
 import io.muster.protocol.Status;
+import io.muster.protocol.ValueWalk;
 import io.muster.protocol.Values;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Checks an encoded value and rewrites it in the one form that all its encodings share: shortest varints, narrowest
- * vectors, one NaN, keys in byte order. Stored values can then be compared and digested as bytes.
+ * vectors, one NaN, keys in byte order. An array stays packed, or not, as it came.
  */
 public final class Canonical {
     /** Leaves room in a result for a page's key and cursor. */
@@ -37,6 +42,57 @@ public final class Canonical {
         return out.size() == out.array().length ? out.array() : out.toArray();
     }
 
+    /** Whether two successful results in this form hold the same value. Packing an array does not change it. */
+    public static boolean areEqual(byte[] one, byte[] other) {
+        return Arrays.equals(one, other) || areEqual(CommonResults.valueOf(one), CommonResults.valueOf(other));
+    }
+
+    private static boolean areEqual(ByteReader one, ByteReader other) {
+        if (isWholeArray(one.peek()) && isWholeArray(other.peek())) {
+            return areEqual(PackedArray.read(one), PackedArray.read(other));
+        } else if (one.peek() != other.peek()) {
+            return false;
+        } else if (one.peek() != Values.LIST && one.peek() != Values.MAP) {
+            return haveSameBytes(one, other, ValueWalk::skip);
+        }
+        boolean hasKeys = one.u8() == Values.MAP;
+        other.skip(1);
+        int count = one.count();
+        boolean equal = count == other.count();
+        for (int i = 0; equal && i < count; i++) {
+            equal = (!hasKeys || haveSameBytes(one, other, in -> in.skip(in.count()))) && areEqual(one, other);
+        }
+        return equal;
+    }
+
+    private static boolean areEqual(PackedArray one, PackedArray other) {
+        Layout layout = one.layout();
+        boolean equal = layout.equals(other.layout());
+        Block block = new Block();
+        for (int i = 0; equal && i < layout.blockCount(); i++) {
+            equal = (one.isEmpty(i) && other.isEmpty(i)) || Objects.deepEquals(elementsOf(one, i, block), elementsOf(other, i, block));
+        }
+        return equal;
+    }
+
+    private static Object elementsOf(PackedArray array, int index, Block block) {
+        Object elements = array.layout().type().newArray(array.layout().lengthOfBlock(index));
+        array.block(index, block).unpackTo(elements, 0);
+        return elements;
+    }
+
+    private static boolean isWholeArray(int tag) {
+        return tag == Values.PACKED || Layout.isDenseArray(tag);
+    }
+
+    private static boolean haveSameBytes(ByteReader one, ByteReader other, Consumer<ByteReader> step) {
+        int start = one.position();
+        int otherStart = other.position();
+        step.accept(one);
+        step.accept(other);
+        return Arrays.equals(one.array(), start, one.position(), other.array(), otherStart, other.position());
+    }
+
     static Refusal repeated(Key key) {
         String shown = new Key(key.bytes(), key.from(), key.from() + Math.min(key.length(), 100)).toString();
         return new Refusal(Status.BAD_ARGUMENT, "a map holds the key '" + shown + "' twice");
@@ -46,7 +102,10 @@ public final class Canonical {
         if (depth > MAX_NESTING) {
             throw new Refusal(Status.TOO_LARGE, "a stored value may be nested at most " + MAX_NESTING + " deep");
         }
-        if (Layout.isDenseArray(in.peek()) || Layout.isSparse(in.peek())) {
+        if (in.peek() == Values.PACKED) {
+            PackedArray.read(in).writeCanonical(out);
+            return;
+        } else if (Layout.isDenseArray(in.peek()) || Layout.isSparse(in.peek())) {
             Operand.read(in).writeCanonical(out);
             return;
         }

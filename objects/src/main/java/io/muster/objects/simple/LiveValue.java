@@ -5,6 +5,7 @@ import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 
 import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Canonical;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.Invocation;
@@ -52,7 +53,7 @@ public final class LiveValue implements LiveObject {
                 call.complete(CommonResults.NULL);
             }
             case "compare-and-set" -> {
-                boolean matches = Arrays.equals(arguments.value("EXPECTED"), result());
+                boolean matches = Canonical.areEqual(arguments.value("EXPECTED"), result());
                 byte[] value = arguments.value("VALUE");
                 arguments.end();
                 if (matches) {

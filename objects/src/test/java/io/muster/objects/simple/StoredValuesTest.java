@@ -12,6 +12,7 @@ import io.muster.objects.map.LiveMap;
 import io.muster.objects.values.FakeHost;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.NdArray;
+import io.muster.protocol.SparseArray;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
@@ -38,6 +39,26 @@ class StoredValuesTest {
             map.call("put", "k", array);
             assertThat(map.call("get", "k")).isEqualTo(array);
         }
+    }
+
+    @Test
+    void anArrayEqualsItsPackedForm() {
+        FakeHost value = new FakeHost(LiveValue.TYPE);
+        double[] whole = new double[70_000];
+        whole[69_999] = -0.0;
+        int[] last = {69_999};
+        Object packed = SparseArray.of(last, new double[] {-0.0}, whole.length);
+        value.call("set", Map.of("a", List.of(whole, 1L)));
+
+        for (Object other : List.of(
+                Map.of("a", List.of(SparseArray.of(last, new double[] {0}, whole.length), 1L)),
+                Map.of("a", List.of(new SparseDoubles(whole.length, last, new double[] {-0.0}), 1L)),
+                Map.of("a", List.of(packed, 2L)),
+                Map.of("b", List.of(packed, 1L)))) {
+            assertThat(value.call("compare-and-set", other, "no")).isEqualTo(false);
+        }
+        assertThat(value.call("compare-and-set", Map.of("a", List.of(packed, 1L)), packed)).isEqualTo(true);
+        assertThat(value.call("compare-and-set", whole, "yes")).isEqualTo(true);
     }
 
     @Test

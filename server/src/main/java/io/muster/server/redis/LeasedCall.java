@@ -6,6 +6,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
+import io.muster.protocol.ValueWalk;
 import io.muster.protocol.Values;
 import io.muster.server.text.ValueText;
 import io.netty.channel.Channel;
@@ -201,7 +202,7 @@ final class LeasedCall {
             unwritten.remove(channel);
             if (status == Status.LEASE_LOST) {
                 begin();
-            } else if (status.outcome() == Status.Outcome.UNKNOWN && item.remaining() <= LONGEST_ITEM_IN_ERROR) {
+            } else if (status.outcome() == Status.Outcome.UNKNOWN && ValueWalk.unpackedSize(item) <= LONGEST_ITEM_IN_ERROR) {
                 fail(status, "this item may have left the queue: " + ValueText.format(Values.read(item)));
             } else {
                 end(status, failure, null);
@@ -299,7 +300,7 @@ final class LeasedCall {
     }
 
     private static int replyBytesOf(ByteReader result) {
-        return ResultWriter.mostBytesFor(result.remaining());
+        return ResultWriter.mostBytesFor(ValueWalk.unpackedSize(result));
     }
 
     private static boolean isLost(Status status) {

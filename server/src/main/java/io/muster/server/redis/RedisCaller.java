@@ -11,6 +11,7 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
+import io.muster.protocol.ValueWalk;
 import io.muster.server.client.RelayHost;
 import java.util.Arrays;
 import java.util.Objects;
@@ -212,13 +213,22 @@ final class RedisCaller implements Connection {
         if (status == Status.NOT_SENT && attempts < MAX_ATTEMPTS) {
             host.thread().after(Relay.TICK_MILLIS, this::attempt);
         } else {
-            host.thread().execute(() -> {
-                boolean answered = finish(status, reply);
-                port.memory().giveBack(held);
-                if (answered) {
-                    owner.afterAnswer();
-                }
-            });
+            int unpacked = status == Status.OK ? Math.clamp(ValueWalk.unpackedSize(reply), 0, Integer.MAX_VALUE) : 0;
+            int more = unpacked < Math.max(length, UNCOUNTED_RESULT_BYTES) ? 0 : call.replyBytes.applyAsInt(unpacked) - held;
+            host.thread().execute(() -> answerWhenRoom(call, status, reply, held, more));
+        }
+    }
+
+    /** The relay knows only a result's length, so one with packed arrays waits here for the rest of its reply's room. */
+    private void answerWhenRoom(Call call, Status status, ByteReader reply, int held, int more) {
+        if (more > 0 && call.equals(underWay) && attempts++ < MAX_ATTEMPTS && !owner.hasRoomForReply(more)) {
+            host.thread().after(Relay.TICK_MILLIS, () -> answerWhenRoom(call, status, reply, held, more));
+            return;
+        }
+        boolean answered = finish(status, reply);
+        port.memory().giveBack(held);
+        if (answered) {
+            owner.afterAnswer();
         }
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.ext.redis.Resp;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ValueWalk;
 import io.muster.protocol.Values;
 import io.muster.server.text.NumberListText;
 import java.util.Arrays;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ResultWriter {
     static final int MAX_REPLY_BYTES = 32 << 20;
 
-    /** The most that one byte of a result takes in a reply, as a boolean in an array does. */
+    /** The most that one byte of an unpacked result takes in a reply, as a boolean in an array does. */
     private static final int MOST_GROWTH = 7;
 
     private final Resp reply;
@@ -24,14 +25,14 @@ final class ResultWriter {
         end = (long) reply.out().size() + MAX_REPLY_BYTES;
     }
 
-    static int mostBytesFor(int resultBytes) {
-        return (int) Math.min((long) MOST_GROWTH * resultBytes, MAX_REPLY_BYTES);
+    static int mostBytesFor(long unpackedBytes) {
+        return (int) Math.min(MOST_GROWTH * unpackedBytes, MAX_REPLY_BYTES);
     }
 
     /** Returns false, having written nothing, if the reply would be too long. */
     static boolean write(ByteReader result, Resp reply) {
         int start = reply.out().size();
-        boolean fits = result.remaining() <= MAX_REPLY_BYTES && new ResultWriter(reply).writeEncoded(result);
+        boolean fits = ValueWalk.unpackedSize(result) <= MAX_REPLY_BYTES && new ResultWriter(reply).writeEncoded(result);
         if (!fits) {
             reply.out().truncate(start);
         }

@@ -55,7 +55,7 @@ final class ArrayText {
         return new NumberListText(
                 array.type() + ":" + (shape.length == 1 ? "" : sizes),
                 array.layout().length(),
-                i -> String.valueOf(isSmall(array.type()) ? smallAt(array, i) : Array.get(array.elements(), i)));
+                i -> String.valueOf(array.type().isSmallInteger() ? smallAt(array, i) : Array.get(array.elements(), i)));
     }
 
     static Map<String, Object> toJson(NdArray array) {
@@ -64,17 +64,12 @@ final class ArrayText {
         json.put(SHAPE, array.shape());
         json.put(
                 ELEMENTS,
-                isSmall(array.type())
+                array.type().isSmallInteger()
                         ? IntStream.range(0, array.layout().length())
                                 .map(i -> smallAt(array, i))
                                 .toArray()
                         : array.elements());
         return json;
-    }
-
-    /** Whether it is an integer of 8 or 16 bits, whose Java array does not tell its sign. */
-    private static boolean isSmall(ElementType type) {
-        return !type.hasSum() && type != ElementType.BOOL;
     }
 
     private static int smallAt(NdArray array, int i) {
@@ -92,7 +87,7 @@ final class ArrayText {
         for (int i = 0; i < items.size(); i++) {
             Array.set(elements, i, element(type, String.valueOf(items.get(i))));
         }
-        if (sizes == null && !isSmall(type)) {
+        if (sizes == null && !type.isSmallInteger()) {
             return elements;
         }
         int[] shape = sizes == null
@@ -100,7 +95,7 @@ final class ArrayText {
                 : sizes.stream()
                         .mapToInt(size -> (Integer) element(ElementType.INT32, String.valueOf(size)))
                         .toArray();
-        return isSmall(type) && type.min() == 0 ? NdArray.unsigned(elements, shape) : NdArray.of(elements, shape);
+        return type.isSmallInteger() && type.min() == 0 ? NdArray.unsigned(elements, shape) : NdArray.of(elements, shape);
     }
 
     private static @Nullable Object small(ElementType type, int value) {

@@ -6,6 +6,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.state.compat.OldCalls;
+import io.muster.state.compat.OldFingerprints;
 import io.muster.state.compat.OldTakes;
 import io.muster.state.compat.OldWorkers;
 import io.muster.state.core.Replies;
@@ -155,7 +156,7 @@ final class KnownCalls {
         boolean parked = record.form == CallRecord.PARKED;
         Waiter waiter = parked ? findWaiter(copy, record.value) : null;
         CallView call = copy.call();
-        boolean isSame = copy.hasFingerprint(record.fingerprint);
+        boolean isSame = copy.hasFingerprint(record.fingerprint) || OldFingerprints.match(call, record.fingerprint);
         if (!isSame && !parked && !old.include(call) && OldTakes.standsFor(call, record)) {
             record.answer(copy, client.results, new OldTakes(replies));
         } else if (!isSame || (parked && waiter == null)) {

@@ -139,7 +139,7 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
 
     /** Reads an argument, or throws {@link MalformedException}. */
     public static <T> T next(ByteReader in, Class<T> kind) {
-        Object value = Values.read(in);
+        Object value = Values.readUnpacked(in);
         if (value == null || !kind.isInstance(value)) {
             throw new MalformedException("expected " + kind.getSimpleName());
         }

@@ -1,5 +1,6 @@
 package io.muster.state.core;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.muster.protocol.CrcPair;
@@ -23,6 +24,27 @@ public final class Hashes {
     /** Like {@link #of}, and faster for many bytes. */
     public static long ofMany(byte[] bytes, int offset, int length) {
         return length < LEAST_CRC_BYTES ? of(bytes, offset, length) : chain(length, CrcPair.of(bytes, offset, length));
+    }
+
+    /** Both hashes, of bytes that come a part at a time. */
+    public static final class InParts {
+        private final HashStream64 stream = HASH.hashStream();
+        private final CrcPair crcs = new CrcPair();
+        private long size;
+
+        public void add(byte[] bytes, int offset, int length) {
+            stream.putBytes(bytes, offset, length);
+            crcs.add(bytes, offset, length);
+            size += length;
+        }
+
+        public long of() {
+            return stream.getAsLong();
+        }
+
+        public long ofMany() {
+            return size < LEAST_CRC_BYTES ? of() : chain(size, crcs.value());
+        }
     }
 
     public static long chain(long hash, long next) {
