@@ -2,11 +2,22 @@ package io.muster.protocol;
 
 import static java.util.Objects.checkFromIndexSize;
 
+import java.util.Arrays;
+
 /**
  * Finds the elements of a {@code long[]}, {@code int[]}, {@code double[]} or {@code float[]} that have any bit set. No
  * loop branches on an element, since zeros fall at random. Not thread-safe.
  */
 final class Nonzeros {
+    private static final int STRIP = 512;
+    private static final long[] ZERO_LONGS = new long[STRIP];
+    private static final int[] ZERO_INTS = new int[STRIP];
+    private static final double[] ZERO_DOUBLES = new double[STRIP];
+    private static final float[] ZERO_FLOATS = new float[STRIP];
+
+    /** Floats are counted in a copy, since a loop that takes their bits is not given vector instructions. */
+    private static final ThreadLocal<ByteWriter> FLOAT_BITS = ThreadLocal.withInitial(ByteWriter::new);
+
     private static final int[] NO_PLACES = {};
     private static final long[] NO_VALUES = {};
 
@@ -21,20 +32,24 @@ final class Nonzeros {
     /** Integers, or the bits of floats. */
     long[] values = NO_VALUES;
 
-    /** Sets the count and the bits. Floats are counted only until there are {@code enough}. */
+    /** Sets the bits, and counts until there are {@code enough}. */
     void survey(Object array, int from, int length, int enough) {
+        count = 0;
         if (array instanceof long[] longs) {
-            survey(longs, from, length);
+            zigzagBits = PackedLongs.zigzagBits(longs, from, length);
+            count = zigzagBits == 0 ? 0 : countOf(longs, from, length);
         } else if (array instanceof int[] ints) {
-            survey(ints, from, length);
+            zigzagBits = zigzagBitsOf(ints, from, length);
+            count = zigzagBits == 0 ? 0 : countOf(ints, from, length);
         } else {
-            count = 0;
-            for (int done = 0; done < length && count < enough; ) {
-                int more = Math.min(length - done, Math.max(enough - count, 64));
-                count += array instanceof double[] doubles
-                        ? countOf(doubles, from + done, more)
-                        : countOf((float[]) array, from + done, more);
-                done += more;
+            ByteWriter bits = FLOAT_BITS.get();
+            boolean wide = array instanceof double[];
+            Elements floats = new Elements(array, from, length, wide ? Double.BYTES : Float.BYTES);
+            for (int done = 0; done < length && count < enough; done += STRIP) {
+                int more = Math.min(length - done, STRIP);
+                bits.truncate(0);
+                floats.writeTo(bits, done, more);
+                count += wide ? countOfDoubles(bits.array(), more) : countOfFloats(bits.array(), more);
             }
         }
     }
@@ -45,91 +60,125 @@ final class Nonzeros {
             places = new int[Math.min(length, count + count / 2)];
             values = new long[places.length];
         }
+        boolean areRare = count < length / Long.SIZE;
+        for (int first = 0, found = 0; found < count && first < length; first += Long.SIZE) {
+            if (areRare) {
+                first += zerosAt(array, from + first, Math.min(STRIP, length - first));
+            }
+            for (long word = wordOf(array, from + first, Math.min(Long.SIZE, length - first));
+                    word != 0 && found < count;
+                    word &= word - 1) {
+                places[found++] = first + Long.numberOfTrailingZeros(word);
+            }
+        }
+        take(array, from, places, values, count);
+    }
+
+    private static void take(Object array, int from, int[] places, long[] values, int count) {
         if (array instanceof long[] longs) {
-            gather(longs, from, places, values, count);
+            for (int i = 0; i < count; i++) {
+                values[i] = longs[from + places[i]];
+            }
         } else if (array instanceof int[] ints) {
-            gather(ints, from, places, values, count);
+            for (int i = 0; i < count; i++) {
+                values[i] = ints[from + places[i]];
+            }
         } else if (array instanceof double[] doubles) {
-            gather(doubles, from, places, values, count);
+            for (int i = 0; i < count; i++) {
+                values[i] = Double.doubleToRawLongBits(doubles[from + places[i]]);
+            }
         } else {
-            gather((float[]) array, from, places, values, count);
+            for (int i = 0; i < count; i++) {
+                values[i] = Float.floatToRawIntBits(((float[]) array)[from + places[i]]);
+            }
         }
     }
 
-    private void survey(long[] array, int from, int length) {
-        checkFromIndexSize(from, length, array.length);
-        long bits = 0;
-        long found = 0;
-        for (int i = 0; i < length; i++) {
-            long value = array[from + i];
-            bits |= (value << 1) ^ (value >> 63);
-            found += (value | -value) >>> 63;
+    /** A bit for each of up to 64 elements. */
+    private static long wordOf(Object array, int at, int length) {
+        long word = 0;
+        if (array instanceof long[] longs) {
+            for (int i = 0; i < length; i++) {
+                word |= oneIfSet(longs[at + i]) << i;
+            }
+        } else if (array instanceof int[] ints) {
+            for (int i = 0; i < length; i++) {
+                word |= oneIfSet(ints[at + i]) << i;
+            }
+        } else if (array instanceof double[] doubles) {
+            for (int i = 0; i < length; i++) {
+                word |= oneIfSet(Double.doubleToRawLongBits(doubles[at + i])) << i;
+            }
+        } else {
+            for (int i = 0; i < length; i++) {
+                word |= oneIfSet(Float.floatToRawIntBits(((float[]) array)[at + i])) << i;
+            }
         }
-        zigzagBits = bits;
-        count = (int) found;
+        return word;
     }
 
-    private void survey(int[] array, int from, int length) {
+    /** How many of these elements come before the first that is not zero. */
+    private static int zerosAt(Object array, int at, int length) {
+        int first;
+        if (array instanceof long[] longs) {
+            first = Arrays.mismatch(longs, at, at + length, ZERO_LONGS, 0, length);
+        } else if (array instanceof int[] ints) {
+            first = Arrays.mismatch(ints, at, at + length, ZERO_INTS, 0, length);
+        } else if (array instanceof double[] doubles) {
+            first = Arrays.mismatch(doubles, at, at + length, ZERO_DOUBLES, 0, length);
+        } else {
+            first = Arrays.mismatch((float[]) array, at, at + length, ZERO_FLOATS, 0, length);
+        }
+        return first < 0 ? length : first;
+    }
+
+    private static long zigzagBitsOf(int[] array, int from, int length) {
         checkFromIndexSize(from, length, array.length);
         int bits = 0;
-        int found = 0;
         for (int i = 0; i < length; i++) {
-            int value = array[from + i];
-            bits |= (value << 1) ^ (value >> 31);
-            found += (value | -value) >>> 31;
+            bits |= (array[from + i] << 1) ^ (array[from + i] >> 31);
         }
-        zigzagBits = Integer.toUnsignedLong(bits);
-        count = found;
+        return Integer.toUnsignedLong(bits);
     }
 
-    private static int countOf(double[] array, int from, int length) {
+    private static int countOf(long[] array, int from, int length) {
+        checkFromIndexSize(from, length, array.length);
+        long found = 0;
+        for (int i = 0; i < length; i++) {
+            found += oneIfSet(array[from + i]);
+        }
+        return (int) found;
+    }
+
+    private static int countOf(int[] array, int from, int length) {
+        checkFromIndexSize(from, length, array.length);
         int found = 0;
         for (int i = 0; i < length; i++) {
-            found += oneIfSet(Double.doubleToRawLongBits(array[from + i]));
+            found += (array[from + i] | -array[from + i]) >>> 31;
         }
         return found;
     }
 
-    private static int countOf(float[] array, int from, int length) {
+    private static int countOfDoubles(byte[] bytes, int length) {
+        checkFromIndexSize(0, 8 * length, bytes.length);
+        long found = 0;
+        for (int i = 0; i < length; i++) {
+            found += oneIfSet(LittleEndian.getLong(bytes, 8 * i));
+        }
+        return (int) found;
+    }
+
+    private static int countOfFloats(byte[] bytes, int length) {
+        checkFromIndexSize(0, 4 * length, bytes.length);
         int found = 0;
         for (int i = 0; i < length; i++) {
-            found += oneIfSet(Float.floatToRawIntBits(array[from + i]));
+            int bits = LittleEndian.getInt(bytes, 4 * i);
+            found += (bits | -bits) >>> 31;
         }
         return found;
     }
 
-    private static void gather(long[] array, int from, int[] places, long[] values, int count) {
-        for (int i = 0, found = 0; found < count; i++) {
-            found += keep(array[from + i], i, places, values, found);
-        }
-    }
-
-    private static void gather(int[] array, int from, int[] places, long[] values, int count) {
-        for (int i = 0, found = 0; found < count; i++) {
-            found += keep(array[from + i], i, places, values, found);
-        }
-    }
-
-    private static void gather(double[] array, int from, int[] places, long[] values, int count) {
-        for (int i = 0, found = 0; found < count; i++) {
-            found += keep(Double.doubleToRawLongBits(array[from + i]), i, places, values, found);
-        }
-    }
-
-    private static void gather(float[] array, int from, int[] places, long[] values, int count) {
-        for (int i = 0, found = 0; found < count; i++) {
-            found += keep(Float.floatToRawIntBits(array[from + i]), i, places, values, found);
-        }
-    }
-
-    /** A zero is written too, and the next element overwrites it. */
-    private static int keep(long value, int place, int[] places, long[] values, int found) {
-        places[found] = place;
-        values[found] = value;
-        return oneIfSet(value);
-    }
-
-    private static int oneIfSet(long bits) {
-        return (int) ((bits | -bits) >>> 63);
+    private static long oneIfSet(long bits) {
+        return (bits | -bits) >>> 63;
     }
 }

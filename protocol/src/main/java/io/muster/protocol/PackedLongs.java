@@ -91,8 +91,14 @@ public final class PackedLongs {
 
     /** The bits set in any value's zigzag form, of which the lowest says that some value is negative. */
     public static long zigzagBits(long[] values) {
+        return zigzagBits(values, 0, values.length);
+    }
+
+    static long zigzagBits(long[] values, int first, int count) {
+        checkFromIndexSize(first, count, values.length);
         long bits = 0;
-        for (long value : values) {
+        for (int i = 0; i < count; i++) {
+            long value = values[first + i];
             bits |= (value << 1) ^ (value >> 63);
         }
         return bits;

@@ -1,18 +1,19 @@
 package io.muster.protocol;
 
-import java.util.Arrays;
-
 /** The two ways in which a packed block says where its values belong: a bitmap, and a list of 16-bit places. */
 final class Places {
     private Places() {}
 
     static void writeBitmap(ByteWriter out, int[] places, int count, int length) {
-        int at = out.reserve((length + 7) / 8);
-        byte[] bytes = out.array();
-        Arrays.fill(bytes, at, out.size(), (byte) 0);
-        for (int i = 0; i < count; i++) {
-            bytes[at + (places[i] >>> 3)] |= (byte) (1 << (places[i] & 7));
+        int end = out.size() + (length + 7) / 8;
+        for (int first = 0, i = 0; first < length; first += Long.SIZE) {
+            long word = 0;
+            for (; i < count && places[i] < first + Long.SIZE; i++) {
+                word |= 1L << places[i];
+            }
+            out.i64(word);
         }
+        out.truncate(end);
     }
 
     static void writeList(ByteWriter out, int[] places, int count) {

@@ -33,7 +33,8 @@ public final class ValueWalk {
     }
 
     private static long leastDenseSize(Layout layout) {
-        return (long) layout.length() * (layout.type() == ElementType.INT64 ? 1 : layout.type().width());
+        return (long) layout.length()
+                * (layout.type() == ElementType.INT64 ? 1 : layout.type().width());
     }
 
     private static void skip(ByteReader in, ObjIntConsumer<PackedArray> onPacked, int depth) {

@@ -88,7 +88,8 @@ public final class ValueWriter {
             out.u8(Values.LONG).signed(((Number) value).longValue());
         } else if (value instanceof String text) {
             writeBlob(Values.TEXT, Values.utf8(text));
-        } else if (value instanceof long[] longs && (longs.length < Layout.LEAST_PACKED_LENGTH || form == ArrayForm.WHOLE)) {
+        } else if (value instanceof long[] longs
+                && (longs.length < Layout.LEAST_PACKED_LENGTH || form == ArrayForm.WHOLE)) {
             out.u8(Values.LONGS).varint(longs.length);
             writeNarrowed(longs);
         } else if (value instanceof Boolean truth) {
@@ -135,7 +136,9 @@ public final class ValueWriter {
     }
 
     private Layout layoutToSend(Layout given) {
-        return widens(given.type()) ? Layout.of(ElementType.INT64, given.shape()).inBlocksOf(given.blockLength()) : given;
+        return widens(given.type())
+                ? Layout.of(ElementType.INT64, given.shape()).inBlocksOf(given.blockLength())
+                : given;
     }
 
     private Object elementsToSend(Layout given, Object elements) {

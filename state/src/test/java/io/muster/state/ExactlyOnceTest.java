@@ -104,10 +104,13 @@ class ExactlyOnceTest {
             Object other = List.of(SparseArray.of(last, new long[] {40_001}, length), packedFloats, "end");
             Caller step = step("w", "s" + length);
 
-            assertThat(group.call(step.call("map", "m", "set", "k" + length, List.of(longs, floats, "end")))).isEqualTo(true);
+            assertThat(group.call(step.call("map", "m", "set", "k" + length, List.of(longs, floats, "end"))))
+                    .isEqualTo(true);
 
-            assertThat(group.call(step.call("map", "m", "set", "k" + length, same))).isEqualTo(true);
-            assertThat(group.call(step.call("map", "m", "set", "k" + length, other))).isEqualTo(Status.CONFLICT);
+            assertThat(group.call(step.call("map", "m", "set", "k" + length, same)))
+                    .isEqualTo(true);
+            assertThat(group.call(step.call("map", "m", "set", "k" + length, other)))
+                    .isEqualTo(Status.CONFLICT);
         }
     }
 

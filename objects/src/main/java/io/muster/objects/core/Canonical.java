@@ -70,7 +70,8 @@ public final class Canonical {
         boolean equal = layout.equals(other.layout());
         Block block = new Block();
         for (int i = 0; equal && i < layout.blockCount(); i++) {
-            equal = (one.isEmpty(i) && other.isEmpty(i)) || Objects.deepEquals(elementsOf(one, i, block), elementsOf(other, i, block));
+            equal = (one.isEmpty(i) && other.isEmpty(i))
+                    || Objects.deepEquals(elementsOf(one, i, block), elementsOf(other, i, block));
         }
         return equal;
     }

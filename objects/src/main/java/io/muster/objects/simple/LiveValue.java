@@ -18,7 +18,6 @@ import io.muster.objects.values.CommonResults;
 import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Values;
-import java.util.Arrays;
 import java.util.Map;
 
 /** One value, which callers can wait for. Null stands for none. */

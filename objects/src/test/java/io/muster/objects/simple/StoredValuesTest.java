@@ -57,7 +57,8 @@ class StoredValuesTest {
                 Map.of("b", List.of(packed, 1L)))) {
             assertThat(value.call("compare-and-set", other, "no")).isEqualTo(false);
         }
-        assertThat(value.call("compare-and-set", Map.of("a", List.of(packed, 1L)), packed)).isEqualTo(true);
+        assertThat(value.call("compare-and-set", Map.of("a", List.of(packed, 1L)), packed))
+                .isEqualTo(true);
         assertThat(value.call("compare-and-set", whole, "yes")).isEqualTo(true);
     }
 

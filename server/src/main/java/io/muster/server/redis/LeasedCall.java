@@ -202,7 +202,8 @@ final class LeasedCall {
             unwritten.remove(channel);
             if (status == Status.LEASE_LOST) {
                 begin();
-            } else if (status.outcome() == Status.Outcome.UNKNOWN && ValueWalk.unpackedSize(item) <= LONGEST_ITEM_IN_ERROR) {
+            } else if (status.outcome() == Status.Outcome.UNKNOWN
+                    && ValueWalk.unpackedSize(item) <= LONGEST_ITEM_IN_ERROR) {
                 fail(status, "this item may have left the queue: " + ValueText.format(Values.read(item)));
             } else {
                 end(status, failure, null);

@@ -214,7 +214,9 @@ final class RedisCaller implements Connection {
             host.thread().after(Relay.TICK_MILLIS, this::attempt);
         } else {
             int unpacked = status == Status.OK ? Math.clamp(ValueWalk.unpackedSize(reply), 0, Integer.MAX_VALUE) : 0;
-            int more = unpacked < Math.max(length, UNCOUNTED_RESULT_BYTES) ? 0 : call.replyBytes.applyAsInt(unpacked) - held;
+            int more = unpacked < Math.max(length, UNCOUNTED_RESULT_BYTES)
+                    ? 0
+                    : call.replyBytes.applyAsInt(unpacked) - held;
             host.thread().execute(() -> answerWhenRoom(call, status, reply, held, more));
         }
     }

@@ -32,7 +32,8 @@ final class ResultWriter {
     /** Returns false, having written nothing, if the reply would be too long. */
     static boolean write(ByteReader result, Resp reply) {
         int start = reply.out().size();
-        boolean fits = ValueWalk.unpackedSize(result) <= MAX_REPLY_BYTES && new ResultWriter(reply).writeEncoded(result);
+        boolean fits =
+                ValueWalk.unpackedSize(result) <= MAX_REPLY_BYTES && new ResultWriter(reply).writeEncoded(result);
         if (!fits) {
             reply.out().truncate(start);
         }

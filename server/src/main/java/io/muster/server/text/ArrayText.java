@@ -55,7 +55,8 @@ final class ArrayText {
         return new NumberListText(
                 array.type() + ":" + (shape.length == 1 ? "" : sizes),
                 array.layout().length(),
-                i -> String.valueOf(array.type().isSmallInteger() ? smallAt(array, i) : Array.get(array.elements(), i)));
+                i -> String.valueOf(
+                        array.type().isSmallInteger() ? smallAt(array, i) : Array.get(array.elements(), i)));
     }
 
     static Map<String, Object> toJson(NdArray array) {
@@ -95,7 +96,9 @@ final class ArrayText {
                 : sizes.stream()
                         .mapToInt(size -> (Integer) element(ElementType.INT32, String.valueOf(size)))
                         .toArray();
-        return type.isSmallInteger() && type.min() == 0 ? NdArray.unsigned(elements, shape) : NdArray.of(elements, shape);
+        return type.isSmallInteger() && type.min() == 0
+                ? NdArray.unsigned(elements, shape)
+                : NdArray.of(elements, shape);
     }
 
     private static @Nullable Object small(ElementType type, int value) {
