@@ -14,6 +14,8 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PackageRulesTest {
     private static final Pattern REFERENCE = Pattern.compile("\\b(io\\.muster(?:\\.[a-z]+)+)\\.[A-Z]\\w*");
@@ -47,6 +49,29 @@ class PackageRulesTest {
             uses.keySet().removeIf(name -> uses.values().stream().noneMatch(used -> used.contains(name)));
         }
         assertThat(uses).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"node/entry", "node/flow", "node/replica"})
+    void noMoreThanEightClassesDependOnEachOther(String folder) throws IOException {
+        Map<String, Set<String>> reaches = new TreeMap<>();
+        for (Path source : sources()) {
+            if (source.getParent().endsWith(folder)) {
+                String code = COMMENT_OR_TEXT.matcher(Files.readString(source)).replaceAll("");
+                reaches.put(
+                        source.getFileName().toString().replace(".java", ""),
+                        new TreeSet<>(List.of(code.split("\\W+"))));
+            }
+        }
+        reaches.values().forEach(used -> used.retainAll(reaches.keySet()));
+        reaches.forEach((via, beyond) ->
+                reaches.values().stream().filter(used -> used.contains(via)).forEach(used -> used.addAll(beyond)));
+
+        assertThat(reaches)
+                .isNotEmpty()
+                .allSatisfy((name, used) -> assertThat(used)
+                        .filteredOn(other -> reaches.get(other).contains(name))
+                        .hasSizeLessThanOrEqualTo(8));
     }
 
     @Test

@@ -36,7 +36,7 @@ final class NodeMethods {
                 case "trust-disk" ->
                     role.isOperator() ? trustDisk(call) : Status.DENIED.result("only an operator may vouch for a disk");
                 case "may-join" ->
-                    groups.trust.staysAlone()
+                    groups.folder.staysAlone()
                             ? Status.FAILED.result(
                                     "its node runs with --stays-alone. To grow, start that node without the"
                                             + " flag, and delete all snapshots of its disk")
@@ -51,7 +51,7 @@ final class NodeMethods {
     }
 
     private byte[] letJoin() {
-        groups.trust.stayAlone(false);
+        groups.folder.stayAlone(false);
         return Values.result(null);
     }
 

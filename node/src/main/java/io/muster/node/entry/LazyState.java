@@ -130,6 +130,11 @@ public final class LazyState {
         owe(aside);
     }
 
+    /** Runs reads on this thread, and returns how many there were. */
+    public int readNow(ByteReader run, Replies replies) {
+        return nodeRuns.run(get(), run.array(), run.position(), run.remaining(), replies);
+    }
+
     /** Applies an entry on this thread. */
     public void applyNow(Entry calls, Replies replies) {
         get();

@@ -15,6 +15,8 @@ public final class RoomOffer {
     public boolean wantsSnapshot;
 
     private Room room = Room.UNLIMITED.withCeiling(0);
+    private long pace = Backlog.ANY_PACE;
+    private long forDeletes;
     private long charged;
     private long putOff;
 
@@ -27,6 +29,16 @@ public final class RoomOffer {
 
     public Room room() {
         return room;
+    }
+
+    public RoomReport report() {
+        return new RoomReport(room, wantsSnapshot, pace, forDeletes);
+    }
+
+    /** Sets what the node offers to each of its groups alike. */
+    public void setCommon(long commonPace, long bytesForDeletes) {
+        pace = commonPace;
+        forDeletes = bytesForDeletes;
     }
 
     public void observe(StateView.Charges charges, long now) {

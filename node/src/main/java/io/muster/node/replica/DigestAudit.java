@@ -5,27 +5,36 @@ import io.muster.node.env.Lane;
 import io.muster.node.link.Topic;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.Membership;
+import io.muster.storage.Store;
+import io.muster.storage.disk.FileNames;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compares one replica with its peers at the same index: by their digests, or after an exception by how many each has had.
- * One that is outvoted goes to its {@link Replacement}.
+ * One that is outvoted leaves, and its peers refill an empty one. It may be the only right one, so its state is first written
+ * where {@code salvage} finds it.
  */
 final class DigestAudit {
     private static final Logger LOG = LoggerFactory.getLogger(DigestAudit.class);
     private static final long ASK_EVERY_MILLIS = 1000;
+
+    /** A bug that strikes at every audit must not fill the disk. */
+    private static final int MOST_COPIES_OF_GROUP = 3;
 
     // What a message holds after its group. The first two are followed by an index and a finding.
     private static final int DIGEST = 0;
     private static final int FAULTS = 1;
     private static final int REQUEST = 2;
 
-    private final ReplicaServices services;
-    private final Replicas groups;
-    private final GroupReplica group;
-    private final Replacement replacement;
+    private final NodeView view;
+    private final Store store;
+    private final ReplicaOutbox outbox;
+    private final NodeBudget budget;
+    private final Counts counts;
+    private final ReplicaView group;
+
     private final Comparison digests = new Comparison(false);
     private final Comparison faults = new Comparison(true);
 
@@ -34,6 +43,14 @@ final class DigestAudit {
     private boolean hasAgreed;
     private boolean requested;
     private long nextRequestAt;
+    private boolean leaving;
+    private boolean needsCopy;
+
+    /** Of all the audits on a node. */
+    static final class Counts {
+        long compared;
+        long mismatches;
+    }
 
     /** The latest audit of one kind that any replica has reported. */
     private final class Comparison {
@@ -51,20 +68,20 @@ final class DigestAudit {
 
         /** A replica that is about to go says nothing, or another might yield at the same time. */
         void report(long index, long finding) {
-            if (replacement.hasBegun()) {
+            if (leaving) {
                 return;
             }
-            for (int node : group.replica.log().membership().everyone()) {
-                if (node != services.self()) {
-                    services.peers()
+            for (int node : group.raft().log().membership().everyone()) {
+                if (node != view.self()) {
+                    outbox.peers()
                             .begin(node, Lane.CONTROL, Topic.DIGEST)
-                            .varint(group.id)
+                            .varint(group.id())
                             .u8(ofFaults ? FAULTS : DIGEST)
                             .varint(index)
                             .i64(finding);
                 }
             }
-            count(services.self(), index, finding);
+            count(view.self(), index, finding);
         }
 
         void count(int node, long index, long finding) {
@@ -73,49 +90,50 @@ final class DigestAudit {
             }
             if (index == tally.index && tally.add(node, finding)) {
                 noteDifference();
-                Long own = tally.findingOf(services.self());
+                Long own = tally.findingOf(view.self());
                 // On trial, a difference refuses the upgrade, and nobody yields.
                 if (index == appliedAt
                         && own != null
-                        && !(differs && services.trial().isOn())) {
+                        && !(differs && view.trial().isOn())) {
                     judge(own);
                 }
             }
         }
 
         private void noteDifference() {
-            groups.digestsCompared += !ofFaults && tally.size() > 1 && tally.findingOf(services.self()) != null ? 1 : 0;
+            counts.compared += !ofFaults && tally.size() > 1 && tally.findingOf(view.self()) != null ? 1 : 0;
             if (tally.differs()) {
                 differs = true;
-                groups.digestMismatches++;
+                counts.mismatches++;
                 LOG.error(
                         "Group {}: the replicas' {} differ at {}",
-                        group.id,
+                        group.id(),
                         ofFaults ? "counts of exceptions" : "states",
                         tally);
             } else if (!ofFaults
-                    && tally.hasHeardAll(group.replica.log().membership().voters())) {
+                    && tally.hasHeardAll(group.raft().log().membership().voters())) {
                 differs = false;
                 hasAgreed |= tally.index == appliedAt
-                        && tally.hasHeardAll(group.replica.log().membership().everyone());
+                        && tally.hasHeardAll(group.raft().log().membership().everyone());
             }
         }
 
         private void judge(Long own) {
-            if (tally.outvotes(services.self(), voters, primary)) {
-                replacement.begin(ofFaults && own > confirmedFaults);
+            if (tally.outvotes(view.self(), voters, primary)) {
+                leave(ofFaults && own > confirmedFaults);
             } else if (ofFaults && own.equals(tally.majority(voters))) {
                 confirmedFaults = own;
-                groups.activate(group);
             }
         }
     }
 
-    DigestAudit(ReplicaServices services, Replicas groups, GroupReplica group) {
-        this.services = services;
-        this.groups = groups;
+    DigestAudit(NodeView view, Store store, ReplicaOutbox outbox, NodeBudget budget, Counts counts, ReplicaView group) {
+        this.view = view;
+        this.store = store;
+        this.outbox = outbox;
+        this.budget = budget;
+        this.counts = counts;
         this.group = group;
-        replacement = new Replacement(services, groups, group);
     }
 
     /** Whether any two replicas have differed since all the voters last agreed. */
@@ -130,7 +148,39 @@ final class DigestAudit {
 
     /** Whether answers may be given from a state that has had so many exceptions. Others may be this replica's alone. */
     boolean vouchesFor(long faultCount) {
-        return faultCount <= confirmedFaults && !replacement.hasBegun();
+        return faultCount <= confirmedFaults && !leaving;
+    }
+
+    boolean isLeaving() {
+        return leaving;
+    }
+
+    boolean needsCopy() {
+        return needsCopy;
+    }
+
+    void onCopied() {
+        needsCopy = false;
+    }
+
+    /** @param silent whether the replica has answered nothing since it came to differ, so that it can go without a copy */
+    private void leave(boolean silent) {
+        if (leaving) {
+            return;
+        }
+        long copies = store.outvotedCopies().stream()
+                .filter(name -> FileNames.outvotedGroup(name) == group.id())
+                .count();
+        needsCopy = copies < MOST_COPIES_OF_GROUP
+                && !budget.condition().isDiskLow()
+                && store.freeBytes() - view.settings().diskReserveBytes()
+                        > 2 * group.lazyState().size().bytes();
+        leaving = needsCopy || silent;
+        if (!leaving) {
+            LOG.error(
+                    "Group {}: this replica is outvoted, but stays until there is room to keep a copy of it",
+                    group.id());
+        }
     }
 
     /** Whether the primary should audit soon, even if nothing has changed. */
@@ -140,39 +190,40 @@ final class DigestAudit {
 
     /** A new primary may know nothing of a difference, and only another audit can end one. */
     void tick() {
-        replacement.advance();
-        int primary = group.replica.leaderId();
-        long now = services.clock().now();
-        boolean wantsAudit = differs || (!hasAgreed && services.trial().isOn());
-        if (wantsAudit && primary >= 0 && primary != services.self() && now >= nextRequestAt) {
+
+        int primary = group.raft().leaderId();
+        long now = view.now();
+        boolean wantsAudit = differs || (!hasAgreed && view.trial().isOn());
+        if (wantsAudit && primary >= 0 && primary != view.self() && now >= nextRequestAt) {
             nextRequestAt = now + ASK_EVERY_MILLIS;
-            services.peers()
+            outbox.peers()
                     .begin(primary, Lane.CONTROL, Topic.DIGEST)
-                    .varint(group.id)
+                    .varint(group.id())
                     .u8(REQUEST);
         }
     }
 
-    void apply(Commands.Audit entry, long index) {
-        if (groups.isLoading() || (services.trial().isOn() && !isOfPresentPrimary(index))) {
-            return;
+    /** Returns whether the digest must be taken here. */
+    boolean apply(Commands.Audit entry, long index) {
+        if (view.trial().isOn() && !isOfPresentPrimary(index)) {
+            return false;
         }
         Comparison comparison = entry.ofFaults() ? faults : digests;
-        Membership members = group.replica.log().membershipAt(index);
+        Membership members = group.raft().log().membershipAt(index);
         requested &= entry.ofFaults();
         comparison.appliedAt = index;
         comparison.voters = members.voters();
         comparison.primary = entry.primary();
         if (entry.ofFaults()) {
-            faults.report(index, group.state().view().faults());
-        } else {
-            groups.snapshots.audit(group);
+            faults.report(index, group.lazyState().get().view().faults());
         }
+        return !entry.ofFaults();
     }
 
     /** Entries of the earlier release can follow any other, and must be compared too. */
     private boolean isOfPresentPrimary(long index) {
-        return group.replica.leaderId() >= 0 && group.replica.log().termAt(index) == group.replica.term();
+        return group.raft().leaderId() >= 0
+                && group.raft().log().termAt(index) == group.raft().term();
     }
 
     void onOwnDigest(long index, long digest) {

@@ -35,10 +35,11 @@ final class EntryApplier {
     /** How many of the entries applied in this run have only moved the clock. */
     long clockEntries;
 
-    private final ReplicaServices services;
-    private final Replicas groups;
+    private final NodeView view;
+    private final ReplicaKeeper groups;
     private final GroupReplica group;
-    private final SplitEntries splits;
+    private final FailedStarts starts;
+    private final LoneCaller loneCaller;
     private long unnoticedBytes;
 
     /** The entries that the start found may be what ended the last run, so each is noted in {@link FailedStarts}. */
@@ -50,12 +51,19 @@ final class EntryApplier {
     /** Whether the last entry that was applied went to the other thread, and no turn has been spent on the rest since. */
     private boolean wentAside;
 
-    EntryApplier(ReplicaServices services, Replicas groups, GroupReplica group, long index) {
-        this.services = services;
+    EntryApplier(
+            NodeView view,
+            ReplicaKeeper groups,
+            FailedStarts starts,
+            LoneCaller loneCaller,
+            GroupReplica group,
+            long index) {
+        this.view = view;
         this.groups = groups;
         this.group = group;
         this.index = index;
-        splits = new SplitEntries(services, groups, group);
+        this.starts = starts;
+        this.loneCaller = loneCaller;
     }
 
     void watchThrough(long lastIndex) {
@@ -102,13 +110,13 @@ final class EntryApplier {
     /** Unless it is to apply everything, it stops at a slow entry. */
     private void applyCommitted(long maxBytes) {
         for (long bytes = 0; index < group.replica.commit() && bytes < maxBytes; ) {
-            if (maxBytes != Long.MAX_VALUE && (wentAside || groups.leftOut.needsRoom())) {
+            if (maxBytes != Long.MAX_VALUE && (wentAside || groups.needsRoom())) {
                 return;
             }
             Entry entry = group.replica.log().entryAt(index + 1);
             endWatchedStep();
             isWatched = index < watchedIndex;
-            int step = isWatched ? groups.leftOut.starts.begin(group.id, index + 1) : NO_STEP;
+            int step = isWatched ? starts.begin(group.id, index + 1) : NO_STEP;
             group.lackedRoom = null;
             index++;
             bytes += entry.length();
@@ -119,10 +127,13 @@ final class EntryApplier {
                 case Commands.PIECE -> pieces.add(entry);
                 case Commands.LAST_PIECE -> applyPieces(pieces.take(entry));
                 case Commands.CALLS -> applyCalls(entry);
-                case Commands.SPLIT -> splits.applySplit(entry);
-                case Commands.LEGACY_CEDE -> splits.applyCession(entry);
+                case Commands.SPLIT, Commands.LEGACY_CEDE -> groups.split(group, entry);
                 case Commands.OUTCOMES, Commands.LEGACY_OUTCOMES -> applyOutcomes(Commands.Outcomes.read(entry));
-                case Commands.AUDIT -> group.audit.apply(Commands.Audit.read(entry), index);
+                case Commands.AUDIT -> {
+                    if (!groups.isLoading() && group.audit.apply(Commands.Audit.read(entry), index)) {
+                        groups.takeDigest(group);
+                    }
+                }
                 default ->
                     invariant(entry.kind() < Entry.FIRST_COMMAND, "the entry's kind is known", entry.kind(), index);
             }
@@ -130,7 +141,7 @@ final class EntryApplier {
                 endWatchedStep();
             }
             if (step != NO_STEP) {
-                groups.leftOut.starts.end(step);
+                starts.end(step);
             }
         }
     }
@@ -140,18 +151,17 @@ final class EntryApplier {
         if (isWatched) {
             group.state();
             isWatched = false;
-            groups.leftOut.count(group);
+            groups.countLoaded(group);
         }
     }
 
     private void applyCalls(Entry entry) {
         Payload run = Commands.Calls.read(entry).run();
         clockEntries += run.isEmpty() ? 1 : 0;
-        groups.loneCaller.onCall(
-                LoneCaller.originOf(run.reader()), services.clock().now());
+        loneCaller.onCall(LoneCaller.originOf(run.reader()), view.now());
         LazyState lazy = group.lazyState();
         boolean isSlow = lazy.cost.isSlow(entry.length())
-                || group.offer.wantedBytes(services.clock().now()) >= SLOW_GROWTH_BYTES
+                || group.offer.wantedBytes(view.now()) >= SLOW_GROWTH_BYTES
                 || lazy.readsLong(run.reader());
         if (isSlow && !groups.isLoading()) {
             applyAside(List.of(entry));
@@ -178,7 +188,7 @@ final class EntryApplier {
     /** A death while the entry waits for the other thread is not its doing, so it is noted only while it runs. */
     private void applyAside(List<Entry> entries) {
         long place = index;
-        Executor around = isWatched ? work -> groups.leftOut.starts.take(group.id, place, work) : Runnable::run;
+        Executor around = isWatched ? work -> starts.take(group.id, place, work) : Runnable::run;
         group.lazyState().applyAside(entries, replies(), around);
         wentAside = true;
     }

@@ -15,7 +15,7 @@ final class Export extends SnapshotJob {
     private static final long GIVE_UP_MILLIS = 10_000;
 
     final long backup;
-    private final ReplicaServices services;
+    private final NodeView view;
     private final Deque<byte[]> slices = new ArrayDeque<>();
     private boolean pastHeader;
     private long taken;
@@ -23,17 +23,17 @@ final class Export extends SnapshotJob {
     private long fetchedAt;
     private boolean delivered;
 
-    Export(GroupReplica group, long backup, ReplicaServices services) {
+    Export(GroupReplica group, long backup, NodeView view) {
         super(group);
         this.backup = backup;
-        this.services = services;
-        fetchedAt = services.clock().now();
+        this.view = view;
+        fetchedAt = view.now();
     }
 
     /** Some slices after the first {@code count}: none if they aren't ready, and null after the last. */
     @Nullable
     List<byte[]> fetch(long count) {
-        fetchedAt = services.clock().now();
+        fetchedAt = view.now();
         for (; taken < count && !slices.isEmpty(); taken++) {
             heldBytes -= slices.remove().length;
         }
@@ -69,7 +69,7 @@ final class Export extends SnapshotJob {
 
     @Override
     boolean isOver() {
-        boolean forsaken = services.clock().now() - fetchedAt > GIVE_UP_MILLIS;
+        boolean forsaken = view.now() - fetchedAt > GIVE_UP_MILLIS;
         if (forsaken) {
             cancel();
         }

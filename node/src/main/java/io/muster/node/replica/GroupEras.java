@@ -20,11 +20,11 @@ final class GroupEras implements Replies {
     private static final byte[] WRONG_GROUP = Status.WRONG_GROUP.result("the group does not own that slot");
 
     private final ReplyBatcher outlet;
-    private final GroupReplica group;
+    private final ReplicaView group;
     private EraTable table = EraTable.EMPTY;
     private @Nullable EraRange range;
 
-    GroupEras(ReplyBatcher outlet, GroupReplica group) {
+    GroupEras(ReplyBatcher outlet, ReplicaView group) {
         this.outlet = outlet;
         this.group = group;
     }
@@ -42,7 +42,7 @@ final class GroupEras implements Replies {
     void onNewTerm(Entry first, long index) {
         ByteReader body = first.body();
         if (body.hasMore()) {
-            use(table.beginning(new Era(group.id, first.term(), body.i32()), index));
+            use(table.beginning(new Era(group.id(), first.term(), body.i32()), index));
         }
     }
 
@@ -58,7 +58,7 @@ final class GroupEras implements Replies {
 
     @Override
     public void sendEras(int origin, long tag, int slot) {
-        boolean isOwn = slot >= group.id && slot < group.end();
+        boolean isOwn = slot >= group.id() && slot < group.end();
         outlet.send(
                 origin, tag, isOwn ? Values.result(table.write(new ByteWriter()).toArray()) : WRONG_GROUP);
     }
@@ -87,7 +87,8 @@ final class GroupEras implements Replies {
         if (range == null || range.end() != group.end()) {
             range = table.rows().isEmpty() || !group.hasState()
                     ? null
-                    : new EraRange(group.id, group.end(), table.rows().getLast().era());
+                    : new EraRange(
+                            group.id(), group.end(), table.rows().getLast().era());
         }
         return range;
     }

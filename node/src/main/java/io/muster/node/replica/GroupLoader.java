@@ -40,7 +40,8 @@ final class GroupLoader {
     private static final Comparator<Start> BY_POSITION =
             Comparator.comparing(start -> start.header().position());
 
-    private final ReplicaServices services;
+    private final NodeView view;
+    private final Store store;
     private final Replicas groups;
     private final Store.Contents contents;
     private final NavigableMap<Integer, GroupRecord> records = new TreeMap<>();
@@ -62,8 +63,9 @@ final class GroupLoader {
             GroupState state,
             @Nullable GroupReplica parent) {}
 
-    GroupLoader(ReplicaServices services, Replicas groups, Store.Contents contents) {
-        this.services = services;
+    GroupLoader(NodeView view, Store store, Replicas groups, Store.Contents contents) {
+        this.view = view;
+        this.store = store;
         this.groups = groups;
         this.contents = contents;
         contents.records().tailMap(0).forEach((id, bytes) -> records.put(id, GroupRecord.decode(bytes)));
@@ -74,7 +76,7 @@ final class GroupLoader {
         if (contents.damaged()) {
             LOG.error("The log on disk is damaged or old: every replica will be refilled from its peers");
             records.replaceAll((_, record) -> record.with(record.hardState().damaged()));
-            records.forEach((id, record) -> services.store().saveRecord(id, record.encode()));
+            records.forEach((id, record) -> store.saveRecord(id, record.encode()));
         }
         records.forEach((id, record) -> {
             boolean hasData = record.base() != GroupRecord.Base.NONE && record.base() != GroupRecord.Base.REMOVED;
@@ -89,7 +91,7 @@ final class GroupLoader {
         }
         groups.all().stream()
                 .filter(GroupReplica::hasState)
-                .forEach(group -> services.clock().observe(group.state().clusterTime()));
+                .forEach(group -> view.clock().observe(group.state().clusterTime()));
     }
 
     /** Takes the state that a replayed split has made. Returns false if the disk has no data of that child. */
@@ -137,7 +139,7 @@ final class GroupLoader {
         GroupReplica group = replaying.get(id);
         if (group == null || group.retired) {
             if (toErase.remove(id)) {
-                services.store().erase(id);
+                store.erase(id);
             }
             return;
         }
@@ -153,7 +155,7 @@ final class GroupLoader {
         untrimmedBytes += next.length();
         if (untrimmedBytes >= TRIM_EVERY_BYTES) {
             untrimmedBytes = 0;
-            KeptLogs.trimTo(groups.all(), services.settings().keptLogBytes() / 2);
+            KeptLogs.trimTo(groups.all(), view.settings().keptLogBytes() / 2);
         }
     }
 
@@ -208,14 +210,14 @@ final class GroupLoader {
     /** A snapshot goes at once, and entries if any turn up. */
     private void eraseLeftovers(int id) {
         if (hasSnapshot(id)) {
-            services.store().erase(id);
+            store.erase(id);
         } else {
             toErase.add(id);
         }
     }
 
     private boolean hasSnapshot(int id) {
-        return services.store().snapshotBytes(id) > 0;
+        return store.snapshotBytes(id) > 0;
     }
 
     private GroupRecord recordOf(int id) {
@@ -227,7 +229,7 @@ final class GroupLoader {
             case FOUNDED ->
                 new Start(
                         new SnapshotHeader(LogPosition.BIRTH, record.membership()),
-                        services.states().empty(id, record.end()),
+                        view.states().empty(id, record.end()),
                         null);
             case SPLIT -> children.remove(id);
             case NONE, SNAPSHOT, REMOVED -> null;
@@ -245,7 +247,7 @@ final class GroupLoader {
     /** One snapshot, which is given up if the heap has no room for it. */
     private final class Reading {
         private final int id;
-        private @Nullable SnapshotReader reader = new SnapshotReader(services.states());
+        private @Nullable SnapshotReader reader = new SnapshotReader(view.states());
         private long chunks;
 
         Reading(int id) {

@@ -8,8 +8,8 @@ import io.muster.node.flow.RoomOffer;
 import io.muster.node.flow.RoomReport;
 import io.muster.node.flow.SplitRoom;
 import io.muster.node.identity.GroupRecord;
+import io.muster.node.relay.LoneCaller;
 import io.muster.node.status.Absence;
-import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.Payload;
 import io.muster.replication.HardState;
@@ -29,7 +29,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one group: its Raft, its state and its role. */
-public final class GroupReplica {
+public final class GroupReplica implements ReplicaView {
     public final int id;
     public final Replica replica;
     final GroupHost host;
@@ -65,9 +65,12 @@ public final class GroupReplica {
     /** For {@link MissedEntries}. */
     long refusesEntriesUntil;
 
-    private final ReplicaServices services;
-    private final Replicas groups;
-    private final LongCalls longCalls;
+    private final NodeView view;
+    private final Store store;
+    private final ReplicaOutbox outbox;
+    private final NodeBudget budget;
+    private final ReplicaKeeper groups;
+    private final FolderTrust trust;
 
     private @Nullable LazyState state;
     private @Nullable Primary primary;
@@ -75,33 +78,54 @@ public final class GroupReplica {
     private long savedStateBytes;
     private boolean missedTick;
 
+    /** What a node's replicas have in common. */
+    record Shared(
+            ReplicaKeeper keeper,
+            FolderTrust trust,
+            FailedStarts starts,
+            LoneCaller loneCaller,
+            DigestAudit.Counts audits) {}
+
     GroupReplica(
-            ReplicaServices services,
-            Replicas groups,
+            NodeView view,
+            Store store,
+            ReplicaOutbox outbox,
+            NodeBudget budget,
+            Shared shared,
             int id,
             GroupRecord record,
             Log log,
             @Nullable GroupState state,
             boolean durable) {
-        this.services = services;
-        this.groups = groups;
-        longCalls = new LongCalls(services, this, groups.longDeletes);
+        this.view = view;
+        this.store = store;
+        this.outbox = outbox;
+        this.budget = budget;
+        groups = shared.keeper;
+        trust = shared.trust;
         this.id = id;
         this.state = state == null ? null : groups.hold(state);
         savedIndex = log.base().index();
         savedStateBytes = stateBytes();
-        eras = new GroupEras(services.replies(), this);
-        applier = new EntryApplier(services, groups, this, savedIndex);
-        host = new GroupHost(services, groups, id, offer, record);
-        replica = new Replica(services.self(), host, services.settings().timing(), record.hardState(), log, durable);
-        audit = new DigestAudit(services, groups, this);
-        notices = new LeadershipNotices(services, groups, this);
+        eras = new GroupEras(outbox.replies(), this);
+        applier = new EntryApplier(view, groups, shared.starts, shared.loneCaller, this, savedIndex);
+        host = new GroupHost(view, store, outbox, budget, groups, trust, id, offer, record);
+        replica = new Replica(view.self(), host, view.settings().timing(), record.hardState(), log, durable);
+        audit = new DigestAudit(view, store, outbox, budget, shared.audits, this);
+        notices = new LeadershipNotices(view, outbox, this);
     }
 
+    @Override
+    public Replica raft() {
+        return replica;
+    }
+
+    @Override
     public int id() {
         return id;
     }
 
+    @Override
     public long appliedIndex() {
         return applier.index;
     }
@@ -110,6 +134,7 @@ public final class GroupReplica {
         return replica.commit();
     }
 
+    @Override
     public boolean hasState() {
         return state != null;
     }
@@ -133,7 +158,8 @@ public final class GroupReplica {
         return state != null && audit.vouchesFor(state.faults());
     }
 
-    LazyState lazyState() {
+    @Override
+    public LazyState lazyState() {
         return Objects.requireNonNull(state);
     }
 
@@ -150,7 +176,7 @@ public final class GroupReplica {
     /** Does nothing unless this is the primary, and another voter is fit to lead. */
     void handOverToAnyFit() {
         for (int voter : replica.log().membership().voters()) {
-            if (voter != services.self() && handOver(voter)) {
+            if (voter != view.self() && handOver(voter)) {
                 return;
             }
         }
@@ -182,8 +208,8 @@ public final class GroupReplica {
                 leader == null ? List.of() : leader.lagging(),
                 replica.isRecovering(),
                 replica.waitingFor(),
-                replica.hardState().lost() || groups.trust.isRefused(),
-                groups.trust.isCopy(),
+                replica.hardState().lost() || trust.isRefused(),
+                trust.isCopy(),
                 size.restoring(),
                 audit.differs(),
                 applier.index,
@@ -193,15 +219,16 @@ public final class GroupReplica {
                 size.bytes());
     }
 
-    /** Whether the replica has lost nothing, and has applied any split from before its recovery. */
-    boolean isSound() {
+    /** A replica is sound if it has lost nothing, and has applied any split from before its recovery. */
+    void noteIfSound() {
         HardState hardState = replica.hardState();
-        return state != null && !hardState.lost() && applier.index >= hardState.trustedAfter();
+        if (state != null && !hardState.lost() && applier.index >= hardState.trustedAfter()) {
+            trust.noteSound(this);
+        }
     }
 
     void loseTrust(boolean dataLost) {
         replica.loseTrust(dataLost);
-        groups.leftOut.loseTrust(dataLost);
 
         noticeLeadership();
         groups.activate(this);
@@ -209,7 +236,7 @@ public final class GroupReplica {
 
     /** Whether a node that shares some group with this one has refused its folder. */
     public boolean isRefusedByPartner() {
-        return groups.trust.isRefusedByPartner();
+        return trust.isRefusedByPartner();
     }
 
     long stateBytes() {
@@ -233,18 +260,15 @@ public final class GroupReplica {
         return hasLeftOutChild || !dependants.isEmpty();
     }
 
-    void onCalls(int from, CallSection calls) {
+    /** Returns the primary that can take the calls of a node, or tells the node where to look. */
+    @Nullable
+    Primary primaryFor(int node) {
         noticeLeadership();
+        notices.subscribe(node);
         if (primary == null) {
-            tellLeadership(from);
-        } else {
-            notices.subscribe(from);
-            if (services.trial().isOn()) {
-                primary.onTrial.accept(from, calls);
-            } else if (longCalls.admit(calls, primary)) {
-                primary.accept(from, calls.kind(), calls.bytes(), calls.offset(), calls.length());
-            }
+            notices.tell(node);
         }
+        return primary;
     }
 
     /**
@@ -255,11 +279,11 @@ public final class GroupReplica {
      */
     public boolean log(Payload run, Runnable applied) {
         noticeLeadership();
-        if (primary == null || services.trial().isOn()) {
+        if (primary == null || view.trial().isOn()) {
             return false;
         }
         primary.proposer.add(run, applied);
-        services.memory().onQueued(run.length());
+        budget.memory().onQueued(run.length());
         groups.activate(this);
         return true;
     }
@@ -272,11 +296,11 @@ public final class GroupReplica {
     void onRoomReport(int from, RaftMessage.Ack ack, RoomReport report) {
 
         if (primary != null && ack.term() == replica.term()) {
-            long now = services.clock().now();
+            long now = view.now();
             primary.offers.onAck(from, ack, report, now);
             primary.lags
                     .of(from, now)
-                    .onOffer(report.pace(), now + services.settings().timing().electionMillis());
+                    .onOffer(report.pace(), now + view.settings().timing().electionMillis());
             if (report.wantsSnapshot() && !ack.accepted()) {
                 replica.log().trimThrough(applier.index); // It can take only a snapshot, once that is small enough.
             }
@@ -340,8 +364,7 @@ public final class GroupReplica {
             applier.applySlice();
         }
         if (primary != null && !isBusy()) {
-            callsServed +=
-                    primary.serveReads(state(), groups.runs) + lazyState().takeCallsServed();
+            callsServed += primary.serveReads(state()) + lazyState().takeCallsServed();
         }
         if (applier.takeCommitNotice()) {
             replica.saveCommit();
@@ -408,7 +431,7 @@ public final class GroupReplica {
 
     private void adopt(Store.SnapshotWriter snapshot, long index, boolean keepLater) {
         invariant(!isPinned(), "no child depends on the snapshot that is replaced");
-        services.store().adopt(id, snapshot, index, keepLater);
+        store.adopt(id, snapshot, index, keepLater);
         savedIndex = index;
         if (host.base() != GroupRecord.Base.SNAPSHOT) {
             host.saveBase(GroupRecord.Base.SNAPSHOT, replica.hardState());
@@ -435,7 +458,7 @@ public final class GroupReplica {
     private void noticeLeadership() {
         Leader leader = replica.leader();
         if (leader != (primary == null ? null : primary.leader)) {
-            primary = leader == null ? null : new Primary(services, this, leader);
+            primary = leader == null ? null : new Primary(view, store, outbox, budget, this, leader);
         }
         notices.tellAllOfNewPrimary();
     }
@@ -452,7 +475,8 @@ public final class GroupReplica {
         return state == null ? LazyState.Size.NONE : state.size();
     }
 
-    int end() {
+    @Override
+    public int end() {
         return state == null ? -1 : state.end();
     }
 }

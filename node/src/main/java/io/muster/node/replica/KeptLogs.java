@@ -12,10 +12,10 @@ final class KeptLogs {
      * Followers that are down lose their logs first, and then those whose refill has stalled. For those that advance, the
      * {@link Throttle} keeps the logs within the spare memory, and only the largest calls can take them past it.
      */
-    static void trim(Collection<GroupReplica> groups, ReplicaServices services) {
-        long now = services.clock().now();
-        long spare = services.memory().spareBytes();
-        long usual = Math.min(services.settings().keptLogBytes(), spare);
+    static void trim(Collection<GroupReplica> groups, NodeView view, NodeBudget budget) {
+        long now = view.now();
+        long spare = budget.memory().spareBytes();
+        long usual = Math.min(view.settings().keptLogBytes(), spare);
         if (trim(groups, usual, group -> neededAfter(group, true, now)) > spare) {
             trim(groups, spare, group -> neededAfter(group, false, now));
             trimTo(groups, spare + spare / 4);

@@ -5,19 +5,25 @@ import io.muster.replication.Replica;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tells the nodes that send calls to a replica who its group's primary is, and again when that or its range changes. */
 final class LeadershipNotices {
-    private final ReplicaServices services;
-    private final Replicas groups;
-    private final GroupReplica group;
+    private static final Logger LOG = LoggerFactory.getLogger(LeadershipNotices.class);
+
+    private final NodeView view;
+    private final ReplicaOutbox outbox;
+
+    private final ReplicaView group;
     private final IntSet interested = new IntOpenHashSet();
     private long announcedTerm;
     private int announcedPrimary = Replica.NOBODY;
 
-    LeadershipNotices(ReplicaServices services, Replicas groups, GroupReplica group) {
-        this.services = services;
-        this.groups = groups;
+    LeadershipNotices(NodeView view, ReplicaOutbox outbox, ReplicaView group) {
+        this.view = view;
+        this.outbox = outbox;
+
         this.group = group;
     }
 
@@ -26,9 +32,11 @@ final class LeadershipNotices {
     }
 
     void tell(int node) {
-        Replica replica = group.replica;
+        Replica replica = group.raft();
         List<Integer> voters = replica.log().membership().voters();
-        groups.sendLeadership(node, group.id, new Leadership(replica.term(), replica.leaderId(), group.end(), voters));
+        outbox.junctions()
+                .tellLeadership(
+                        node, group.id(), new Leadership(replica.term(), replica.leaderId(), group.end(), voters));
     }
 
     void tellAll() {
@@ -36,20 +44,24 @@ final class LeadershipNotices {
     }
 
     void tellAllToLookElsewhere() {
-        interested.forEach(node -> groups.sendLeadership(node, group.id, Leadership.UNKNOWN));
+        interested.forEach(node -> outbox.junctions().tellLeadership(node, group.id(), Leadership.UNKNOWN));
     }
 
     void tellAllOfNewPrimary() {
-        int leaderId = group.replica.leaderId();
-        if (leaderId == announcedPrimary && (leaderId == Replica.NOBODY || group.replica.term() == announcedTerm)) {
+        int leaderId = group.raft().leaderId();
+        if (leaderId == announcedPrimary
+                && (leaderId == Replica.NOBODY || group.raft().term() == announcedTerm)) {
             return;
         }
         announcedPrimary = leaderId;
-        announcedTerm = group.replica.term();
-        groups.onNewPrimary(group);
-        subscribe(services.self());
+        announcedTerm = group.raft().term();
+        boolean leads = group.raft().leader() != null;
+        if (leads) {
+            LOG.info("Group {}: primary in term {}", group.id(), announcedTerm);
+        }
+        subscribe(view.self());
         tellAll();
-        if (leaderId != Replica.NOBODY && !group.isPrimary()) {
+        if (leaderId != Replica.NOBODY && !leads) {
             interested.clear();
         }
     }

@@ -30,7 +30,9 @@ final class LeftOutGroups {
 
     final FailedStarts starts;
 
-    private final ReplicaServices services;
+    private final NodeView view;
+    private final Store store;
+    private final NodeBudget budget;
     private final Replicas groups;
 
     /** More than a node ever takes, and than half its heap. A death with less was of something else. */
@@ -46,13 +48,13 @@ final class LeftOutGroups {
     private long overfullAt;
     private long nextSavesAt;
 
-    LeftOutGroups(ReplicaServices services, Replicas groups) {
-        this.services = services;
+    LeftOutGroups(NodeView view, Store store, NodeBudget budget, Replicas groups) {
+        this.view = view;
+        this.store = store;
+        this.budget = budget;
         this.groups = groups;
-        deadlyBytes =
-                Math.max(services.memory().mostBytes(), services.settings().halfHeapBytes());
-        starts = new FailedStarts(
-                services.store().startNote(), services.settings().stateBytes());
+        deadlyBytes = Math.max(budget.memory().mostBytes(), view.settings().halfHeapBytes());
+        starts = new FailedStarts(store.startNote(), view.settings().stateBytes());
     }
 
     boolean contains(int id) {
@@ -119,7 +121,7 @@ final class LeftOutGroups {
             HardState doubted = new HardState(
                     old.term(), old.votedFor(), old.commit(), 0, old.trustedAfter(), old.lost() || dataLost);
             if (!doubted.equals(old)) {
-                services.store().saveRecord(id, before.record.with(doubted).encode());
+                store.saveRecord(id, before.record.with(doubted).encode());
             }
             return new LeftOut(before.record.with(doubted), before.cause);
         });
@@ -128,7 +130,7 @@ final class LeftOutGroups {
     void tick(long now) {
         if (notedOverfull
                 && !shed
-                && (now - overfullAt > SURVIVED_MILLIS || services.condition().isStopping())) {
+                && (now - overfullAt > SURVIVED_MILLIS || budget.condition().isStopping())) {
             notedOverfull = false;
             starts.noteOverfull(false);
         }
@@ -138,7 +140,7 @@ final class LeftOutGroups {
         freeLog();
         // Or the next start would replay all that the operator has deleted to make room.
         if (now >= nextSavesAt) {
-            nextSavesAt = now + SAVE_EVERY_MILLIS + services.condition().stateBytes() / SAVED_BYTES_PER_MILLI;
+            nextSavesAt = now + SAVE_EVERY_MILLIS + budget.condition().stateBytes() / SAVED_BYTES_PER_MILLI;
             groups.all().forEach(group -> group.wantedSavedIndex = group.appliedIndex());
         }
     }
@@ -148,7 +150,7 @@ final class LeftOutGroups {
      * pins it are, which puts a parent's split on a shelf before its child's entries, as a start must read them.
      */
     private void freeLog() {
-        Store store = services.store();
+
         int[] pinning = store.groupsPinningLog();
         long limit = groups.snapshots.policy.limitBytes();
         if (pinning.length == 0 || store.logBytes() <= limit / 2) {
@@ -156,7 +158,7 @@ final class LeftOutGroups {
         }
         GroupReplica parent = groups.find(pinning[0]);
         if (contains(pinning[0])) {
-            store.shelve(pinning[0], store.freeBytes() - services.settings().diskReserveBytes() / 4);
+            store.shelve(pinning[0], store.freeBytes() - view.settings().diskReserveBytes() / 4);
         } else if (parent != null && isNeededByLeftOutGroup(parent) && store.logBytes() > 2 * limit) {
             leaveOut(parent, Absence.Cause.CHILD_LEFT_OUT);
         }
@@ -180,7 +182,7 @@ final class LeftOutGroups {
         boolean overfull = loadedBytes + readBytes > deadlyBytes;
         if (overfull) {
             notedOverfull = true;
-            overfullAt = services.clock().now();
+            overfullAt = view.now();
             starts.noteOverfull(true);
         }
         return overfull;

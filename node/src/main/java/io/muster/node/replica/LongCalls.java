@@ -12,6 +12,8 @@ import io.muster.protocol.Status;
 import io.muster.state.apply.Staging;
 import io.muster.state.core.Room;
 import io.muster.state.records.Envelope;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /**
  * Keeps a call out of a group's log if a replica could not hold its copies. The replica may have a smaller heap than the
@@ -32,31 +34,38 @@ final class LongCalls {
 
     private static final int LARGE_FOR_A_LOW_DISK = 1 << 20;
 
-    private final ReplicaServices services;
-    private final GroupReplica group;
-    private final LongDeletes deletes;
-    private long lastLargeAt;
-    private int lastLargeBytes;
-    private long shortSince;
-    private long lastShortAt = Long.MIN_VALUE / 2;
+    private final NodeView view;
+    private final ReplicaOutbox outbox;
 
-    LongCalls(ReplicaServices services, GroupReplica group, LongDeletes deletes) {
-        this.group = group;
+    private final LongDeletes deletes;
+    private final Int2ObjectMap<Lately> byGroup = new Int2ObjectOpenHashMap<>();
+
+    private static final class Lately {
+        long largeAt;
+        int largeBytes;
+        long shortSince;
+        long shortAt = Long.MIN_VALUE / 2;
+    }
+
+    LongCalls(NodeView view, ReplicaOutbox outbox, LongDeletes deletes) {
         this.deletes = deletes;
-        this.services = services;
+        this.view = view;
+        this.outbox = outbox;
     }
 
     /** Returns whether the primary may take the calls. Otherwise they have been dealt with. */
-    boolean admit(CallSection calls, Primary primary) {
-        long now = services.clock().now();
-        long unreported = now - lastLargeAt < OFFERS_LAG_MILLIS ? lastLargeBytes : 0;
+    boolean admit(CallSection calls, GroupReplica group, Primary primary) {
+        if (calls.length() < LARGE_FOR_A_LOW_DISK) {
+            return true;
+        }
+        Lately lately = byGroup.computeIfAbsent(group.id, _ -> new Lately());
+        long now = view.now();
+        long unreported = now - lately.largeAt < OFFERS_LAG_MILLIS ? lately.largeBytes : 0;
         boolean isModest = calls.length() <= Limits.MODEST_PAYLOAD_BYTES + EntryBatch.ENTRY_BYTES;
         if ((isModest && !strainsADisk(calls, primary))
                 || primary.room().forRecords() - unreported >= (long) Room.PER_BYTE_OF_LONG_CALL * calls.length()) {
-            if (calls.length() >= LARGE_FOR_A_LOW_DISK) {
-                lastLargeAt = now;
-                lastLargeBytes = calls.length();
-            }
+            lately.largeAt = now;
+            lately.largeBytes = calls.length();
             return true;
         }
         Envelopes run = new Envelopes().wrap(calls.bytes(), calls.offset(), calls.length());
@@ -64,15 +73,15 @@ final class LongCalls {
             return true; // A total is made of modest calls, which every node takes.
         }
         boolean frees = isModest
-                && services.states().onlyFrees(run.parseInto(new Envelope()).call());
+                && view.states().onlyFrees(run.parseInto(new Envelope()).call());
         if (frees && deletes.tryTake(group, primary, calls.length())) {
             return true;
         }
-        shortSince = now - lastShortAt > PATIENCE_MILLIS ? now : shortSince;
-        lastShortAt = now;
+        lately.shortSince = now - lately.shortAt > PATIENCE_MILLIS ? now : lately.shortSince;
+        lately.shortAt = now;
         // The room that other deletes have taken comes back once the log has been trimmed.
-        boolean isOverdue =
-                now - shortSince >= PATIENCE_MILLIS && !(frees && now - deletes.lastTakenAt() < 2 * PATIENCE_MILLIS);
+        boolean isOverdue = now - lately.shortSince >= PATIENCE_MILLIS
+                && !(frees && now - deletes.lastTakenAt() < 2 * PATIENCE_MILLIS);
         do {
             CallView call = run.parseInto(new Envelope()).call();
             boolean mayRefuse =
@@ -80,9 +89,9 @@ final class LongCalls {
             if (mayRefuse && isOverdue && primary.leader.acceptsProposals()) {
                 primary.leader.propose(refusalOf(run, call, primary.room()));
             } else if (Staging.stages(call) && call.argumentsLength() >= LARGE_FOR_A_LOW_DISK / 2 && isOverdue) {
-                services.replies().send(run.origin(), run.tag(), NO_ROOM_TO_STAGE); // It has no record to keep.
+                outbox.replies().send(run.origin(), run.tag(), NO_ROOM_TO_STAGE); // It has no record to keep.
             } else {
-                services.replies().send(run.origin(), run.tag(), PUT_OFF);
+                outbox.replies().send(run.origin(), run.tag(), PUT_OFF);
             }
         } while (run.next());
         return false;
@@ -90,9 +99,7 @@ final class LongCalls {
 
     /** Even a call that will be refused is logged. It may be a checkpoint, which may use the reserve twice. */
     private static boolean strainsADisk(CallSection calls, Primary primary) {
-        if (calls.length() < LARGE_FOR_A_LOW_DISK
-                || calls.kind().isRead()
-                || !primary.room().diskLow()) {
+        if (calls.kind().isRead() || !primary.room().diskLow()) {
             return false;
         }
         Room room = primary.room();
@@ -109,6 +116,6 @@ final class LongCalls {
         Envelopes.end(start, 0);
         boolean mayFitLater = offered.couldEverGrant((long) Room.PER_BYTE_OF_LONG_CALL * (run.end() - run.start()), 0);
         Room none = mayFitLater ? Room.NONE : Room.NONE.withCapacity(0);
-        return Commands.calls(0, services.clock().clusterTime(), none, start.takePayload());
+        return Commands.calls(0, view.clock().clusterTime(), none, start.takePayload());
     }
 }

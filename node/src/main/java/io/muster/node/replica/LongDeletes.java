@@ -1,5 +1,6 @@
 package io.muster.node.replica;
 
+import io.muster.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,13 +24,17 @@ final class LongDeletes {
         }
     }
 
-    private final ReplicaServices services;
+    private final NodeView view;
+    private final Store store;
+    private final NodeBudget budget;
     private final List<Taken> taken = new ArrayList<>();
     private long offeredBytes;
     private long lastTakenAt = Long.MIN_VALUE / 2;
 
-    LongDeletes(ReplicaServices services) {
-        this.services = services;
+    LongDeletes(NodeView view, Store store, NodeBudget budget) {
+        this.view = view;
+        this.store = store;
+        this.budget = budget;
     }
 
     /** What each leading node may log on this one. */
@@ -42,7 +47,7 @@ final class LongDeletes {
     }
 
     boolean tryTake(GroupReplica group, Primary primary, int bytes) {
-        long now = services.clock().now();
+        long now = view.now();
         long offered = primary.offers.leastForDeletes(offeredBytes, group.replica, now - offersLastMillis());
         if (bytes + taken.stream().mapToLong(each -> each.bytes).sum() > offered) {
             return false;
@@ -53,15 +58,13 @@ final class LongDeletes {
     }
 
     void tick(int leadingNodes, long now) {
-        offeredBytes = services.condition().spareDiskBytes() / Math.max(1, leadingNodes);
+        offeredBytes = budget.condition().spareDiskBytes() / Math.max(1, leadingNodes);
         for (Taken each : taken) {
             Primary primary = each.group.primary();
             if (primary != null
                     && !each.group.retired
                     && !primary.offers.allLackLessThan(
-                            SLIGHT_BACKLOG_BYTES
-                                    - primary.queuedBytes()
-                                    - services.store().unsyncedBytes(),
+                            SLIGHT_BACKLOG_BYTES - primary.queuedBytes() - store.unsyncedBytes(),
                             each.group.replica,
                             now - offersLastMillis())) {
                 each.unwrittenAt = now;
@@ -71,6 +74,6 @@ final class LongDeletes {
     }
 
     private long offersLastMillis() {
-        return services.settings().timing().electionMillis();
+        return view.settings().timing().electionMillis();
     }
 }

@@ -5,6 +5,7 @@ import io.muster.replication.Entry;
 import io.muster.replication.LogPosition;
 import io.muster.replication.RaftMessage;
 import io.muster.state.core.Room;
+import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
@@ -54,21 +55,25 @@ final class MissedEntries {
         }
     }
 
-    private final ReplicaServices services;
+    private final NodeView view;
+    private final Store store;
+    private final NodeBudget budget;
     private final List<Taken> taken = new ArrayList<>();
 
     /** By group, when uncommitted entries were first refused. */
     private final Int2LongMap refusedSince = new Int2LongOpenHashMap();
 
-    MissedEntries(ReplicaServices services) {
-        this.services = services;
+    MissedEntries(NodeView view, Store store, NodeBudget budget) {
+        this.view = view;
+        this.store = store;
+        this.budget = budget;
     }
 
     /** The message as the replica is to receive it. */
     RaftMessage screen(int from, GroupReplica group, RaftMessage message, boolean swamped) {
         if (message instanceof RaftMessage.Append append
                 && !append.isUrgent()
-                && (services.clock().now() < group.refusesEntriesUntil || isDiskFarBehind())) {
+                && (view.now() < group.refusesEntriesUntil || isDiskFarBehind())) {
             return append.asBareHeartbeat();
         } else if (message instanceof RaftMessage.Append append
                 && !append.entries().isEmpty()) {
@@ -76,7 +81,7 @@ final class MissedEntries {
             group.offer.wantsSnapshot = verdict == Verdict.ASK_FOR_SNAPSHOT;
             if (verdict == Verdict.WAIT && !swamped) {
                 // Or the rest of the window would be rejected, and sent again as fast as the link allows.
-                group.refusesEntriesUntil = services.clock().now() + PAUSE_MILLIS;
+                group.refusesEntriesUntil = view.now() + PAUSE_MILLIS;
                 return append.asBareHeartbeat();
             }
             return verdict == Verdict.TAKE ? append : append.withoutEntries();
@@ -107,9 +112,9 @@ final class MissedEntries {
 
     /** Each group's window is small, but a node has many. */
     private boolean isDiskFarBehind() {
-        int queues = services.condition().isDiskStalled() ? UNSYNCED_QUEUES_IN_STALL : UNSYNCED_QUEUES;
-        return services.store().unsyncedBytes()
-                > Math.max(LEAST_UNSYNCED_BYTES, queues * services.settings().queuedBytes());
+        int queues = budget.condition().isDiskStalled() ? UNSYNCED_QUEUES_IN_STALL : UNSYNCED_QUEUES;
+        return store.unsyncedBytes()
+                > Math.max(LEAST_UNSYNCED_BYTES, queues * view.settings().queuedBytes());
     }
 
     private Verdict judge(GroupReplica group, LogPosition previous, List<Entry> entries, long commit, boolean swamped) {
@@ -126,10 +131,10 @@ final class MissedEntries {
         } else if (committed && swamped) {
             return Verdict.WAIT;
         }
-        long now = services.clock().now();
+        long now = view.now();
         long bearable = Math.min(
-                services.memory().bearableBytes(),
-                growth.addsData ? services.condition().bearableDiskBytes() : Long.MAX_VALUE);
+                budget.memory().bearableBytes(),
+                growth.addsData ? budget.condition().bearableDiskBytes() : Long.MAX_VALUE);
         long others = 0;
         for (Taken each : taken) {
             others += each.group == group ? 0 : each.bytes;

@@ -1,6 +1,5 @@
 package io.muster.node.replica;
 
-import io.muster.node.entry.CallRuns;
 import io.muster.node.entry.Commands;
 import io.muster.node.entry.EntryBatch;
 import io.muster.node.env.Inflow;
@@ -17,6 +16,7 @@ import io.muster.state.api.GroupState;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
+import io.muster.storage.Store;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -50,7 +50,10 @@ final class Primary {
     final VouchedReplies answers;
     final TrialPrimary onTrial;
 
-    private final ReplicaServices services;
+    private final NodeView view;
+    private final Store store;
+    private final ReplicaOutbox outbox;
+    private final NodeBudget budget;
     private final GroupReplica group;
     private final Envelopes envelopes = new Envelopes();
     private final RetryLookup lookup;
@@ -78,19 +81,22 @@ final class Primary {
 
     private record Reads(long round, long index, byte[] bytes, int offset, int length) {}
 
-    Primary(ReplicaServices services, GroupReplica group, Leader leader) {
-        this.services = services;
+    Primary(NodeView view, Store store, ReplicaOutbox outbox, NodeBudget budget, GroupReplica group, Leader leader) {
+        this.view = view;
+        this.store = store;
+        this.outbox = outbox;
+        this.budget = budget;
         this.group = group;
         this.leader = leader;
-        answers = new VouchedReplies(group.eras, group);
+        answers = new VouchedReplies(group.eras, group, group.audit);
         lookup = new RetryLookup(group.eras);
-        proposer = new Proposer(services, group, leader, this::room);
+        proposer = new Proposer(view, outbox, group, leader, this::room);
 
-        offered = new OfferedPieces(services.clock()::nanos, services.settings().queuedBytes() / 2, this::log);
-        nextAuditAt = services.clock().now()
-                + services.random().nextLong(services.settings().auditMillis())
-                + services.settings().auditMillis() / 2;
-        onTrial = new TrialPrimary(services, group, this, proposer);
+        offered = new OfferedPieces(view.clock()::nanos, view.settings().queuedBytes() / 2, this::log);
+        nextAuditAt = view.now()
+                + view.random().nextLong(view.settings().auditMillis())
+                + view.settings().auditMillis() / 2;
+        onTrial = new TrialPrimary(view, outbox, group.audit, leader, proposer);
     }
 
     boolean hasWork() {
@@ -104,7 +110,7 @@ final class Primary {
                 && lookup.answersTotals(group.state(), bytes, offset, length)) {
             return;
         }
-        boolean busy = isOverloaded(length) || (from != services.self() && !tryAdmitToHeap(bytes, offset, length));
+        boolean busy = isOverloaded(length) || (from != view.self() && !tryAdmitToHeap(bytes, offset, length));
 
         long queuedBefore = queuedBytes();
         if (kind.isRead() && !busy) {
@@ -113,7 +119,7 @@ final class Primary {
         } else if (kind == Envelopes.Kind.WRITES && !busy) {
             offered.sift(bytes, offset, length);
         } else if (kind == Envelopes.Kind.COMBINED && !busy) {
-            services.counters()
+            outbox.counters()
                     .add(PathEvent.COMBINED_CALLS_ADDED_AT_PRIMARY, proposer.totals.add(from, bytes, offset, length));
         } else if (kind == Envelopes.Kind.RETRIES && group.isBusy() && !busy) {
             retries.add(new ByteReader(bytes, offset, length));
@@ -121,7 +127,7 @@ final class Primary {
         } else {
             sift(kind == Envelopes.Kind.RETRIES && mayLookUp(), busy, bytes, offset, length);
         }
-        services.memory().onQueued(queuedBytes() - queuedBefore);
+        budget.memory().onQueued(queuedBytes() - queuedBefore);
         proposer.proposeIfFull();
     }
 
@@ -135,9 +141,9 @@ final class Primary {
     }
 
     /** A read sees the state only after a majority has confirmed, since it arrived, that this is the primary. */
-    int serveReads(GroupState state, CallRuns runs) {
+    int serveReads(GroupState state) {
         // The log may hold a later time than any node has kept, and the group would refuse stamps from before it.
-        services.clock().observe(state.clusterTime());
+        view.clock().observe(state.clusterTime());
         proposer.onApplied();
         answers.releaseVouched();
         for (int left = retries.size(); left > 0; left--) {
@@ -158,7 +164,7 @@ final class Primary {
             ByteReader calls = new ByteReader(run.bytes(), run.offset(), run.length());
             boolean isLong = group.lazyState().readsLong(calls);
             if (isLong && justBack) {
-                services.nodeThread().execute(() -> {}); // Entries and snapshots get a turn between long reads.
+                view.nodeThread().execute(() -> {}); // Entries and snapshots get a turn between long reads.
                 break;
             }
             readBytes -= reads.removeFirst().length();
@@ -166,7 +172,7 @@ final class Primary {
             if (isLong) {
                 group.applier.readAside(calls);
             } else {
-                served += runs.run(state, run.bytes(), run.offset(), run.length(), group.eras);
+                served += group.lazyState().readNow(calls, group.eras);
             }
         }
         return served;
@@ -176,8 +182,8 @@ final class Primary {
         if (!leader.acceptsProposals()) {
             return;
         }
-        long now = services.clock().now();
-        if (services.trial().isOn()) {
+        long now = view.now();
+        if (view.trial().isOn()) {
             onTrial.tick(now, auditMillis());
             return;
         }
@@ -188,13 +194,13 @@ final class Primary {
         } else if (group.audit.isUrgent()
                 ? now >= lastAuditAt + auditMillis() / HASTE_WHILE_DIFFERING
                 : now >= nextAuditAt && lastIndex > auditedIndex) {
-            leader.propose(new Commands.Audit(services.self(), false).encode());
+            leader.propose(new Commands.Audit(view.self(), false).encode());
             auditedIndex = lastIndex + 1;
             lastAuditAt = now;
             nextAuditAt = now + auditMillis();
         }
         if (!group.isVouchedFor() && now >= nextFaultAuditAt) {
-            leader.propose(new Commands.Audit(services.self(), true).encode());
+            leader.propose(new Commands.Audit(view.self(), true).encode());
             nextFaultAuditAt = now + FAULT_AUDIT_MILLIS;
         }
     }
@@ -208,7 +214,7 @@ final class Primary {
         }
         nextClockCheckAt = now + CLOCK_ENTRY_MILLIS;
         if (state.view().waiterCount() > 0
-                && services.clock().clusterTime() - state.clusterTime() >= WAITING_CLOCK_ENTRY_MILLIS) {
+                && view.clock().clusterTime() - state.clusterTime() >= WAITING_CLOCK_ENTRY_MILLIS) {
             return true;
         }
         long untilAlarm = state.view().millisUntilAlarm();
@@ -217,7 +223,7 @@ final class Primary {
     }
 
     private long auditMillis() {
-        return Math.max(services.settings().auditMillis(), services.condition().stateBytes() / AUDITED_BYTES_PER_MILLI);
+        return Math.max(view.settings().auditMillis(), budget.condition().stateBytes() / AUDITED_BYTES_PER_MILLI);
     }
 
     /** Otherwise a retry goes through the log. Asking for the state first has it apply what it owes. */
@@ -235,7 +241,7 @@ final class Primary {
     /** Answers the retries that have a record, and gathers or puts off the other calls. */
     private void sift(boolean looksUp, boolean busy, byte[] bytes, int offset, int length) {
         Envelopes run = envelopes.wrap(bytes, offset, length);
-        Replies replies = services.replies();
+        Replies replies = outbox.replies();
         while (run.next()) {
             if (looksUp && lookup.answers(group.state(), run)) {
                 continue;
@@ -258,11 +264,11 @@ final class Primary {
 
     /** One long call can fill the queue by itself, so small ones are held only to what they would wait behind. */
     private boolean isOverloaded(int length) {
-        long limit = services.settings().queuedBytes();
+        long limit = view.settings().queuedBytes();
         return queuedBytes() - proposer.bytesPassedBy(length) > limit
                 || !proposer.hasRoomFor(length)
-                || (Payload.isBulk(length) && !services.memory().hasRoomForBulk())
-                || (services.store().unsyncedBytes() > 4 * limit && !takesKeptRoom(length));
+                || (Payload.isBulk(length) && !budget.memory().hasRoomForBulk())
+                || (store.unsyncedBytes() > 4 * limit && !takesKeptRoom(length));
     }
 
     /** A long call travels alone, and a long run of small ones is not held back. */
@@ -271,23 +277,23 @@ final class Primary {
             return true;
         }
         Envelopes run = new Envelopes().wrap(bytes, offset, length);
-        return !run.next() || services.peers().tryAdmit(Inflow.PEERS_CALL, run.end() - run.start());
+        return !run.next() || outbox.peers().tryAdmit(Inflow.PEERS_CALL, run.end() - run.start());
     }
 
     /** Bulk of any group can keep the disk behind for ever, so a few small calls get in each time that it has worked off a backlog. */
     private boolean takesKeptRoom(int length) {
-        if (services.store().synced() >= keptRoomTicket) {
-            keptRoomTicket = services.store().written();
-            keptRoomBytes = Math.min(services.settings().queuedBytes(), EntryBatch.ENTRY_BYTES);
+        if (store.synced() >= keptRoomTicket) {
+            keptRoomTicket = store.written();
+            keptRoomBytes = Math.min(view.settings().queuedBytes(), EntryBatch.ENTRY_BYTES);
         }
-        boolean takes = keptRoomBytes > 0 && !services.settings().isBulk(length);
+        boolean takes = keptRoomBytes > 0 && !view.settings().isBulk(length);
         keptRoomBytes -= takes ? length : 0;
         return takes;
     }
 
     /** The least that the group's replicas offer. */
     Room room() {
-        long heardSince = services.clock().now() - services.settings().timing().electionMillis();
+        long heardSince = view.now() - view.settings().timing().electionMillis();
         return offers.least(group.offer.room(), group.replica, heardSince);
     }
 }

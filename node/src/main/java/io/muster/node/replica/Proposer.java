@@ -29,8 +29,8 @@ final class Proposer implements BulkWindow.Source {
 
     final PrimaryCombiner totals;
 
-    private final ReplicaServices services;
-    private final GroupReplica group;
+    private final NodeView view;
+    private final ReplicaView group;
     private final Leader leader;
     private final Supplier<Room> room;
     private final PacedLine small = new PacedLine();
@@ -59,14 +59,14 @@ final class Proposer implements BulkWindow.Source {
     private record Logged(
             long index, int bulkBytes, @Nullable Runnable applied) {}
 
-    Proposer(ReplicaServices services, GroupReplica group, Leader leader, Supplier<Room> room) {
-        this.services = services;
+    Proposer(NodeView view, ReplicaOutbox outbox, ReplicaView group, Leader leader, Supplier<Room> room) {
+        this.view = view;
         this.group = group;
         this.leader = leader;
         this.room = room;
 
-        totals = new PrimaryCombiner(services.clock()::nanos, services.replies());
-        lastProposalAt = services.clock().now();
+        totals = new PrimaryCombiner(view.clock()::nanos, outbox.replies());
+        lastProposalAt = view.now();
     }
 
     boolean hasWork() {
@@ -127,19 +127,19 @@ final class Proposer implements BulkWindow.Source {
     }
 
     private boolean isBulk(int length) {
-        return services.settings().isBulk(length);
+        return view.settings().isBulk(length);
     }
 
     /** The time since the last entry never reaches the group's clock. */
     void skipTime() {
-        lastProposalAt = services.clock().now();
+        lastProposalAt = view.now();
     }
 
     void onApplied() {
         while (!logged.isEmpty() && logged.element().index <= group.appliedIndex()) {
             Runnable applied = logged.remove().applied;
             if (applied != null) {
-                services.nodeThread().execute(applied);
+                view.nodeThread().execute(applied);
             }
         }
     }
@@ -151,7 +151,7 @@ final class Proposer implements BulkWindow.Source {
     }
 
     void propose() {
-        while (!batchEnds.isEmpty() && batchEnds.firstLong() <= group.replica.commit()) {
+        while (!batchEnds.isEmpty() && batchEnds.firstLong() <= group.raft().commit()) {
             batchEnds.dequeueLong();
         }
         boolean logHasRoom = batchEnds.size() < BATCHES_IN_FLIGHT;
@@ -164,30 +164,30 @@ final class Proposer implements BulkWindow.Source {
             proposeGathered();
         }
         if (totalsGo || totals.isEmpty()) {
-            totalsDueIndex = group.replica.log().lastIndex() + 1;
+            totalsDueIndex = group.raft().log().lastIndex() + 1;
         }
     }
 
     /** They combine best if they are left to wait, but no stream of other calls may keep them waiting for ever. */
     private boolean isTurnOfTotals(boolean logHasRoom) {
-        return (logHasRoom || group.replica.commit() >= totalsDueIndex)
+        return (logHasRoom || group.raft().commit() >= totalsDueIndex)
                 && (bulk.bytes() == 0 || loggedBulkBytes >= totalsTurnAt);
     }
 
     private long unappliedBytes() {
-        return group.replica.log().bytesAfter(group.appliedIndex())
+        return group.raft().log().bytesAfter(group.appliedIndex())
                 + group.lazyState().asideBytes();
     }
 
     @Override
     public long uncommittedBytes() {
-        return bulkBytesAfter(group.replica.commit());
+        return bulkBytesAfter(group.raft().commit());
     }
 
     /** The group's own small calls also wait while bulk is applied. Only a run's last piece takes time to apply. */
     @Override
     public boolean hasBulkDue() {
-        long limit = services.settings().bulkWindowBytes();
+        long limit = view.settings().bulkWindowBytes();
         return bulk.isDue()
                 && leader.acceptsProposals()
                 && (bulk.isWithinRun()
@@ -200,17 +200,16 @@ final class Proposer implements BulkWindow.Source {
         if (!gathered.isEmpty()) {
             proposeGathered();
         }
-        PacedLine.Stretch next = bulk.take(services.settings().pieceBytes());
+        PacedLine.Stretch next = bulk.take(view.settings().pieceBytes());
         Payload bytes = next.bytes();
         if (!next.endsRun()) {
             leader.propose(Commands.piece(bytes));
         } else if (next.beginsRun()) {
             leader.propose(entryOf(room.get(), bytes));
         } else {
-            leader.propose(
-                    Commands.lastPiece(takeElapsedMillis(), services.clock().clusterTime(), room.get(), bytes));
+            leader.propose(Commands.lastPiece(takeElapsedMillis(), view.clock().clusterTime(), room.get(), bytes));
         }
-        logged.add(new Logged(group.replica.log().lastIndex(), bytes.length(), next.applied()));
+        logged.add(new Logged(group.raft().log().lastIndex(), bytes.length(), next.applied()));
         loggedBulkBytes += bytes.length();
         return bytes.length();
     }
@@ -225,7 +224,7 @@ final class Proposer implements BulkWindow.Source {
 
     /** Each run becomes an entry, which is applied in one go. */
     private void gatherTotals() {
-        boolean idle = !totals.hasFinished() && lastTotalsIndex <= group.replica.commit();
+        boolean idle = !totals.hasFinished() && lastTotalsIndex <= group.raft().commit();
         long wanted = Math.max(LEAST_TOTALS_BYTES, totals.bytes() / TOTALS_PARTS);
         for (boolean more = true; more && wanted > 0; ) {
             ByteWriter run = new ByteWriter();
@@ -234,7 +233,7 @@ final class Proposer implements BulkWindow.Source {
             }
             wanted -= run.size();
             if (!run.isEmpty()) {
-                lastTotalsIndex = group.replica.log().lastIndex() + 1;
+                lastTotalsIndex = group.raft().log().lastIndex() + 1;
                 long waitingBefore = bulk.bytes();
                 add(run.takePayload(), null);
                 if (bulk.bytes() > waitingBefore) {
@@ -248,14 +247,14 @@ final class Proposer implements BulkWindow.Source {
     void proposeGathered() {
         Room offered = room.get();
         gathered.drainTo(run -> leader.propose(entryOf(offered, run)));
-        long end = group.replica.log().lastIndex();
+        long end = group.raft().log().lastIndex();
         batchEnds.enqueue(end);
         awaitingGathered.forEach(applied -> logged.add(new Logged(end, 0, applied)));
         awaitingGathered.clear();
     }
 
     private Payload entryOf(Room offered, Payload run) {
-        return Commands.calls(takeElapsedMillis(), services.clock().clusterTime(), offered, run);
+        return Commands.calls(takeElapsedMillis(), view.clock().clusterTime(), offered, run);
     }
 
     private long takeElapsedMillis() {

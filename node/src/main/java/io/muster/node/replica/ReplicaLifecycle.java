@@ -9,6 +9,7 @@ import io.muster.replication.Membership;
 import io.muster.replication.RaftMessage;
 import io.muster.replication.Trust;
 import io.muster.state.api.GroupState;
+import io.muster.storage.Store;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -22,18 +23,21 @@ import org.slf4j.LoggerFactory;
 final class ReplicaLifecycle {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
 
-    private final ReplicaServices services;
+    private final NodeView view;
+    private final Store store;
+    private final ReplicaOutbox outbox;
     private final Replicas groups;
-    private final IntactSlots intact;
+
     private final Map<Integer, GroupRecord> removed = new HashMap<>();
 
     /** Empty replicas made in this run for groups that the node had never heard of: perhaps a split's children. */
     private final Set<Integer> unborn = new HashSet<>();
 
-    ReplicaLifecycle(ReplicaServices services, Replicas groups, IntactSlots intact) {
-        this.services = services;
+    ReplicaLifecycle(NodeView view, Store store, ReplicaOutbox outbox, Replicas groups) {
+        this.view = view;
+        this.store = store;
+        this.outbox = outbox;
         this.groups = groups;
-        this.intact = intact;
     }
 
     void addRemoved(int id, GroupRecord marker) {
@@ -63,7 +67,7 @@ final class ReplicaLifecycle {
             retire(early);
         }
         GroupRecord record = GroupRecord.of(GroupRecord.Base.SPLIT, hardState.bornAt(birth.position()));
-        services.store().saveRecord(id, record.encode());
+        store.saveRecord(id, record.encode());
         GroupReplica child = groups.add(id, record, new Log(birth.position(), birth.membership()), state, false);
         child.eras.use(birth.eras());
         parent.dependants.add(child);
@@ -80,16 +84,30 @@ final class ReplicaLifecycle {
     void remove(int id, Membership proof) {
         GroupReplica group = Objects.requireNonNull(groups.find(id));
         group.applySplitsOf(proof);
-        groups.trust.noteRangeOf(group);
+        group.noteIfSound();
         if (group.isPinned()) {
             return; // It will be told again.
         }
         GroupRecord marker = new GroupRecord(GroupRecord.Base.REMOVED, HardState.empty(group.replica.term()), 0, proof);
         retire(group);
-        services.store().saveRecord(id, marker.encode());
-        services.store().erase(id);
+        store.saveRecord(id, marker.encode());
+        store.erase(id);
         removed.put(id, marker);
         LOG.info("Group {} has moved away", id);
+    }
+
+    /** Takes the next step for a replica that is outvoted. A copy that gave way to other work begins again. */
+    void replace(GroupReplica group) {
+        group.handOverToAnyFit();
+        if (!group.audit.needsCopy()) {
+            view.nodeThread().execute(() -> {
+                if (!group.retired) {
+                    discard(group.id, group.replica.term(), "its state differs from its peers'");
+                }
+            });
+        } else if (!(groups.snapshots.jobOf(group) instanceof SnapshotJob.OutvotedCopy)) {
+            groups.snapshots.start(group, () -> new SnapshotJob.OutvotedCopy(group, store));
+        }
     }
 
     /** Replaces a replica by an empty one, which its peers refill. */
@@ -99,7 +117,7 @@ final class ReplicaLifecycle {
             LOG.error("Group {}: discarding this replica, because {}", id, reason);
             retire(group);
             groups.addEmpty(id, HardState.empty(term));
-            services.store().erase(id);
+            store.erase(id);
         }
     }
 
@@ -123,11 +141,10 @@ final class ReplicaLifecycle {
                 return groups.addEmpty(id, proof == null ? HardState.unfilled() : marker.hardState());
             }
             unborn.add(id);
-            return groups.addEmpty(id, intact.contains(id) ? HardState.unfilled() : HardState.empty(0));
+            return groups.addEmpty(id, groups.folder.isIntact(id) ? HardState.unfilled() : HardState.empty(0));
         }
         if (proof != null && message instanceof RaftMessage.RecoveryRequest recoveryRequest) {
-            GroupHost.send(
-                    services.peers(),
+            outbox.send(
                     from,
                     id,
                     new RaftMessage.RecoveryResponse(

@@ -13,6 +13,7 @@ import io.muster.node.status.Absence;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.ByteReader;
+import io.muster.replication.Entry;
 import io.muster.replication.HardState;
 import io.muster.replication.Log;
 import io.muster.replication.LogPosition;
@@ -32,34 +33,32 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The replicas on this node: hands them their input and steps those that have work. */
-public final class Replicas {
-
-    private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+public final class Replicas implements ReplicaKeeper {
 
     private static final long FAR_BEHIND_ENTRIES = 64;
     private static final long LOOK_FOR_COPIES_MILLIS = 1000;
 
-    public final ReplicaTrust trust;
+    public final ReplicaTrust trust = new ReplicaTrust(this);
+    public final FolderTrust folder;
 
     final ReplicaLifecycle lifecycle;
     final Snapshots snapshots;
-    final Throttle throttle;
-    final LongDeletes longDeletes;
     final LeftOutGroups leftOut;
-    final CallRuns runs = new CallRuns();
-    final LoneCaller loneCaller = new LoneCaller();
-    long digestsCompared;
-    long digestMismatches;
 
-    private final ReplicaServices services;
-    private final IntactSlots intact;
-    private final MarkedSlots marked;
+    private final NodeView view;
+    private final Store store;
+    private final ReplicaOutbox outbox;
+    private final NodeBudget budget;
+    private final GroupReplica.Shared shared;
+    private final Throttle throttle;
+    private final LongDeletes longDeletes;
+    private final LongCalls longCalls;
+    private final CallRuns runs = new CallRuns();
     private final MissedEntries missedEntries;
     private final LazyState.Worker followerWorker;
     private final NavigableMap<Integer, GroupReplica> inOrder = new TreeMap<>();
@@ -71,52 +70,70 @@ public final class Replicas {
     private @Nullable GroupLoader loader;
     private long nextLookForCopiesAt;
 
-    public Replicas(ReplicaServices services) {
-        this.services = services;
-        intact = new IntactSlots(services.store());
-        marked = new MarkedSlots(services.store());
-        leftOut = new LeftOutGroups(services, this);
-        lifecycle = new ReplicaLifecycle(services, this, intact);
-        trust = new ReplicaTrust(this, intact, marked);
-        bulkWindow = new BulkWindow(services.settings().bulkWindowBytes());
-        longDeletes = new LongDeletes(services);
-        missedEntries = new MissedEntries(services);
+    public Replicas(NodeView view, Store store, ReplicaOutbox outbox, NodeBudget budget, Executor followerThread) {
+        this.view = view;
+        this.store = store;
+        this.outbox = outbox;
+        this.budget = budget;
+        folder = new FolderTrust(store, trust::isAnyTrusted);
+        leftOut = new LeftOutGroups(view, store, budget, this);
+        lifecycle = new ReplicaLifecycle(view, store, outbox, this);
+        shared = new GroupReplica.Shared(this, folder, leftOut.starts, new LoneCaller(), new DigestAudit.Counts());
+        bulkWindow = new BulkWindow(view.settings().bulkWindowBytes());
+        longDeletes = new LongDeletes(view, store, budget);
+        longCalls = new LongCalls(view, outbox, longDeletes);
+        missedEntries = new MissedEntries(view, store, budget);
         followerWorker = new LazyState.Worker(
-                services.followerThread(),
-                new CallRuns(),
-                services.settings().deferredEntryBytes(),
-                services.nodeThread());
-        snapshots = new Snapshots(services, this);
-        throttle = new Throttle(services, snapshots);
+                followerThread, new CallRuns(), view.settings().deferredEntryBytes(), view.nodeThread());
+        snapshots = new Snapshots(view, store, outbox, budget, this);
+        throttle = new Throttle(store, budget, snapshots);
+    }
+
+    public Replicas(ReplicaServices all) {
+        this(
+                new NodeView(
+                        all.self(),
+                        all.settings(),
+                        all.clock(),
+                        all.random(),
+                        all.states(),
+                        all.trial(),
+                        all.nodeThread(),
+                        all.map()),
+                all.store(),
+                new ReplicaOutbox(all.peers(), all.junctions(), all.replies(), all.counters()),
+                new NodeBudget(all.memory(), all.condition()),
+                all.followerThread());
     }
 
     /** Restores the snapshots and replays the log. */
     public void load(Store.Contents contents) {
-        intact.load(contents);
-        marked.load(contents);
-        loader = new GroupLoader(services, this, contents);
+        folder.load(contents);
+        loader = new GroupLoader(view, store, this, contents);
         loader.loadAll();
         loader = null;
     }
 
+    @Override
     public Collection<GroupReplica> all() {
         return inOrder.values();
     }
 
+    @Override
     public @Nullable GroupReplica find(int id) {
         return byId.get(id);
     }
 
     public long digestsCompared() {
-        return digestsCompared;
+        return shared.audits().compared;
     }
 
     public long digestMismatches() {
-        return digestMismatches;
+        return shared.audits().mismatches;
     }
 
     public boolean hasLoneCaller() {
-        return loneCaller.isCalling(services.clock().now());
+        return shared.loneCaller().isCalling(view.now());
     }
 
     public boolean isAnyFarBehind() {
@@ -165,16 +182,21 @@ public final class Replicas {
         GroupReplica group = find(calls.group());
         if (group == null) {
             onWhoLeads(from, calls.group());
-        } else {
-            group.onCalls(from, calls);
-            activate(group);
+            return;
         }
+        Primary primary = group.primaryFor(from);
+        if (primary != null && view.trial().isOn()) {
+            primary.onTrial.accept(calls, call -> primary.accept(from, calls.kind(), call, 0, call.length));
+        } else if (primary != null && longCalls.admit(calls, group, primary)) {
+            primary.accept(from, calls.kind(), calls.bytes(), calls.offset(), calls.length());
+        }
+        activate(group);
     }
 
     public void onWhoLeads(int from, int id) {
         GroupReplica group = find(id);
         if (group == null) {
-            sendLeadership(from, id, Leadership.UNKNOWN);
+            outbox.junctions().tellLeadership(from, id, Leadership.UNKNOWN);
         } else {
             group.tellLeadership(from);
         }
@@ -207,6 +229,7 @@ public final class Replicas {
         DigestAudit.Message message = DigestAudit.Message.read(in);
         if (group != null) {
             group.audit.onMessage(from, message);
+            activate(group);
         }
     }
 
@@ -222,7 +245,7 @@ public final class Replicas {
     }
 
     public void tick() {
-        long now = services.clock().now();
+        long now = view.now();
         List<RoomOffer> offers = new ArrayList<>();
         long stateBytes = snapshots.expectedBytes();
         long largestSnapshot = 0;
@@ -231,7 +254,10 @@ public final class Replicas {
         IntSet leaders = new IntOpenHashSet();
         for (GroupReplica group : all()) {
             group.tick();
-            trust.noteRangeOf(group);
+            if (group.audit.isLeaving() && !group.isBusy()) {
+                lifecycle.replace(group);
+            }
+            group.noteIfSound();
             activate(group);
             LazyState.Size size = group.size();
             stateBytes += size.bytes();
@@ -239,21 +265,22 @@ public final class Replicas {
             group.offer.observe(size.charges(), now);
             offers.add(group.offer);
             leaders.add(group.replica.leaderId());
-            long snapshotBytes = services.store().snapshotBytes(group.id);
+            long snapshotBytes = store.snapshotBytes(group.id);
             largestSnapshot = Math.max(largestSnapshot, Math.max(snapshotBytes, group.stateBytes()));
             unsavedBytes += Math.max(0, group.stateBytes() - snapshotBytes);
         }
         // The log is freed only once every group has a new snapshot, and each is written beside its old one.
-        services.condition().update(now, stateBytes, unsavedBytes, largestSnapshot);
-        services.memory().divide(stateBytes + pieceBytes, services.condition(), offers, now);
+        budget.condition().update(now, stateBytes, unsavedBytes, largestSnapshot);
+        budget.memory().divide(stateBytes + pieceBytes, budget.condition(), offers, now);
         missedEntries.tick(now);
         longDeletes.tick(leaders.size(), now);
         leftOut.tick(now);
         throttle.review(all(), now);
-        KeptLogs.trim(all(), services);
+        offers.forEach(offer -> offer.setCommon(throttle.offeredPace(), longDeletes.offeredBytes()));
+        KeptLogs.trim(all(), view, budget);
         if (now >= nextLookForCopiesAt) {
             nextLookForCopiesAt = now + LOOK_FOR_COPIES_MILLIS;
-            services.store().outvotedCopies(); // So that a status knows of one that the operator has deleted.
+            store.outvotedCopies(); // So that a status knows of one that the operator has deleted.
         }
         snapshots.tick();
     }
@@ -274,13 +301,13 @@ public final class Replicas {
                 queued += group.queuedBytes();
             }
         }
-        bulkWindow.fill(withBulk, services.clock().now());
+        bulkWindow.fill(withBulk, view.now());
         for (GroupReplica group : active) {
             if (!group.retired) {
                 group.replica.flush();
             }
         }
-        services.memory().setQueued(queued);
+        budget.memory().setQueued(queued);
         return unapplied;
     }
 
@@ -322,22 +349,60 @@ public final class Replicas {
         return snapshots.step(idle);
     }
 
-    void activate(GroupReplica group) {
+    @Override
+    public void activate(GroupReplica group) {
         if (!group.active) {
             group.active = true;
             active.add(group);
         }
     }
 
-    LazyState hold(GroupState state) {
+    @Override
+    public LazyState hold(GroupState state) {
         return new LazyState(
                 state,
                 runs,
                 followerWorker,
-                new ApplyCost(services.clock()::nanos, services.settings().pieceBytes()));
+                new ApplyCost(view.clock()::nanos, view.settings().pieceBytes()));
     }
 
-    boolean isLoading() {
+    @Override
+    public boolean needsRoom() {
+        return leftOut.needsRoom();
+    }
+
+    @Override
+    public void countLoaded(GroupReplica group) {
+        leftOut.count(group);
+    }
+
+    @Override
+    public void takeDigest(GroupReplica group) {
+        snapshots.audit(group);
+    }
+
+    @Override
+    public void split(GroupReplica parent, Entry entry) {
+        new SplitEntries(view, this, parent).apply(entry);
+    }
+
+    @Override
+    public void sendSnapshot(int id, int node) {
+        snapshots.requestTransfer(id, node);
+    }
+
+    @Override
+    public void remove(int id, Membership proof) {
+        lifecycle.remove(id, proof);
+    }
+
+    @Override
+    public void discard(int id, long term, String reason) {
+        lifecycle.discard(id, term, reason);
+    }
+
+    @Override
+    public boolean isLoading() {
         return loader != null;
     }
 
@@ -351,7 +416,7 @@ public final class Replicas {
     }
 
     GroupReplica add(int id, GroupRecord record, Log log, @Nullable GroupState state, boolean durable) {
-        GroupReplica group = new GroupReplica(services, this, id, record, log, state, durable);
+        GroupReplica group = new GroupReplica(view, store, outbox, budget, shared, id, record, log, state, durable);
         inOrder.put(id, group);
         byId.put(id, group);
         activate(group);
@@ -360,18 +425,8 @@ public final class Replicas {
 
     GroupReplica addEmpty(int id, HardState hardState) {
         GroupRecord record = GroupRecord.of(GroupRecord.Base.NONE, hardState);
-        services.store().saveRecord(id, record.encode());
+        store.saveRecord(id, record.encode());
         return add(id, record, new Log(LogPosition.NOTHING, Membership.UNKNOWN), null, true);
-    }
-
-    void sendLeadership(int node, int id, Leadership leadership) {
-        services.junctions().tellLeadership(node, id, leadership);
-    }
-
-    void onNewPrimary(GroupReplica group) {
-        if (group.replica.leader() != null) {
-            LOG.info("Group {}: primary in term {}", group.id, group.replica.term());
-        }
     }
 
     void retire(GroupReplica group) {

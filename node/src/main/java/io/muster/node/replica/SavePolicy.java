@@ -21,8 +21,10 @@ final class SavePolicy {
     /** Saves have gathered their full speed by then, so that the {@link Throttle} seldom has to slow anybody. */
     private static final double HURRIED_FULLNESS = 0.75;
 
-    private final ReplicaServices services;
-    private final Replicas groups;
+    private final NodeView view;
+    private final Store store;
+    private final NodeBudget budget;
+    private final ReplicaKeeper groups;
     private long lastApplied;
     private long changedAt;
     private long rolledAt;
@@ -34,10 +36,12 @@ final class SavePolicy {
     private long snapshotBytes;
     private long limitBytes;
 
-    SavePolicy(ReplicaServices services, Replicas groups) {
-        this.services = services;
+    SavePolicy(NodeView view, Store store, NodeBudget budget, ReplicaKeeper groups) {
+        this.view = view;
+        this.store = store;
+        this.budget = budget;
         this.groups = groups;
-        limitBytes = services.settings().snapshotAfterBytes();
+        limitBytes = view.settings().snapshotAfterBytes();
     }
 
     /** Looks at the log and the groups again. Call it on a timer, and before {@link #next}. */
@@ -46,26 +50,26 @@ final class SavePolicy {
         long applied = 0;
         boolean anyDue = false;
         for (GroupReplica group : groups.all()) {
-            snapshotBytes += services.store().snapshotBytes(group.id);
+            snapshotBytes += store.snapshotBytes(group.id);
             applied += group.appliedIndex() - group.applier.clockEntries;
             anyDue |= isDue(group);
         }
-        long now = services.clock().now();
+        long now = view.now();
         if (applied != lastApplied) {
             lastApplied = applied;
             changedAt = now;
         }
-        long usualLimit = services.settings().snapshotAfterBytes();
-        tidy = now - changedAt >= QUIET_MILLIS || services.condition().isDiskLow();
+        long usualLimit = view.settings().snapshotAfterBytes();
+        tidy = now - changedAt >= QUIET_MILLIS || budget.condition().isDiskLow();
         limitBytes = Math.max(usualLimit, 2 * snapshotBytes);
-        if (services.condition().isDiskLow()) {
+        if (budget.condition().isDiskLow()) {
             // Calls that add no data are still logged, and only the reserve is left for them.
-            limitBytes = Math.min(limitBytes, services.settings().diskReserveBytes() / 2);
+            limitBytes = Math.min(limitBytes, view.settings().diskReserveBytes() / 2);
         }
         long limit = tidy ? Math.min(limitBytes / 2, Math.max(usualLimit / 64, snapshotBytes / 2)) : limitBytes;
         startAtBytes = Math.min(limit, Math.max(usualLimit / 8, snapshotBytes));
         boolean lull = now - changedAt >= LULL_MILLIS;
-        fullness = lull ? 0 : (double) services.store().logBytes() / Math.max(1, limit);
+        fullness = lull ? 0 : (double) store.logBytes() / Math.max(1, limit);
         leisure = anyDue || lull ? 0 : Math.clamp(2 - 2 * fullness / HURRIED_FULLNESS, 0, 1);
     }
 
@@ -84,13 +88,12 @@ final class SavePolicy {
 
     /** Whether the log is growing past so many times its limit, and cannot be freed until this group is saved. */
     boolean isOverdue(GroupReplica group, double limits) {
-        return fullness >= limits
-                && (isDue(group) || Arrays.binarySearch(services.store().groupsPinningLog(), group.id) >= 0);
+        return fullness >= limits && (isDue(group) || Arrays.binarySearch(store.groupsPinningLog(), group.id) >= 0);
     }
 
     @Nullable
     GroupReplica next(Predicate<GroupReplica> isFree) {
-        boolean logFirst = services.store().logBytes() > limitBytes / 2;
+        boolean logFirst = store.logBytes() > limitBytes / 2;
         GroupReplica first = logFirst ? nextPinningLog(isFree) : nextDue(isFree);
         if (first != null) {
             return first;
@@ -108,11 +111,11 @@ final class SavePolicy {
     }
 
     private @Nullable GroupReplica nextPinningLog(Predicate<GroupReplica> isFree) {
-        Store store = services.store();
+
         if (store.logBytes() <= startAtBytes) {
             return null;
         }
-        long now = services.clock().now();
+        long now = view.now();
         if (tidy && rolledAt < changedAt && now - rolledAt >= QUIET_MILLIS) {
             rolledAt = now;
             store.rollLog();
@@ -135,21 +138,21 @@ final class SavePolicy {
     /** No snapshot can cover entries that are not committed, as when the group has no primary or this replica stays behind. So they are written again. */
     private void moveEntriesIfStuck(GroupReplica group) {
         Log log = group.replica.log();
-        long logBytes = services.store().logBytes();
+        long logBytes = store.logBytes();
         if (group.commitIndex() == group.savedIndex() && log.bytesAfter(group.savedIndex()) < logBytes / 8) {
             for (long index = group.savedIndex() + 1; index <= log.lastIndex(); index++) {
                 group.host.append(index, log.entryAt(index));
             }
-            movedAt = services.clock().now();
+            movedAt = view.now();
         }
     }
 
     /** Whatever the log's size: a split's child has no snapshot of its own, and one that has shrunk wastes the disk. */
     private boolean isDue(GroupReplica group) {
-        long slack = services.settings().snapshotAfterBytes() / 512;
+        long slack = view.settings().snapshotAfterBytes() / 512;
         return group.host.base() == GroupRecord.Base.SPLIT
                 || group.wantedSavedIndex > group.savedIndex()
-                || (services.store().snapshotBytes(group.id) > 2 * group.stateBytes() + slack
+                || (store.snapshotBytes(group.id) > 2 * group.stateBytes() + slack
                         && group.savedStateBytes() - group.stateBytes() > slack / 2 // A file also holds deployed jars.
                         && group.appliedIndex() > group.savedIndex());
     }

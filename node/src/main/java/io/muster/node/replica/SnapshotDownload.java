@@ -26,7 +26,7 @@ final class SnapshotDownload {
     private static final long ASK_AGAIN_MILLIS = 5 * SnapshotUpload.STALL_MILLIS;
 
     /** Each download may have a window on its way, and as much waiting for the disk. */
-    private static final long BUFFERED_BYTES = 2 * SnapshotJob.Save.BACKLOG_BYTES;
+    private static final long BUFFERED_BYTES = 2 * SnapshotJob.ToDisk.BACKLOG_BYTES;
 
     private static final int LEAST_AT_ONCE = 4;
     private static final long TURN_AGAIN_MILLIS = 250;
@@ -34,7 +34,9 @@ final class SnapshotDownload {
     final GroupReplica group;
     final long transfer;
 
-    private final ReplicaServices services;
+    private final NodeView view;
+    private final ReplicaOutbox outbox;
+    private final NodeBudget budget;
     private final int node;
     private final long announcedBytes;
     private final Store.SnapshotWriter writer;
@@ -58,23 +60,31 @@ final class SnapshotDownload {
     record Announcement(int node, long transfer, SnapshotHeader header, long stateBytes) {}
 
     SnapshotDownload(
-            GroupReplica group, Announcement announcement, List<SnapshotDownload> others, ReplicaServices services) {
+            GroupReplica group,
+            Announcement announcement,
+            List<SnapshotDownload> others,
+            NodeView view,
+            Store store,
+            ReplicaOutbox outbox,
+            NodeBudget budget) {
         this.group = group;
-        this.services = services;
+        this.view = view;
+        this.outbox = outbox;
+        this.budget = budget;
         node = announcement.node();
         transfer = announcement.transfer();
         header = announcement.header();
         announcedBytes = announcement.stateBytes();
-        writer = services.store().beginSnapshot(group.id);
-        heardAt = services.clock().now();
-        long bearable = services.memory().bearableBytes();
+        writer = store.beginSnapshot(group.id);
+        heardAt = view.now();
+        long bearable = budget.memory().bearableBytes();
         long growth = announcedBytes - group.stateBytes();
         long incoming =
                 others.stream().mapToLong(SnapshotDownload::unwrittenBytes).sum();
-        long atOnce = Math.max(LEAST_AT_ONCE, services.memory().unappliedLimit() / BUFFERED_BYTES);
+        long atOnce = Math.max(LEAST_AT_ONCE, budget.memory().unappliedLimit() / BUFFERED_BYTES);
         if (growth - group.applier.pieces.bytes() > Math.max(0, bearable)) { // It replaces those pieces too.
             refuse(Absence.Cause.NO_HEAP_FOR_REFILL);
-        } else if (!services.condition().hasDiskFor(announcedBytes, growth, incoming)) {
+        } else if (!budget.condition().hasDiskFor(announcedBytes, growth, incoming)) {
             refuse(Absence.Cause.NO_DISK_FOR_REFILL);
         } else if (others.stream()
                         .filter(other -> other.fits && !other.complete)
@@ -88,10 +98,10 @@ final class SnapshotDownload {
             long doubledBytes =
                     others.stream().mapToLong(SnapshotDownload::doubledBytes).sum();
             if (announcedBytes + doubledBytes <= bearable / 2 || group.stateBytes() == 0) {
-                reader = new SnapshotReader(services.states());
+                reader = new SnapshotReader(view.states());
             }
         }
-        services.memory().onExpected(growthBytes());
+        budget.memory().onExpected(growthBytes());
     }
 
     static void acknowledge(Peers peers, int node, int group, long transfer, long chunks) {
@@ -123,7 +133,7 @@ final class SnapshotDownload {
     /** Any slice from the sender shows that its link works, and this download's may be waiting behind it. */
     void onHeard(int from) {
         if (from == node && fits && !gapped) {
-            heardAt = services.clock().now();
+            heardAt = view.now();
         }
     }
 
@@ -147,8 +157,8 @@ final class SnapshotDownload {
 
     /** An item is one chunk however large it is, and a peer with a larger heap may hold one that this node would never take. */
     private boolean hasRoomForCopiesOf(int chunkBytes) {
-        return chunkBytes <= services.settings().largestFrameBytes() + SnapshotJob.Save.BACKLOG_BYTES
-                || 2L * chunkBytes <= services.memory().bearableBytes();
+        return chunkBytes <= view.settings().largestFrameBytes() + SnapshotJob.ToDisk.BACKLOG_BYTES
+                || 2L * chunkBytes <= budget.memory().bearableBytes();
     }
 
     private void onChunk(byte[] chunk) {
@@ -161,7 +171,7 @@ final class SnapshotDownload {
             header = SnapshotHeader.decode(chunk); // The announcement's lacks the pieces.
         }
         writtenBytes += chunk.length;
-        if (writtenBytes > announcedBytes && !services.condition().hasDiskFor(chunk.length, 0, writer.backlogBytes())) {
+        if (writtenBytes > announcedBytes && !budget.condition().hasDiskFor(chunk.length, 0, writer.backlogBytes())) {
             refuse(Absence.Cause.NO_DISK_FOR_REFILL);
             return;
         }
@@ -170,7 +180,7 @@ final class SnapshotDownload {
             reader.add(chunk);
             // The same values can take more on this heap than on the sender's.
             if (reader.bytes() > Math.max(announcedBytes, group.stateBytes())
-                    && services.memory().isOverfull()) {
+                    && budget.memory().isOverfull()) {
                 refuse(Absence.Cause.NO_HEAP_FOR_REFILL);
             }
         }
@@ -178,8 +188,8 @@ final class SnapshotDownload {
 
     /** Acknowledges, installs or gives up. Returns whether the download is over. */
     boolean isOver(Snapshots snapshots) {
-        long now = services.clock().now();
-        boolean backlogged = writer.backlogBytes() >= SnapshotJob.Save.BACKLOG_BYTES;
+        long now = view.now();
+        boolean backlogged = writer.backlogBytes() >= SnapshotJob.ToDisk.BACKLOG_BYTES;
         if (backlogged || complete || !fits) {
             heardAt = now; // The sender is waiting for this node.
         }
@@ -212,7 +222,7 @@ final class SnapshotDownload {
 
     private GroupState newState() {
         if (reader == null) {
-            reader = new SnapshotReader(services.states());
+            reader = new SnapshotReader(view.states());
             writer.readBack(reader::add);
         }
         return reader.finish();
@@ -222,7 +232,7 @@ final class SnapshotDownload {
         fits = false;
         reader = null;
         partial = null;
-        refusedUntil = services.clock().now() + ASK_AGAIN_MILLIS;
+        refusedUntil = view.now() + ASK_AGAIN_MILLIS;
         group.lackedRoom = cause;
         LOG.warn(
                 "Group {}: this node's {} has no room for its {} MiB, so it stays behind until data is deleted",
@@ -233,7 +243,7 @@ final class SnapshotDownload {
 
     private void acknowledge(long chunks) {
         acked = chunks;
-        ackedAt = services.clock().now();
-        acknowledge(services.peers(), node, group.id, transfer, chunks);
+        ackedAt = view.now();
+        acknowledge(outbox.peers(), node, group.id, transfer, chunks);
     }
 }

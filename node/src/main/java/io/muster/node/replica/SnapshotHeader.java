@@ -5,7 +5,6 @@ import io.muster.node.wire.EraTable;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.replication.Entry;
-import io.muster.replication.Log;
 import io.muster.replication.LogPosition;
 import io.muster.replication.Membership;
 import java.util.ArrayList;
@@ -22,15 +21,6 @@ record SnapshotHeader(LogPosition position, Membership membership, EraTable eras
 
     SnapshotHeader(LogPosition position, Membership membership) {
         this(position, membership, EraTable.EMPTY, List.of());
-    }
-
-    static SnapshotHeader of(GroupReplica group) {
-        Log log = group.replica.log();
-        return new SnapshotHeader(
-                log.positionAt(group.appliedIndex()),
-                log.membershipAt(group.appliedIndex()),
-                group.eras.table(),
-                group.applier.pieces.toList());
     }
 
     byte[] encode() {

@@ -1,6 +1,7 @@
 package io.muster.node.replica;
 
 import io.muster.node.entry.LazyState;
+import io.muster.replication.Log;
 import io.muster.state.api.GroupState;
 import io.muster.storage.Store;
 
@@ -21,7 +22,12 @@ abstract class SnapshotJob {
 
     SnapshotJob(GroupReplica group) {
         this.group = group;
-        header = SnapshotHeader.of(group);
+        Log log = group.replica.log();
+        header = new SnapshotHeader(
+                log.positionAt(group.appliedIndex()),
+                log.membershipAt(group.appliedIndex()),
+                group.eras.table(),
+                group.applier.pieces.toList());
         state = group.lazyState();
         snapshot = state.get().freeze();
     }
@@ -157,18 +163,43 @@ abstract class SnapshotJob {
         }
     }
 
-    /** Writes a snapshot to this node's disk. */
-    static final class Save extends SnapshotJob {
+    /** Makes the snapshot that a restart loads. */
+    static final class Save extends ToDisk {
+        private final long stateBytes = group.stateBytes();
+
+        Save(GroupReplica group, Store store) {
+            super(group, store.beginSnapshot(group.id));
+        }
+
+        @Override
+        void onDurable(Store.SnapshotWriter file) {
+            group.adopt(file, header.position().index(), stateBytes);
+        }
+    }
+
+    /** Keeps the state of an outvoted replica. That comes from memory, since its files might replay to another state. */
+    static final class OutvotedCopy extends ToDisk {
+        OutvotedCopy(GroupReplica group, Store store) {
+            super(group, store.beginOutvotedCopy(group.id));
+        }
+
+        @Override
+        void onDurable(Store.SnapshotWriter file) {
+            group.audit.onCopied();
+        }
+    }
+
+    abstract static class ToDisk extends SnapshotJob {
         static final long BACKLOG_BYTES = 4 << 20;
 
         private final Store.SnapshotWriter writer;
-        private final long stateBytes;
 
-        Save(GroupReplica group, Store store) {
+        ToDisk(GroupReplica group, Store.SnapshotWriter writer) {
             super(group);
-            stateBytes = group.stateBytes();
-            writer = store.beginSnapshot(group.id);
+            this.writer = writer;
         }
+
+        abstract void onDurable(Store.SnapshotWriter file);
 
         @Override
         boolean hasRoom() {
@@ -195,7 +226,7 @@ abstract class SnapshotJob {
             if (!isDrained() || !writer.isFinished()) {
                 return false;
             }
-            group.adopt(writer, header.position().index(), stateBytes);
+            onDurable(writer);
             return true;
         }
 

@@ -32,7 +32,8 @@ final class SnapshotUpload extends SnapshotJob {
     final int node;
     final long transfer;
 
-    private final ReplicaServices services;
+    private final NodeView view;
+    private final ReplicaOutbox outbox;
     private final FollowerLag lag;
     private final long startedAt;
     private final long stateBytes;
@@ -55,12 +56,13 @@ final class SnapshotUpload extends SnapshotJob {
     private boolean ended;
     private boolean hurried;
 
-    SnapshotUpload(GroupReplica group, int node, FollowerLag lag, ReplicaServices services) {
+    SnapshotUpload(GroupReplica group, int node, FollowerLag lag, NodeView view, ReplicaOutbox outbox) {
         super(group);
         this.node = node;
-        this.services = services;
-        transfer = services.random().nextLong();
-        startedAt = heardAt = advancedAt = services.clock().now();
+        this.view = view;
+        this.outbox = outbox;
+        transfer = view.random().nextLong();
+        startedAt = heardAt = advancedAt = view.now();
         stateBytes = group.stateBytes();
         this.lag = lag;
         lag.onSnapshotBegun(header.position().index(), stateBytes);
@@ -71,7 +73,7 @@ final class SnapshotUpload extends SnapshotJob {
 
     /** A peer that wants no more says that it has taken everything. */
     void onAck(long slices) {
-        heardAt = services.clock().now();
+        heardAt = view.now();
         if (slices > taken) {
             taken = slices;
             advancedAt = heardAt;
@@ -84,7 +86,7 @@ final class SnapshotUpload extends SnapshotJob {
 
     /** Whether the peer still answers but takes nothing, as when its disk hangs or its heap is too small. */
     boolean isStuck() {
-        return services.clock().now() - advancedAt > STALL_MILLIS;
+        return view.now() - advancedAt > STALL_MILLIS;
     }
 
     @Override
@@ -131,7 +133,7 @@ final class SnapshotUpload extends SnapshotJob {
 
     @Override
     boolean isOver() {
-        boolean over = taken == SnapshotDownload.ALL_TAKEN || services.clock().now() - heardAt > STALL_MILLIS;
+        boolean over = taken == SnapshotDownload.ALL_TAKEN || view.now() - heardAt > STALL_MILLIS;
         if (over) {
             cancel();
         } else {
@@ -143,7 +145,7 @@ final class SnapshotUpload extends SnapshotJob {
     private boolean maySend() {
         return sent - taken < (taken == 0 ? 1 : WINDOW_SLICES)
                 && (untakenStarts.isEmpty() || sentBytes - untakenStarts.firstLong() < WINDOW_BYTES)
-                && (hurried || sentBytes <= (services.clock().now() - startedAt + 20) * BYTES_PER_MILLI);
+                && (hurried || sentBytes <= (view.now() - startedAt + 20) * BYTES_PER_MILLI);
     }
 
     private void sendWhatFits() {
@@ -155,20 +157,20 @@ final class SnapshotUpload extends SnapshotJob {
     private void sendSliceOf(byte[] chunk) {
         int length = Math.min(SLICE_BYTES, chunk.length - sliceStart);
         ByteWriter out = sent == 0
-                ? services.peers()
+                ? outbox.peers()
                         .beginWithWatermarks(
                                 node,
                                 Lane.BULK,
                                 Topic.SNAPSHOT_CHUNK,
                                 header.membership().everyone())
-                : services.peers().begin(node, Lane.BULK, Topic.SNAPSHOT_CHUNK);
+                : outbox.peers().begin(node, Lane.BULK, Topic.SNAPSHOT_CHUNK);
         out.varint(group.id)
                 .varint(group.replica.term())
                 .i64(transfer)
                 .varint(stateBytes)
                 .varint(sent++)
                 .varint(chunk.length);
-        services.peers().writeBlob(new ByteReader(chunk, sliceStart, length));
+        outbox.peers().writeBlob(new ByteReader(chunk, sliceStart, length));
         untakenStarts.enqueue(sentBytes);
         sentBytes += length;
         sliceStart += length;
@@ -178,7 +180,7 @@ final class SnapshotUpload extends SnapshotJob {
         }
         if (chunk.length == 0) {
             ended = true;
-            long millis = services.clock().now() - startedAt;
+            long millis = view.now() - startedAt;
             LOG.info("Group {}: sent node {} a snapshot of {} KiB in {} ms", group.id, node, sentBytes >> 10, millis);
         }
     }

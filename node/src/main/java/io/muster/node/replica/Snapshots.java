@@ -1,6 +1,7 @@
 package io.muster.node.replica;
 
 import io.muster.protocol.ByteReader;
+import io.muster.storage.Store;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,8 +39,11 @@ final class Snapshots {
 
     final SavePolicy policy;
 
-    private final ReplicaServices services;
-    private final Replicas groups;
+    private final NodeView view;
+    private final Store store;
+    private final ReplicaOutbox outbox;
+    private final NodeBudget budget;
+    private final ReplicaKeeper groups;
     /** A group has one job at most, besides an upload that has closed its snapshot. */
     private final List<SnapshotJob> jobs = new ArrayList<>();
 
@@ -54,23 +58,28 @@ final class Snapshots {
     private int nextJob;
     private long advancingUntil;
     private long oldValueBytes;
+    private boolean callsWait;
+    private boolean callsMaySoonWait;
 
     /** Whether the open snapshots keep so much memory that they go before calls. */
     private boolean pressed;
 
     private record Request(int group, int node) {}
 
-    Snapshots(ReplicaServices services, Replicas groups) {
-        this.services = services;
+    Snapshots(NodeView view, Store store, ReplicaOutbox outbox, NodeBudget budget, ReplicaKeeper groups) {
+        this.view = view;
+        this.store = store;
+        this.outbox = outbox;
+        this.budget = budget;
         this.groups = groups;
-        policy = new SavePolicy(services, groups);
-        restUntilNanos = services.clock().nanos();
+        policy = new SavePolicy(view, store, budget, groups);
+        restUntilNanos = view.clock().nanos();
     }
 
     void requestTransfer(int id, int node) {
         GroupReplica group = Objects.requireNonNull(groups.find(id));
         Request request = new Request(id, node);
-        long now = services.clock().now();
+        long now = view.now();
         if (!group.hasState() || requestedAt.put(request, now) == null) {
             return;
         }
@@ -90,20 +99,20 @@ final class Snapshots {
         } else if (givesWayToUpload(group)
                 && uploads().stream().filter(upload -> !upload.isStuck()).count() < MAX_UPLOADS) {
             wantedAt.remove(id);
-            start(group, () -> new SnapshotUpload(group, node, lag, services));
+            start(group, () -> new SnapshotUpload(group, node, lag, view, outbox));
         }
     }
 
     /** Takes the group's digest as of now, unless it is busy with a snapshot: the others will still compare theirs. */
     void audit(GroupReplica group) {
-        if (jobOf(group) == null && !groups.isLoading()) {
+        if (jobOf(group) == null) {
             jobs.add(new SnapshotJob.Digest(group));
         }
     }
 
     /** A backup cannot wait, as the whole cluster is paused for it. What it displaces is started again later. */
     void export(GroupReplica group, long backup) {
-        start(group, () -> new Export(group, backup, services));
+        start(group, () -> new Export(group, backup, view));
     }
 
     void cancel(GroupReplica group) {
@@ -135,7 +144,7 @@ final class Snapshots {
         ByteReader slice = new ByteReader(in.array(), in.skip(length), length);
         GroupReplica group = groups.find(id);
         if (group == null) {
-            SnapshotDownload.acknowledge(services.peers(), from, id, transfer, SnapshotDownload.ALL_TAKEN);
+            SnapshotDownload.acknowledge(outbox.peers(), from, id, transfer, SnapshotDownload.ALL_TAKEN);
             return;
         }
         group.replica.observeTerm(term);
@@ -145,7 +154,7 @@ final class Snapshots {
             var announcement = new SnapshotDownload.Announcement(
                     from, transfer, SnapshotHeader.decode(slice.raw(length)), stateBytes);
             cancelDownload(group);
-            downloads.add(new SnapshotDownload(group, announcement, downloads, services));
+            downloads.add(new SnapshotDownload(group, announcement, downloads, view, store, outbox, budget));
         } else if (number > 0 && download != null && download.transfer == transfer) {
             download.onSlice(number, chunkBytes, slice);
             downloads.forEach(each -> each.onHeard(from));
@@ -172,7 +181,7 @@ final class Snapshots {
 
     /** Whether saves, or the uploads that they wait for, are getting on. */
     boolean isAdvancing() {
-        return services.clock().now() < advancingUntil;
+        return view.now() < advancingUntil;
     }
 
     /** What the open snapshots keep of values that have changed since. */
@@ -181,16 +190,22 @@ final class Snapshots {
     }
 
     long oldValueLimit() {
-        return Math.max(services.memory().spareBytes(), leastKeptBytes() / 2);
+        return Math.max(budget.memory().spareBytes(), leastKeptBytes() / 2);
     }
 
     /** A snapshot may always keep the largest value that it is writing, and a chunk that holds it. */
     private long leastKeptBytes() {
-        return 2L * services.settings().largestFrameBytes() + (4 << 20);
+        return 2L * view.settings().largestFrameBytes() + (4 << 20);
+    }
+
+    /** Says whether calls are held back until snapshots have been saved or sent, and whether it may come to that. */
+    void setUrgency(boolean wait, boolean maySoonWait) {
+        callsWait = wait;
+        callsMaySoonWait = maySoonWait;
     }
 
     void tick() {
-        long now = services.clock().now();
+        long now = view.now();
         if (now >= nextPlanAt) {
             nextPlanAt = now + PLAN_EVERY_MILLIS;
             limitKeptBytes();
@@ -212,19 +227,19 @@ final class Snapshots {
         if (jobs.removeIf(SnapshotJob::isOver)) {
             planSave();
         }
-        if (pressed || groups.throttle.waitsForSnapshots() || isAnyGroupHeld() || mustCatchUp()) {
+        if (pressed || callsWait || isAnyGroupHeld() || mustCatchUp()) {
             return hurry();
         }
-        long start = services.clock().nanos();
+        long start = view.clock().nanos();
         SnapshotJob job = nextReadyJob();
         if (job == null) {
             return false;
         }
-        double leisure = isAnyJobAwaited() || groups.throttle.needsSavesSoon() ? 0 : policy.leisure();
+        double leisure = isAnyJobAwaited() || callsMaySoonWait ? 0 : policy.leisure();
         long end = start;
         if ((idle && leisure == 0) || start - restUntilNanos >= 0) {
             step(job);
-            end = services.clock().nanos();
+            end = view.clock().nanos();
             long factor = Math.round(1 / (SHARE - leisure * (SHARE - LEISURELY_SHARE))) - 1;
             restUntilNanos = end + factor * Math.clamp(end - start, 0, LONGEST_COUNTED_STEP_NANOS);
         }
@@ -232,8 +247,8 @@ final class Snapshots {
     }
 
     private boolean hurry() {
-        long start = services.clock().nanos();
-        for (int steps = 0; steps < PRESSED_STEPS && services.clock().nanos() - start < PRESSED_NANOS; steps++) {
+        long start = view.clock().nanos();
+        for (int steps = 0; steps < PRESSED_STEPS && view.clock().nanos() - start < PRESSED_NANOS; steps++) {
             SnapshotJob job = nextReadyJob();
             if (job == null) {
                 return false;
@@ -244,15 +259,15 @@ final class Snapshots {
     }
 
     private void step(SnapshotJob job) {
-        job.step(services.clock().now());
+        job.step(view.now());
         if (!(job instanceof SnapshotJob.Digest)) {
-            advancingUntil = services.clock().now() + SnapshotUpload.STALL_MILLIS;
+            advancingUntil = view.now() + SnapshotUpload.STALL_MILLIS;
         }
     }
 
     /** A snapshot keeps the old values of what calls change before it is written. At the bound, its group's changes wait for it, unless it is not getting on: a second try would only meet the same. */
     private void limitKeptBytes() {
-        long spare = services.memory().spareBytes();
+        long spare = budget.memory().spareBytes();
         long kept = jobs.stream().mapToLong(SnapshotJob::keptBytes).sum();
         pressed = kept > spare / 2;
         oldValueBytes = jobs.stream()
@@ -262,7 +277,7 @@ final class Snapshots {
                 .sum();
         boolean overfull = kept > Math.max(2 * spare, leastKeptBytes());
         long averageKept = kept / Math.max(1, jobs.size());
-        long now = services.clock().now();
+        long now = view.now();
         for (SnapshotJob job : List.copyOf(jobs)) {
             boolean tooCostly = overfull && job.keptBytes() >= averageKept;
             if (job.isSpoilt()) {
@@ -306,7 +321,7 @@ final class Snapshots {
                 return true;
             }
         }
-        return !wantedAt.isEmpty() || services.trial().isOn();
+        return !wantedAt.isEmpty() || view.trial().isOn();
     }
 
     private static boolean isAwaited(SnapshotJob job) {
@@ -329,18 +344,18 @@ final class Snapshots {
         GroupReplica group =
                 jobs.stream().anyMatch(SnapshotJob.Save.class::isInstance) ? null : policy.next(this::maySave);
         if (group != null) {
-            start(group, () -> new SnapshotJob.Save(group, services.store()));
+            start(group, () -> new SnapshotJob.Save(group, store));
         }
     }
 
     /** A slow peer must not keep the log from being freed. Starting again is the last resort: it might never finish. */
     private void makeWayForSave(SnapshotUpload upload) {
-        if (groups.throttle.waitsForSnapshots() || upload.holdsGroup()) {
+        if (callsWait || upload.holdsGroup()) {
             upload.hurry();
         }
         upload.readAhead(
                 policy.isOverdue(upload.group, 0.5)
-                        ? services.memory().spareBytes()
+                        ? budget.memory().spareBytes()
                                 / Math.max(MAX_UPLOADS, uploads().size())
                         : 0);
         if (upload.waitsForPeer() && policy.isOverdue(upload.group, upload.isStuck() ? 1 : 2)) {
@@ -351,7 +366,7 @@ final class Snapshots {
     void start(GroupReplica group, Supplier<SnapshotJob> job) {
         cancel(jobOf(group));
         SnapshotJob begun = job.get();
-        if (group.needsHeldSnapshot && begun.isWorthHoldingFor(services.clock().now())) {
+        if (group.needsHeldSnapshot && begun.isWorthHoldingFor(view.now())) {
             begun.holdGroupThroughout();
         }
         jobs.add(begun);

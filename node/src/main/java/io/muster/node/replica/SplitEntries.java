@@ -12,8 +12,16 @@ import io.muster.state.api.GroupState;
 import java.util.List;
 
 /** Applies the log entries that give the upper part of a group's range to a new group. */
-record SplitEntries(ReplicaServices services, Replicas groups, GroupReplica parent) {
-    void applySplit(Entry entry) {
+record SplitEntries(NodeView view, Replicas groups, GroupReplica parent) {
+    void apply(Entry entry) {
+        if (entry.kind() == Commands.SPLIT) {
+            applySplit(entry);
+        } else {
+            applyCession(entry);
+        }
+    }
+
+    private void applySplit(Entry entry) {
         Commands.Split split = Commands.Split.read(entry);
         if (parent.canSplitAt(split.slot(), membership())) {
             splitOff(split.slot(), split.rules(), LegacyForces.birthBy(entry));
@@ -21,7 +29,7 @@ record SplitEntries(ReplicaServices services, Replicas groups, GroupReplica pare
     }
 
     /** Only version 0.1.0 logged these, after a forced recovery. */
-    void applyCession(Entry entry) {
+    private void applyCession(Entry entry) {
         LogPosition standIn =
                 LegacyForces.standIn(parent.replica.log().termAt(parent.appliedIndex() - 1), parent.id, entry);
         for (ByteReader slots = entry.body(); slots.hasMore(); ) {
@@ -39,7 +47,7 @@ record SplitEntries(ReplicaServices services, Replicas groups, GroupReplica pare
         parent.replica.saveCommit();
         parent.state().follow(rules);
         GroupState upper = parent.state().splitOff(slot);
-        if (membership.isVoter(services.self())) {
+        if (membership.isVoter(view.self())) {
             Membership founders = Membership.founding(membership.voters(), membership.planVersion());
             EraTable inherited = parent.eras.table().endingAt(parent.appliedIndex());
             groups.lifecycle.addChild(parent, upper, new SnapshotHeader(birth, founders, inherited, List.of()));

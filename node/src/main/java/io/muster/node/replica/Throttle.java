@@ -3,6 +3,7 @@ package io.muster.node.replica;
 import static io.muster.node.flow.Backlog.ANY_PACE;
 
 import io.muster.node.flow.Backlog;
+import io.muster.storage.Store;
 import java.util.Collection;
 
 /**
@@ -31,7 +32,8 @@ final class Throttle {
     /** The groups' use of the log is averaged over about this long. */
     private static final double AVERAGED_MILLIS = 500;
 
-    private final ReplicaServices services;
+    private final Store store;
+    private final NodeBudget budget;
     private final Snapshots snapshots;
     private final Backlog log = new Backlog();
     private final Backlog oldValues = new Backlog();
@@ -40,11 +42,12 @@ final class Throttle {
     private long reviewedAt;
     private long offeredPace = ANY_PACE;
     private boolean swamped;
-    private boolean waitsForSnapshots;
+
     private boolean needsSavesSoon;
 
-    Throttle(ReplicaServices services, Snapshots snapshots) {
-        this.services = services;
+    Throttle(Store store, NodeBudget budget, Snapshots snapshots) {
+        this.store = store;
+        this.budget = budget;
         this.snapshots = snapshots;
     }
 
@@ -56,16 +59,6 @@ final class Throttle {
     /** Whether a backlog is at its limit, so that the node should not catch up on anything more just now. */
     boolean isSwamped() {
         return swamped;
-    }
-
-    /** Whether calls are held back, or are about to be, until snapshots have been saved or sent. */
-    boolean waitsForSnapshots() {
-        return waitsForSnapshots;
-    }
-
-    /** Whether saves should take the node thread's idle time now, so that it does not come to that. */
-    boolean needsSavesSoon() {
-        return needsSavesSoon;
     }
 
     /** Comes at every tick. */
@@ -81,16 +74,15 @@ final class Throttle {
             heaviestUse = Math.max(heaviestUse, groupUse);
             unappliedBytes += group.isPrimary() ? 0 : group.unappliedBytes();
         }
-        long unappliedLimit = services.memory().unappliedLimit();
+        long unappliedLimit = budget.memory().unappliedLimit();
         long savesPace = paceForSaves(now);
         long pace = Math.min(savesPace, unapplied.pace(unappliedBytes, unappliedLimit, SHORTEST_MILLIS, now));
         // The same limit for every group, and such that together they keep to the pace.
         offeredPace = pace == ANY_PACE || use == 0 ? pace : (long) (pace * (heaviestUse / use));
-        swamped = unappliedBytes >= unappliedLimit
-                || (savesPace != ANY_PACE && services.store().logBytes() >= logLimit());
+        swamped = unappliedBytes >= unappliedLimit || (savesPace != ANY_PACE && store.logBytes() >= logLimit());
         boolean waitsForUploads = paceRefills(groups, now);
-        waitsForSnapshots = waitsForUploads || use > 0.75 * savesPace;
         needsSavesSoon = use > 0.25 * savesPace;
+        snapshots.setUrgency(waitsForUploads || use > 0.75 * savesPace, needsSavesSoon);
     }
 
     private long paceForSaves(long now) {
@@ -98,13 +90,12 @@ final class Throttle {
         if (!needsSavesSoon && policy.leisure() > 0) {
             log.forgetWait(now);
         }
-        boolean advancing = snapshots.isAdvancing() && !services.condition().isDiskStalled();
+        boolean advancing = snapshots.isAdvancing() && !budget.condition().isDiskStalled();
         long millis = SHORTEST_MILLIS + policy.snapshotBytes() / SAVED_BYTES_PER_MILLI;
         long keptBytes = snapshots.oldValueBytes() / KEPT_PER_LOGGED_BYTE;
         long keptLimit = snapshots.oldValueLimit() / KEPT_PER_LOGGED_BYTE;
         long pace = Math.min(
-                log.pace(services.store().logBytes(), logLimit(), millis, now),
-                oldValues.pace(keptBytes, keptLimit, millis, now));
+                log.pace(store.logBytes(), logLimit(), millis, now), oldValues.pace(keptBytes, keptLimit, millis, now));
         return advancing ? pace : ANY_PACE;
     }
 
@@ -126,7 +117,7 @@ final class Throttle {
             }
         }
         long millis = SHORTEST_MILLIS + snapshotBytes / UPLOADED_BYTES_PER_MILLI;
-        long refillPace = refills.pace(owedBytes, services.memory().spareBytes(), millis, now);
+        long refillPace = refills.pace(owedBytes, budget.memory().spareBytes(), millis, now);
         for (GroupReplica group : groups) {
             Primary primary = group.primary();
             if (primary != null) {

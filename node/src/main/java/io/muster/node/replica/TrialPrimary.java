@@ -8,9 +8,11 @@ import io.muster.placement.directory.Directory;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
+import io.muster.replication.Leader;
 import io.muster.state.records.Envelope;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** What a primary does while its folder is on trial: it puts calls off, stops the group's clock, and has the replicas compared. */
 final class TrialPrimary {
@@ -22,27 +24,28 @@ final class TrialPrimary {
 
     private static final long FIRST_AUDIT_GAP_MILLIS = 250;
 
-    private final ReplicaServices services;
-    private final GroupReplica group;
-    private final Primary primary;
+    private final NodeView view;
+    private final ReplicaOutbox outbox;
+    private final DigestAudit audit;
+    private final Leader leader;
     private final Proposer proposer;
     private long auditGapMillis = FIRST_AUDIT_GAP_MILLIS;
     private long nextAuditAt;
 
-    TrialPrimary(ReplicaServices services, GroupReplica group, Primary primary, Proposer proposer) {
-        this.services = services;
-        this.group = group;
-        this.primary = primary;
+    TrialPrimary(NodeView view, ReplicaOutbox outbox, DigestAudit audit, Leader leader, Proposer proposer) {
+        this.view = view;
+        this.outbox = outbox;
+        this.audit = audit;
+        this.leader = leader;
         this.proposer = proposer;
     }
 
-    void accept(int from, CallSection calls) {
+    void accept(CallSection calls, Consumer<byte[]> served) {
         for (Envelopes run = new Envelopes().wrap(calls.bytes(), calls.offset(), calls.length()); run.next(); ) {
             if (run.isCombined()) {
                 CombinedView.read(run.body()).forEachSender(this::putOff);
             } else if (isServed(run.parseInto(new Envelope()).call())) {
-                byte[] call = Arrays.copyOfRange(run.array(), run.start(), run.end());
-                primary.accept(from, calls.kind(), call, 0, call.length);
+                served.accept(Arrays.copyOfRange(run.array(), run.start(), run.end()));
             } else {
                 putOff(run.origin(), run.tag());
             }
@@ -55,17 +58,17 @@ final class TrialPrimary {
     }
 
     private void putOff(int origin, long tag) {
-        services.replies().send(origin, tag, UPGRADING);
+        outbox.replies().send(origin, tag, UPGRADING);
     }
 
     /** The gaps double, since an audit spoils the one before if some replica is still at that. */
     void tick(long now, long longestGapMillis) {
         proposer.skipTime();
-        if ((!group.audit.hasAgreed() || group.audit.isUrgent())
+        if ((!audit.hasAgreed() || audit.isUrgent())
                 && now >= nextAuditAt
-                && primary.leader.lagging().isEmpty()) {
+                && leader.lagging().isEmpty()) {
             proposer.proposeGathered(); // Whatever this release's first entry converts is compared too.
-            primary.leader.propose(new Commands.Audit(services.self(), false).encode());
+            leader.propose(new Commands.Audit(view.self(), false).encode());
             nextAuditAt = now + auditGapMillis;
             auditGapMillis = Math.min(2 * auditGapMillis, longestGapMillis);
         }

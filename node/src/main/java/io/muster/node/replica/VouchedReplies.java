@@ -12,16 +12,18 @@ final class VouchedReplies implements Replies {
     private record Held(long faults, Runnable send) {}
 
     private final Replies outlet;
-    private final GroupReplica group;
+    private final ReplicaView group;
+    private final DigestAudit audit;
     private final Queue<Held> held = new ArrayDeque<>(0);
 
-    VouchedReplies(Replies outlet, GroupReplica group) {
+    VouchedReplies(Replies outlet, ReplicaView group, DigestAudit audit) {
         this.outlet = outlet;
         this.group = group;
+        this.audit = audit;
     }
 
     void releaseVouched() {
-        while (!held.isEmpty() && group.audit.vouchesFor(held.element().faults)) {
+        while (!held.isEmpty() && audit.vouchesFor(held.element().faults)) {
             held.remove().send.run();
         }
     }
@@ -78,7 +80,9 @@ final class VouchedReplies implements Replies {
     }
 
     private boolean isOpen() {
-        return held.isEmpty() && group.isVouchedFor();
+        return held.isEmpty()
+                && group.hasState()
+                && audit.vouchesFor(group.lazyState().faults());
     }
 
     private void hold(Runnable send) {

@@ -1,0 +1,32 @@
+package io.muster.node.replica;
+
+import io.muster.node.env.Lane;
+import io.muster.node.link.Junctions;
+import io.muster.node.link.Peers;
+import io.muster.node.link.Topic;
+import io.muster.node.route.ReplyBatcher;
+import io.muster.node.status.PathCounters;
+import io.muster.protocol.ByteWriter;
+import io.muster.replication.MessageCodec;
+import io.muster.replication.RaftMessage;
+import java.util.Set;
+
+/** The ways out of a node for its replicas' messages and answers. */
+public record ReplicaOutbox(Peers peers, Junctions junctions, ReplyBatcher replies, PathCounters counters) {
+    /** Returns the packet, which ends with the message. */
+    ByteWriter send(int node, int group, RaftMessage message) {
+        return send(node, message.isUrgent() ? Lane.CONTROL : Lane.DATA, group, message);
+    }
+
+    ByteWriter send(int node, Lane lane, int group, RaftMessage message) {
+        boolean answered = message instanceof RaftMessage.Append
+                || message instanceof RaftMessage.VoteRequest
+                || message instanceof RaftMessage.RecoveryRequest;
+        Set<Integer> members = message.membersNamed();
+        ByteWriter out = !members.isEmpty()
+                ? peers.beginWithWatermarks(node, lane, Topic.REPLICATION, members)
+                : answered ? peers.ask(node, lane, Topic.REPLICATION) : peers.begin(node, lane, Topic.REPLICATION);
+        MessageCodec.write(out.varint(group), message, peers::writeBlob);
+        return out;
+    }
+}
