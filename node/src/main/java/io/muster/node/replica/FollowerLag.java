@@ -6,6 +6,9 @@ import io.muster.replication.Log;
 
 /** How far one follower is behind its primary, whether it is getting on, and the pace at which it is sure to catch up. */
 final class FollowerLag {
+    /** A refill, or a disk that takes a snapshot, has stalled if it makes no progress for this long. */
+    static final long STALL_MILLIS = 2000;
+
     /** A follower that lacks less keeps up. */
     private static final long NEAR_BYTES = 4 << 20;
 
@@ -59,7 +62,7 @@ final class FollowerLag {
     /** The follower has taken more of its snapshot, which may have been {@code sent} to its end. */
     void onSnapshotAdvanced(boolean sent, long now) {
         snapshotSent = sent;
-        advancingUntil = now + SnapshotUpload.STALL_MILLIS + (sent ? snapshotBytes / INSTALLED_BYTES_PER_MILLI : 0);
+        advancingUntil = now + STALL_MILLIS + (sent ? snapshotBytes / INSTALLED_BYTES_PER_MILLI : 0);
     }
 
     /** It has most likely died, so nobody is to wait for it until it advances again. */
@@ -84,7 +87,7 @@ final class FollowerLag {
         bytes = index == NONE ? 0 : Math.max(0, log.bytesAfter(index) - log.bytesAfter(commit));
         long takenBytes = 0;
         if (index > before && index == matched && now < offeredUntil) {
-            advancingUntil = now + SnapshotUpload.STALL_MILLIS;
+            advancingUntil = now + STALL_MILLIS;
             takenBytes = before == NONE ? 0 : log.bytesAfter(before) - log.bytesAfter(index);
         }
         if (index == matched && bytes < NEAR_BYTES) {

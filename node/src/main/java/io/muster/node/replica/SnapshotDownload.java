@@ -23,7 +23,7 @@ final class SnapshotDownload {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
 
     /** A snapshot that does not fit is asked for again after this long, since the group may have shrunk. */
-    private static final long ASK_AGAIN_MILLIS = 5 * SnapshotUpload.STALL_MILLIS;
+    private static final long ASK_AGAIN_MILLIS = 5 * FollowerLag.STALL_MILLIS;
 
     /** Each download may have a window on its way, and as much waiting for the disk. */
     private static final long BUFFERED_BYTES = 2 * SnapshotJob.ToDisk.BACKLOG_BYTES;
@@ -198,7 +198,7 @@ final class SnapshotDownload {
         }
         // An old snapshot that arrives after newer entries must not undo them.
         if (!group.replica.wantsSnapshot(header.position())
-                || now - heardAt > SnapshotUpload.STALL_MILLIS
+                || now - heardAt > FollowerLag.STALL_MILLIS
                 || (!fits && now >= refusedUntil)) {
             cancel();
             return true;
@@ -209,7 +209,7 @@ final class SnapshotDownload {
             acknowledge(ALL_TAKEN);
             return true;
         }
-        if ((received > acked && !backlogged) || now - ackedAt > SnapshotUpload.STALL_MILLIS / 4) {
+        if ((received > acked && !backlogged) || now - ackedAt > FollowerLag.STALL_MILLIS / 4) {
             acknowledge(backlogged ? acked : received);
         }
         return false;

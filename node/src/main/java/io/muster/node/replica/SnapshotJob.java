@@ -64,7 +64,7 @@ abstract class SnapshotJob {
     }
 
     final boolean isDiskTaking(long now) {
-        return hasRoom() || now - steppedAt <= SnapshotUpload.STALL_MILLIS;
+        return hasRoom() || now - steppedAt <= FollowerLag.STALL_MILLIS;
     }
 
     final void holdGroup(boolean wanted) {

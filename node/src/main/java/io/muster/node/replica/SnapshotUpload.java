@@ -15,7 +15,6 @@ import org.slf4j.LoggerFactory;
  * chunks in slices, so that the peer hears something however slow the link. Any loss ends it, and the peer asks again.
  */
 final class SnapshotUpload extends SnapshotJob {
-    static final long STALL_MILLIS = 2000;
 
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotUpload.class);
 
@@ -86,7 +85,7 @@ final class SnapshotUpload extends SnapshotJob {
 
     /** Whether the peer still answers but takes nothing, as when its disk hangs or its heap is too small. */
     boolean isStuck() {
-        return view.now() - advancedAt > STALL_MILLIS;
+        return view.now() - advancedAt > FollowerLag.STALL_MILLIS;
     }
 
     @Override
@@ -133,7 +132,7 @@ final class SnapshotUpload extends SnapshotJob {
 
     @Override
     boolean isOver() {
-        boolean over = taken == SnapshotDownload.ALL_TAKEN || view.now() - heardAt > STALL_MILLIS;
+        boolean over = taken == SnapshotDownload.ALL_TAKEN || view.now() - heardAt > FollowerLag.STALL_MILLIS;
         if (over) {
             cancel();
         } else {

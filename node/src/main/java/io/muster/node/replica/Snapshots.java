@@ -261,7 +261,7 @@ final class Snapshots {
     private void step(SnapshotJob job) {
         job.step(view.now());
         if (!(job instanceof SnapshotJob.Digest)) {
-            advancingUntil = view.now() + SnapshotUpload.STALL_MILLIS;
+            advancingUntil = view.now() + FollowerLag.STALL_MILLIS;
         }
     }
 
