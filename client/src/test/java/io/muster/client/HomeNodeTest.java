@@ -50,6 +50,44 @@ class HomeNodeTest {
         assertThat(cluster.connections).hasSize(1);
     }
 
+    @Test
+    void aWaitPingsLateWhileItsNodeAnswersOtherClientsOfTheProcess() {
+        Connection home = waitOn(muster);
+        answerAnotherClientAt(home.address, 750);
+        assertThat(home.pings).isZero();
+        cluster.run(51);
+        assertThat(home.pings).isOne();
+    }
+
+    @Test
+    void aWaitThatWasSparedItsPingLeavesASilentNodeAsSoonAsAnyOther() {
+        Connection home = waitOn(muster);
+        answerAnotherClientAt(home.address, 500);
+        cluster.silent.add(home.address);
+        cluster.run(339);
+        assertThat(home.closed).isFalse();
+        cluster.run(2);
+        assertThat(home.closed).isTrue();
+    }
+
+    @Test
+    void aNodeThatTellsOneClientToMoveSparesTheOthersNoPing() {
+        Connection home = waitOn(muster);
+        answerAnotherClientAt(home.address, 150).deliver(NodeFrames.moveOn());
+        cluster.run(51);
+        assertThat(home.pings).isOne();
+    }
+
+    private Connection answerAnotherClientAt(String address, int millis) {
+        Muster other = Muster.builder().addresses(address).pinned().build(cluster);
+        for (int passed = 0; passed < millis; passed += 50) {
+            other.counter("trees").getAsync();
+            cluster.run(50);
+            cluster.next().answer(0);
+        }
+        return cluster.connections.get(cluster.connections.size() - 1);
+    }
+
     /** The worst moment to fall silent is just after answering a ping. */
     @ParameterizedTest
     @ValueSource(ints = {0, 300, 600, 1000, 2000, 3000, 60_000})

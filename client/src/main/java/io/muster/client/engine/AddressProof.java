@@ -1,6 +1,8 @@
 package io.muster.client.engine;
 
 import io.muster.protocol.Status;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,37 +15,30 @@ final class AddressProof {
     private List<String> unproven;
     private @Nullable Result refusal;
 
-    AddressProof(Settings settings) {
-        given = settings.addresses();
-        unproven = settings.clusterId() == null ? given : List.of();
+    AddressProof(List<String> given) {
+        this.given = unproven = given;
     }
 
-    /** Whether the node has yet to say. */
-    boolean isAwaited() {
-        return !unproven.isEmpty() && refusal == null;
+    boolean isComplete() {
+        return unproven.isEmpty();
     }
 
-    /** What calls on objects get, or null if they may be made. */
+    /** What calls on objects get, or null if the node has yet to say. */
     @Nullable
     Result refusal() {
         return refusal;
     }
 
     void onWelcome(Welcome welcome) {
-        if (!unproven.isEmpty()) {
-            unproven = unproven.stream()
-                    .filter(address -> !address.equals(welcome.sender())
-                            && !welcome.nodes().contains(address))
-                    .toList();
-        }
+        unproven = new ArrayList<>(unproven);
+        unproven.removeAll(welcome.nodes());
+        unproven.removeAll(Collections.singleton(welcome.sender()));
     }
 
     /** The last home may not have heard of a new member, so its refusal ends with it. */
     void onNewHome(Channel home) {
         refusal = null;
-        if (!unproven.isEmpty()) {
-            home.askAbout(unproven);
-        }
+        home.askAbout(unproven);
     }
 
     void onAnswer(List<String> strangers, String clusterId) {
@@ -52,7 +47,6 @@ final class AddressProof {
         } else {
             refusal = new Result(
                     Status.NO_NAMESPACE,
-                    null,
                     strangers.get(0)
                             + " is not the address of a member of the cluster that answered, so workers could be"
                             + " split between two clusters. If this is the right one, give its id with the addresses: "

@@ -10,9 +10,12 @@ import io.muster.protocol.LittleEndian;
 import org.jspecify.annotations.Nullable;
 
 /** One exchange with the cluster. Its copies are sent until it has an answer, which goes to its listener. */
-final class Call {
+final class Call extends LinkedItems.Item<Call> {
     /** More than a header takes, apart from the client's name. */
     static final int HEADER_BYTES = 48;
+
+    /** The body of a call that succeeds when it could have been sent. */
+    static final EncodedOperation NOTHING = Operations.of("no", "such", "call");
 
     private static final long BOOKKEEPING_BYTES = 256;
     private static final int MOST_HEADER_BYTES = 2 * Limits.MAX_NAME_BYTES + 128;
@@ -25,15 +28,20 @@ final class Call {
     }
 
     /** Where the latest copy is. */
-    enum Stage {
+    sealed interface State {}
+
+    enum Stage implements State {
         QUEUED,
-        SENT,
-        BACKING_OFF,
+        AT_HOME,
         OVER
     }
 
+    record OnShortcut(String address) implements State {}
+
+    record Pausing(long until) implements State {}
+
     final Identity identity;
-    final Payload payload;
+    final CallBody body;
     Listener listener;
 
     /** Whether it is known to be a wait. */
@@ -47,14 +55,8 @@ final class Call {
     /** Whether a copy before the latest may have reached its group. */
     boolean retry;
 
-    /** Whether every other call waits for it. */
-    boolean goesFirst;
-
     /** Whether a client that closes waits for its answer. */
     boolean outlastsClose;
-
-    /** When it is answered with {@code NO_ANSWER}. For a call that no request's deadline ends. */
-    long expiresAt = NEVER;
 
     /** Set if it must be refused in any other cluster. */
     @Nullable
@@ -62,94 +64,73 @@ final class Call {
 
     // The rest belongs to those who send it.
 
-    /** Its neighbors in the {@link CallTable}. */
-    @Nullable
-    Call older;
-
-    @Nullable
-    Call newer;
-
-    /** Set while its latest copy is out on a connection other than home: that node's address. */
-    @Nullable
-    String shortcut;
-
-    /** When it was first sent, if it is of a kind that takes shortcuts. */
-    long timedFrom = NEVER;
-
-    Stage stage = Stage.OVER;
+    State state = Stage.OVER;
     long requestId;
-    long resendAt;
+    long weight;
+    long firstSentAt = NEVER;
+
+    /** When it is answered with {@code NO_ANSWER}. For a call that no request's deadline ends. */
+    long expiresAt = NEVER;
+
     int timesTurnedBack;
     int timesOverHeap;
-    boolean wasSent;
-    boolean wasRenumbered;
 
-    Call(Identity identity, Payload payload, Listener listener) {
+    @Nullable
+    Call nextQueued;
+
+    Call(Identity identity, CallBody body, Listener listener) {
         this.identity = identity;
-        this.payload = payload;
+        this.body = body;
         this.listener = listener;
+        weight = weightOf(body);
     }
 
-    static Call generated(Payload payload, Listener listener) {
-        return new Call(new Identity.Generated(), payload, listener);
+    static Call generated(CallBody body, Listener listener) {
+        return new Call(new Identity.Generated(), body, listener);
     }
 
-    static Call unrecorded(Payload payload, Listener listener) {
-        return new Call(Identity.Unrecorded.READ, payload, listener);
+    static Call unrecorded(CallBody body, Listener listener) {
+        return new Call(Identity.Unrecorded.READ, body, listener);
     }
 
-    static long weightOf(Payload payload) {
-        return payload.bytes() + BOOKKEEPING_BYTES;
+    static long weightOf(CallBody body) {
+        return body.size() + BOOKKEEPING_BYTES;
     }
 
-    /** A wait that has been sent weighs nothing, or it could keep out the calls that would end it. */
-    long weight() {
-        return waits && wasSent ? 0 : weightOf(payload);
-    }
-
-    /** Whether it only succeeds when it could have been sent. */
     @SuppressWarnings("ReferenceEquality")
     boolean sendsNothing() {
-        return payload == SingleOperation.NONE;
-    }
-
-    boolean isNamed() {
-        return identity.nameBytes() > 0;
+        return body == NOTHING;
     }
 
     /** The system's objects are outside every namespace, but a name's turns are in its own. */
     boolean isOutsideNamespace() {
-        return payload.current().isSystem && identity != Identity.Unrecorded.LOGGED;
+        return body.current().isSystem && identity != Identity.Unrecorded.LOGGED;
     }
 
     boolean isBulk() {
-        return payload.bytes() >= Frames.BULK_BYTES && remainingBytes() >= Frames.BULK_BYTES;
+        return body.size() >= Frames.BULK_BYTES && body.remainingBytes() >= Frames.BULK_BYTES;
     }
 
     /** No less than the length of its next frame. */
     long mostFrameBytes() {
-        return remainingBytes() + (long) payload.length() * MOST_HEADER_BYTES;
+        return body.remainingBytes() + (long) body.count() * MOST_HEADER_BYTES;
     }
 
-    private long remainingBytes() {
-        return payload instanceof Chain chain ? chain.remainingBytes() : payload.bytes();
+    /** Whether its latest copy has been sent, and awaits an answer. */
+    boolean isOut() {
+        return state == Stage.AT_HOME || state instanceof OnShortcut;
+    }
+
+    boolean isOnShortcutTo(String address) {
+        return state instanceof OnShortcut shortcut && shortcut.address.equals(address);
+    }
+
+    boolean isOver() {
+        return state == Stage.OVER;
     }
 
     boolean mayHaveHappened() {
-        return retry || stage == Stage.SENT;
-    }
-
-    /** A stamp may change only while no copy can have got through, or a forgotten call could run again. */
-    boolean needsStamp() {
-        return identity instanceof Identity.Generated generated && (!retry || generated.stamp == CallHeader.NO_TIME);
-    }
-
-    void stamp(GeneratedId current, long clusterTime, Environment environment) {
-        Identity.Generated generated = (Identity.Generated) identity;
-        if (generated.id == null) {
-            generated.takeNumber(current, environment.nonce());
-        }
-        generated.stamp = clusterTime;
+        return retry || isOut();
     }
 
     /** Asks for the operations that have no result yet. */
@@ -158,19 +139,16 @@ final class Call {
         int flags = (retry ? CallHeader.RETRY : 0) | (replacesLimit ? CallHeader.EXTEND : 0);
         long limit =
                 waitLimitAt == NEVER ? CallHeader.NO_WAIT_LIMIT : Math.max(0, waitLimitAt - now + MILLIS - 1) / MILLIS;
-        int capacity = 2 * Long.BYTES;
-        for (int i = 0; i < payload.length(); i++) {
-            capacity +=
-                    HEADER_BYTES + identity.nameBytes() + payload.operation(i).copiedBytes();
-        }
-        if (!(payload instanceof Chain chain)) {
-            OutgoingFrame frame = OutgoingFrame.begin(Frames.CALL, requestId, capacity);
-            identity.write(frame.out, flags, namespace, limit, payload, 0);
-            payload.current().addTo(frame);
+        int headers = 2 * Long.BYTES + body.count() * (HEADER_BYTES + identity.nameBytes());
+        if (!(body instanceof Chain chain)) {
+            OutgoingFrame frame = OutgoingFrame.begin(
+                    Frames.CALL, requestId, headers + body.current().copiedBytes());
+            identity.write(frame.out, flags, namespace, limit, body, 0);
+            body.current().addTo(frame);
             return frame.end();
         }
-        OutgoingFrame frame = OutgoingFrame.begin(Frames.CHAIN, requestId, capacity);
-        for (int i = chain.restart(); i < chain.length(); i = chain.nextAfter(i)) {
+        OutgoingFrame frame = OutgoingFrame.begin(Frames.CHAIN, requestId, headers + chain.copiedBytes());
+        for (int i = chain.restart(); i < chain.count(); i = chain.nextAfter(i)) {
             int link = frame.out.beginSection();
             int start = frame.length();
             identity.write(frame.out, flags, namespace, limit, chain, i);

@@ -2,26 +2,34 @@ package io.muster.client.engine;
 
 import static io.muster.client.engine.Time.NEVER;
 
+import io.muster.client.engine.Call.OnShortcut;
+import io.muster.client.engine.Call.Pausing;
 import io.muster.client.engine.Call.Stage;
 import io.muster.protocol.Status;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** The calls that have no answer yet, in the order in which they were made, and where each one's latest copy is. */
-final class Calls {
+/**
+ * The calls that have no answer yet, in the order in which they were made. Only this changes a call's state: it is
+ * queued, perhaps after a pause, then out at home or on a shortcut, and then over or queued again.
+ */
+final class Calls extends LinkedItems<Call> {
     /** Answers a call whose turn may not be used on the next connection unless it is {@linkplain Series#drew kept}. */
-    static final Result CUT_OFF = new Result(Status.NO_ANSWER, null, "its connection ended");
+    static final Result CUT_OFF = new Result(Status.NO_ANSWER, "its connection ended");
 
-    private static final Result UNANSWERED = new Result(Status.NO_ANSWER, null, "no answer came in time");
+    private static final Result UNANSWERED = new Result(Status.NO_ANSWER, "no answer came in time");
+    private static final int MOST_WITHOUT_INDEX = 4;
 
-    private final CallTable byRequestId = new CallTable();
-    private final Deque<Call> queued = new ArrayDeque<>(2);
+    private @Nullable Map<Long, Call> byRequestId;
+    private @Nullable Call firstQueued;
+    private @Nullable Call lastQueued;
 
     /** These wait for the node to have room, and the others pass them. */
-    private final Deque<Call> queuedBulk = new ArrayDeque<>(0);
+    private @Nullable Queue<Call> queuedBulk;
 
     private long lastRequestId;
     private long bytes;
@@ -29,10 +37,6 @@ final class Calls {
 
     /** No resend or expiry is due before this. One bound for all calls saves each a timer. */
     private long due = NEVER;
-
-    int size() {
-        return byRequestId.size();
-    }
 
     long bytes() {
         return bytes;
@@ -47,17 +51,14 @@ final class Calls {
         return due;
     }
 
+    /** The call that awaits an answer under this id, if any. */
     @Nullable
-    Call get(long requestId) {
-        return byRequestId.get(requestId);
-    }
-
-    List<Call> all() {
-        List<Call> all = new ArrayList<>(size());
-        for (Call call = byRequestId.oldest(); call != null; call = call.newer) {
-            all.add(call);
+    Call awaiting(long requestId) {
+        Call call = byRequestId == null ? oldest() : byRequestId.get(requestId);
+        while (call != null && call.requestId != requestId) {
+            call = call.newer;
         }
-        return all;
+        return call != null && call.isOut() ? call : null;
     }
 
     void add(Call call) {
@@ -67,17 +68,25 @@ final class Calls {
     /** Sends its first copy after a pause. */
     void addAfter(Call call, long pause, long now) {
         call.requestId = ++lastRequestId;
-        byRequestId.add(call);
-        bytes += call.weight();
+        link(call);
+        if (byRequestId != null) {
+            byRequestId.put(call.requestId, call);
+        } else if (size() > MOST_WITHOUT_INDEX) {
+            byRequestId = new HashMap<>();
+            for (Call each : all()) {
+                byRequestId.put(each.requestId, each);
+            }
+        }
+        bytes += call.weight;
         sendAgainAfter(call, pause, now);
     }
 
-    /** No more copies are sent, and its listener hears nothing. Does nothing if the call is over. */
-    void remove(Call call) {
-        if (call.stage != Stage.OVER) {
+    /** No more copies are sent, and its listener hears nothing. Does nothing if there is no call, or it is over. */
+    void remove(@Nullable Call call) {
+        if (call != null && !call.isOver()) {
             takeOut(call);
-            if (call.identity instanceof Identity.Generated generated && generated.id != null) {
-                generated.id.release(generated.sequence);
+            if (call.identity instanceof Identity.Generated generated) {
+                generated.release();
             }
         }
     }
@@ -85,12 +94,8 @@ final class Calls {
     void answer(Call call, Result result, long now) {
         Result told = call.retry ? result.ofRetry() : result;
         remove(call);
-        if (result.status() == Status.CONFLICT
-                && !call.wasRenumbered
-                && call.identity instanceof Identity.Generated used) {
-            used.id = null; // A clone of this process has used the number.
+        if (result.status() == Status.CONFLICT && call.identity instanceof Identity.Generated used && used.renumber()) {
             call.retry = false;
-            call.wasRenumbered = true;
             add(call);
         } else {
             call.listener.answered(told, now);
@@ -99,7 +104,7 @@ final class Calls {
 
     /** Sends a copy that has no time left, which ends the wait. Its new request id keeps earlier copies' replies out. */
     void endWait(Call call, long now) {
-        if (call.stage != Stage.OVER) {
+        if (!call.isOver()) {
             call.waitLimitAt = now;
             takeOut(call);
             add(call);
@@ -113,40 +118,41 @@ final class Calls {
 
     @Nullable
     Call nextToSend(boolean roomForBulk) {
-        return queued.isEmpty() && roomForBulk ? queuedBulk.peek() : queued.peek();
+        return firstQueued == null && roomForBulk ? nextBulk() : firstQueued;
     }
 
     @Nullable
     Call nextBulk() {
-        return queuedBulk.peek();
+        return queuedBulk == null ? null : queuedBulk.peek();
     }
 
-    void sent(Call call) {
-        (call == queued.peek() ? queued : queuedBulk).remove();
-        bytes -= call.weight();
-        call.stage = Stage.SENT;
-        call.wasSent = true;
-        bytes += call.weight();
+    /** A wait that has been sent weighs nothing, or it could keep out the calls that would end it. */
+    void sent(Call call, Call.State where, long now) {
+        dequeue(call);
+        call.state = where;
+        call.firstSentAt = Math.min(call.firstSentAt, now);
+        if (call.waits) {
+            bytes -= call.weight;
+            call.weight = 0;
+        }
     }
 
     void sendAgainAfter(Call call, long pause, long now) {
         if (pause == 0) {
             enqueue(call);
         } else {
-            call.stage = Stage.BACKING_OFF;
-            call.shortcut = null;
-            call.resendAt = now + pause;
-            due = Math.min(due, call.resendAt);
+            call.state = new Pausing(now + pause);
+            due = Math.min(due, now + pause);
         }
     }
 
     /** The connection is gone, and with it any news of the copies sent on it. */
     void sendAllAgain(long now) {
         connection++;
-        queued.clear();
-        queuedBulk.clear();
+        firstQueued = lastQueued = null;
+        queuedBulk = null;
         Call withTurn = null;
-        for (Call call = byRequestId.oldest(); call != null; call = call.newer) {
+        for (Call call = oldest(); call != null; call = call.newer) {
             call.retry = call.mayHaveHappened();
             enqueue(call);
             if (call.identity instanceof Identity.Numbered numbered && numbered.turn() > 0) {
@@ -161,8 +167,8 @@ final class Calls {
 
     /** The same for the shortcut to one address. */
     void sendAgainFrom(String address) {
-        for (Call call = byRequestId.oldest(); call != null; call = call.newer) {
-            if (address.equals(call.shortcut)) {
+        for (Call call = oldest(); call != null; call = call.newer) {
+            if (call.isOnShortcutTo(address)) {
                 call.retry = true;
                 enqueue(call);
             }
@@ -171,23 +177,11 @@ final class Calls {
 
     /** Whether any call is not out on a shortcut. */
     boolean needHome() {
-        for (Call call = byRequestId.oldest(); call != null; call = call.newer) {
-            if (call.shortcut == null) {
-                return true;
-            }
+        Call call = oldest();
+        while (call != null && call.state instanceof OnShortcut) {
+            call = call.newer;
         }
-        return false;
-    }
-
-    /** Whether on a shortcut it could pass an earlier call on its object. */
-    boolean mightOvertake(Call call) {
-        String object = call.payload.current().object;
-        for (Call older = call.older; older != null; older = older.older) {
-            if (older.shortcut == null && older.payload.current().object.equals(object)) {
-                return true;
-            }
-        }
-        return false;
+        return call != null;
     }
 
     /** Queues the calls whose pause is over, and answers those that have expired. */
@@ -197,36 +191,60 @@ final class Calls {
         }
         due = NEVER;
         for (Call call : all()) {
-            if (call.stage == Stage.BACKING_OFF) {
-                sendAgainAfter(call, Math.max(0, call.resendAt - now), now);
+            if (call.state instanceof Pausing pausing) {
+                sendAgainAfter(call, Math.max(0, pausing.until() - now), now);
             }
             if (now < call.expiresAt) {
                 due = Math.min(due, call.expiresAt);
-            } else if (call.stage != Stage.OVER) {
+            } else if (!call.isOver()) {
                 answer(call, UNANSWERED, now);
             }
         }
     }
 
     private void takeOut(Call call) {
-        // It is near the front, as calls are mostly given up in order.
-        if (call.stage == Stage.QUEUED && !queuedBulk.remove(call)) {
-            queued.remove(call);
+        if (call.state == Stage.QUEUED) {
+            dequeue(call);
         }
         call.retry = call.mayHaveHappened();
-        call.stage = Stage.OVER;
-        call.shortcut = null;
-        byRequestId.remove(call);
-        bytes -= call.weight();
+        call.state = Stage.OVER;
+        unlink(call);
+        if (byRequestId != null) {
+            byRequestId.remove(call.requestId);
+        }
+        bytes -= call.weight;
     }
 
     private void enqueue(Call call) {
-        call.stage = Stage.QUEUED;
-        call.shortcut = null;
-        if (call.goesFirst) {
-            queued.addFirst(call);
+        call.state = Stage.QUEUED;
+        call.nextQueued = null;
+        if (call.isBulk()) {
+            queuedBulk = queuedBulk == null ? new ArrayDeque<>(2) : queuedBulk;
+            queuedBulk.add(call);
+        } else if (lastQueued == null) {
+            firstQueued = lastQueued = call;
         } else {
-            (call.isBulk() ? queuedBulk : queued).add(call);
+            lastQueued.nextQueued = call;
+            lastQueued = call;
         }
+    }
+
+    /** It is at or near the front, as calls are sent in order and mostly given up in order. */
+    private void dequeue(Call call) {
+        if (queuedBulk != null && call.isBulk()) {
+            queuedBulk.remove(call);
+            return;
+        }
+        Call before = null;
+        for (Call each = firstQueued; each != call; each = before.nextQueued) {
+            before = Objects.requireNonNull(each);
+        }
+        if (before == null) {
+            firstQueued = call.nextQueued;
+        } else {
+            before.nextQueued = call.nextQueued;
+        }
+        lastQueued = lastQueued == call ? before : lastQueued;
+        call.nextQueued = null;
     }
 }

@@ -3,8 +3,8 @@ package io.muster.client.engine;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +12,21 @@ import org.jspecify.annotations.Nullable;
  * of them side by side. Those are answered in any order, and their answers count once all have come, so that the chain
  * then goes on or ends as it would after a single one.
  */
-final class Chain implements Payload {
-    private final EncodedOperation[] operations;
-    private final BitSet besideNext;
-    private final BitSet done = new BitSet();
-    private final BitSet recorded = new BitSet();
-    private final @Nullable Object[] values;
+final class Chain implements CallBody {
+    private static final int USUAL_LINKS = 6;
+
+    // What is known of each link.
+    private static final byte BESIDE_NEXT = 1;
+    private static final byte RECORDED = 2;
+    private static final byte DONE = 4;
+
+    /** Each is given its result when it succeeds. The engine never sees them. */
+    private Request<?>[] links = new Request<?>[USUAL_LINKS];
+
+    private byte[] flags = new byte[USUAL_LINKS];
+    private int count;
+    private long size;
+    private int copiedBytes;
     private int current;
 
     /** The answers so far to the calls that are running side by side, in the order in which those were sent. */
@@ -25,100 +34,129 @@ final class Chain implements Payload {
 
     private int partsLeft;
 
-    Chain(EncodedOperation[] operations, BitSet besideNext) {
-        this.operations = operations;
-        this.besideNext = besideNext;
-        values = new Object[operations.length];
+    void add(Request<?> link) {
+        if (count == links.length) {
+            links = Arrays.copyOf(links, 2 * count);
+            flags = Arrays.copyOf(flags, 2 * count);
+        }
+        links[count++] = link;
+        size += link.body.size();
+        copiedBytes += link.body.current().copiedBytes();
+    }
+
+    /** Only before it is sent. */
+    void setBesideNext(int index, boolean besideNext) {
+        flags[index] = besideNext ? BESIDE_NEXT : 0;
+    }
+
+    Request<?> link(int index) {
+        return links[index];
+    }
+
+    EncodedOperation operation(int index) {
+        return links[index].body.current();
     }
 
     @Override
-    public int length() {
-        return operations.length;
+    public int count() {
+        return count;
     }
 
     @Override
-    public long bytes() {
+    public long size() {
+        return size;
+    }
+
+    int copiedBytes() {
+        return copiedBytes;
+    }
+
+    @Override
+    public long remainingBytes() {
         long bytes = 0;
-        for (EncodedOperation operation : operations) {
-            bytes += operation.length;
+        for (int i = nextAfter(-1); i < count; i = nextAfter(i)) {
+            bytes += operation(i).length;
         }
         return bytes;
-    }
-
-    @Override
-    public EncodedOperation operation(int index) {
-        return operations[index];
     }
 
     /** The last, once all have succeeded. */
     @Override
     public EncodedOperation current() {
-        return operations[Math.min(current, operations.length - 1)];
+        return operation(Math.min(current, count - 1));
     }
 
     @Override
     public boolean isBesideNext(int index) {
-        return besideNext.get(index);
+        return has(index, BESIDE_NEXT);
     }
 
     @Override
     public boolean isInFirstStage(int index) {
-        return index <= besideNext.nextClearBit(0);
+        return index < endOfStageAt(0);
     }
 
     @Override
     public int doneCount() {
-        return done.cardinality();
+        return countOf(DONE);
     }
 
     @Override
     public int recordedCount() {
-        return recorded.cardinality();
+        return countOf(RECORDED);
     }
 
     @Override
     public int stageStart() {
-        return besideNext.previousClearBit(current - 1) + 1;
+        int start = current;
+        while (start > 0 && isBesideNext(start - 1)) {
+            start--;
+        }
+        return start;
     }
 
     @Override
     public int stageEnd() {
-        return Math.min(besideNext.nextClearBit(current) + 1, operations.length);
+        return endOfStageAt(current);
     }
 
     @Override
-    public String describe() {
-        return "a chain at " + current();
+    public void giveBack() {
+        for (int i = 0; i < count; i++) {
+            operation(i).giveBack();
+        }
+    }
+
+    @Override
+    public boolean isSpoiled() {
+        for (int i = 0; i < count; i++) {
+            if (operation(i).isSpoiled()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean isDone(int index) {
-        return done.get(index);
-    }
-
-    /** Hands over the result of an operation that has succeeded. */
-    @Nullable
-    Object takeValue(int index) {
-        Object value = values[index];
-        values[index] = null;
-        return value;
+        return has(index, DONE);
     }
 
     /** The next operation that has yet to succeed. */
     int nextAfter(int index) {
-        return done.nextClearBit(index + 1);
+        int next = index + 1;
+        while (isDone(next)) {
+            next++;
+        }
+        return next;
     }
 
     /** Whether the operation runs beside a later one that has yet to succeed. */
     boolean runsBesideNext(int index) {
-        return nextAfter(index) <= besideNext.nextClearBit(index);
-    }
-
-    long remainingBytes() {
-        long bytes = 0;
-        for (int i = nextAfter(-1); i < operations.length; i = nextAfter(i)) {
-            bytes += operations[i].length;
+        int last = index;
+        while (isBesideNext(last) && isDone(last + 1)) {
+            last++;
         }
-        return bytes;
+        return isBesideNext(last);
     }
 
     /** The operations that have not succeeded are about to be sent. Returns the first. */
@@ -131,8 +169,8 @@ final class Chain implements Payload {
     /** Takes the current operation's result, and says whether more follow. */
     boolean advance(@Nullable Object value) {
         succeed(current, value);
-        current = nextAfter(-1);
-        return current < operations.length;
+        current = nextAfter(stageStart() - 1);
+        return current < count;
     }
 
     /** Takes one answer. After a stage's last, returns the one that decides its course, whose operation is then current. */
@@ -167,16 +205,15 @@ final class Chain implements Payload {
             } else if (answer.isOk()) {
                 succeed(index, answer.value());
             } else if (answer.status().isRecorded()) {
-                recorded.set(index);
+                flags[index] |= RECORDED;
             }
         }
         return Objects.requireNonNull(answers[deciding]);
     }
 
     private void succeed(int index, @Nullable Object value) {
-        done.set(index);
-        recorded.set(index);
-        values[index] = value;
+        flags[index] |= DONE | RECORDED;
+        links[index].value = value;
     }
 
     /** The less that an answer settles, the more it weighs. */
@@ -192,15 +229,38 @@ final class Chain implements Payload {
         };
     }
 
+    private boolean has(int index, byte flag) {
+        return index < count && (flags[index] & flag) != 0;
+    }
+
+    private int countOf(byte flag) {
+        return (int) IntStream.range(0, count).filter(index -> has(index, flag)).count();
+    }
+
+    private int endOfStageAt(int index) {
+        int last = index;
+        while (isBesideNext(last)) {
+            last++;
+        }
+        return Math.min(last + 1, count);
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Chain chain
-                && besideNext.equals(chain.besideNext)
-                && Arrays.equals(operations, chain.operations);
+        return other instanceof Chain that
+                && count == that.count
+                && IntStream.range(0, count)
+                        .allMatch(i -> isBesideNext(i) == that.isBesideNext(i)
+                                && operation(i).equals(that.operation(i)));
     }
 
     @Override
     public int hashCode() {
-        return Arrays.hashCode(operations);
+        return Long.hashCode(size);
+    }
+
+    @Override
+    public String toString() {
+        return "a chain at " + current();
     }
 }

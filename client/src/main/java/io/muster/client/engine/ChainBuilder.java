@@ -4,10 +4,7 @@ import io.muster.client.DidNotHappenException;
 import io.muster.client.engine.Request.Kind;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -18,8 +15,9 @@ public final class ChainBuilder {
     private final Request.Owner owner;
     private final int clientNameBytes;
     private final CallOptions options;
-    private final List<Request<?>> links = new ArrayList<>(4);
-    private final BitSet besideNext = new BitSet();
+    private final Chain chain = new Chain();
+    private Kind kind = Kind.CHANGE;
+    private @Nullable RuntimeException refusal;
     private boolean sideBySide;
     private boolean ended;
 
@@ -32,7 +30,7 @@ public final class ChainBuilder {
 
     public void add(Request<?> link) {
         require(!ended, "the chain has been sent: its view of the client is of no further use");
-        EncodedOperation operation = link.payload.current();
+        EncodedOperation operation = link.body.current();
         require(
                 !operation.isSystem && link.kind.canBeChained() && link.options.recordsReads(),
                 "only recorded calls to objects can be in a chain");
@@ -45,88 +43,78 @@ public final class ChainBuilder {
                 "a chain's calls take no step keys, and share the deadline and wait limit that are set on the chain");
         require(!sideBySide || !link.kind.waits(), "a call that waits cannot run side by side with others");
         link.collected = true;
-        links.add(link);
+        chain.add(link);
+        kind = link.kind.waits() && kind != Kind.WAIT ? link.kind : kind;
+        refusal = refusal == null ? link.failure : refusal;
     }
 
     /** The calls that this adds run at once, when those before them have succeeded. */
     public void addSideBySide(Runnable calls) {
         boolean inside = sideBySide;
-        int first = links.size();
+        int first = chain.count();
         sideBySide = true;
         try {
             calls.run();
         } finally {
             sideBySide = inside;
-            besideNext.set(first, Math.max(first, links.size() - 1));
+            for (int i = first; i < chain.count() - 1; i++) {
+                chain.setBesideNext(i, true);
+            }
         }
     }
 
     /** Once all the calls have succeeded, the request ends as {@code result} does. */
     public <T> Request<T> build(CompletableFuture<T> result) {
         Objects.requireNonNull(result, "a chain must return a future, such as that of its last call");
-        require(!links.isEmpty(), "a chain needs at least one call");
+        require(chain.count() > 0, "a chain needs at least one call");
         ended = true;
-        Kind kind = Kind.CHANGE;
-        EncodedOperation[] operations = new EncodedOperation[links.size()];
-        RuntimeException refusal = null;
-        for (int i = 0; i < operations.length; i++) {
-            Request<?> link = links.get(i);
-            link.collected = false;
-            operations[i] = link.payload.current();
-            kind = link.kind.waits() && kind != Kind.WAIT ? link.kind : kind;
-            refusal = refusal == null ? link.failure : refusal;
+        boolean mixesReadsAndChanges = false;
+        for (int i = 0; i < chain.count(); i++) {
+            chain.link(i).collected = false;
+            mixesReadsAndChanges |= chain.isBesideNext(i) && isChange(i) != isChange(i + 1);
         }
-        if (refusal == null && hasReadSideBySide()) {
+        Request<T> request = new ChainRequest<>(owner, options, kind, chain, result);
+        request.failure = refusal == null ? sizeRefusal() : refusal;
+        if (request.failure == null && mixesReadsAndChanges) {
             keepReadsApartFromChanges();
         }
-        Chain chain = new Chain(operations, besideNext);
-        Request<T> request = new ChainRequest<>(owner, options, kind, links, chain, result);
-        request.failure = refusal == null
-                ? sizeRefusal(chain.bytes() + (long) chain.length() * (Call.HEADER_BYTES + clientNameBytes))
-                : refusal;
         return request;
-    }
-
-    private boolean hasReadSideBySide() {
-        for (int i = besideNext.nextSetBit(0); i >= 0; i = besideNext.nextSetBit(i + 1)) {
-            if (!isChange(links.get(i)) || !isChange(links.get(i + 1))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static boolean isChange(Request<?> link) {
-        return link.kind != Kind.READ && link.payload.current().effect != MethodEffect.READ;
     }
 
     /** Reads of an object stay in order with its changes. */
     private void keepReadsApartFromChanges() {
         Map<String, Boolean> isChanged = new HashMap<>();
-        for (int i = 0; i < links.size(); i++) {
-            String object = links.get(i).payload.current().object;
-            boolean changes = isChange(links.get(i));
-            if (i > 0 && (!besideNext.get(i - 1) || isChanged.getOrDefault(object, changes) != changes)) {
-                besideNext.clear(i - 1);
+        for (int i = 0; i < chain.count(); i++) {
+            String object = chain.operation(i).object;
+            boolean changes = isChange(i);
+            if (i > 0 && (!chain.isBesideNext(i - 1) || isChanged.getOrDefault(object, changes) != changes)) {
+                chain.setBesideNext(i - 1, false);
                 isChanged.clear();
             }
             isChanged.put(object, changes);
         }
     }
 
+    private boolean isChange(int index) {
+        return chain.link(index).kind != Kind.READ && chain.operation(index).effect != MethodEffect.READ;
+    }
+
     /** The code that was making the calls threw, so none is sent. */
     public void abandon(Throwable cause) {
         ended = true;
-        links.forEach(link -> link.failWithdrawn(cause));
+        for (int i = 0; i < chain.count(); i++) {
+            chain.link(i).failWithdrawn(cause);
+        }
     }
 
-    private @Nullable DidNotHappenException sizeRefusal(long bytes) {
-        if (links.size() <= Limits.MAX_CHAIN_CALLS && bytes <= Limits.MAX_PAYLOAD_BYTES) {
+    private @Nullable DidNotHappenException sizeRefusal() {
+        long bytes = chain.size() + (long) chain.count() * (Call.HEADER_BYTES + clientNameBytes);
+        if (chain.count() <= Limits.MAX_CHAIN_CALLS && bytes <= Limits.MAX_PAYLOAD_BYTES) {
             return null;
         }
         return new DidNotHappenException(
                 Status.TOO_LARGE,
-                "a chain of " + links.size() + " calls and " + bytes + " bytes is over the limit of "
+                "a chain of " + chain.count() + " calls and " + bytes + " bytes is over the limit of "
                         + Limits.MAX_CHAIN_CALLS + " calls or " + Limits.MAX_PAYLOAD_BYTES + " bytes");
     }
 

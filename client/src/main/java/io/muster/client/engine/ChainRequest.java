@@ -1,7 +1,6 @@
 package io.muster.client.engine;
 
 import io.muster.client.engine.Request.Kind;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -9,23 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The one request that the engine gets for a chain. It ends its links' futures, in order, before its own. */
 final class ChainRequest<T> extends Request<T> {
-    /** The engine never sees these. */
-    private final List<Request<?>> links;
 
     /** What the caller makes of the links' results. */
     private final CompletableFuture<T> result;
 
-    ChainRequest(
-            Owner owner,
-            CallOptions options,
-            Kind kind,
-            List<Request<?>> links,
-            Chain chain,
-            CompletableFuture<T> result) {
+    ChainRequest(Owner owner, CallOptions options, Kind kind, Chain chain, CompletableFuture<T> result) {
+
         super(owner, options, kind, ignored -> result.join());
-        this.links = links;
+
         this.result = result;
-        payload = chain;
+        body = chain;
     }
 
     @Override
@@ -53,11 +45,11 @@ final class ChainRequest<T> extends Request<T> {
 
     /** Links without a result fail as the chain does. */
     private void deliverLinks(@Nullable Throwable chainFailure) {
-        Chain chain = (Chain) payload;
-        for (int i = 0; i < links.size(); i++) {
-            Request<?> link = links.get(i);
+        Chain chain = (Chain) body;
+        for (int i = 0; i < chain.count(); i++) {
+            Request<?> link = chain.link(i);
             if (chain.isDone(i)) {
-                link.value = chain.takeValue(i);
+
                 link.deliver();
             } else {
                 link.failWithdrawn(Objects.requireNonNull(chainFailure));

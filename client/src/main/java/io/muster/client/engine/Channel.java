@@ -10,16 +10,38 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Versions;
 import io.muster.protocol.eras.EraQuestion;
+import io.muster.protocol.eras.SeenEras;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a node: cuts its bytes into frames, and handles each of its events under the client's lock. */
 final class Channel implements Link.Listener {
+    /** The place of an answer that is not one of several side by side. */
+    static final int WHOLE = -1;
+
     private static final int MAX_FIRST_FRAME_BYTES = 1 << 20;
 
     /** Enough to tell which call an answer is for. */
     private static final int ANSWER_HEAD_BYTES = 32;
+
+    /** Opens a client's connections, and takes the answers that they bring. */
+    interface Owner {
+        Channel open(String address, Keeper keeper, long now);
+
+        void replied(long requestId, int place, Result result, long now);
+
+        void routesReceived(Routes routes);
+
+        /** Thread-safe. */
+        Optional<String> clusterId();
+
+        /** The default one, until a namespace's name has been looked up. */
+        long knownNamespace();
+
+        SeenEras seenEras();
+    }
 
     /** Hears what becomes of a connection. */
     interface Keeper {
@@ -53,7 +75,8 @@ final class Channel implements Link.Listener {
     final String address;
     final Reputation reputation;
     final long openedAt;
-    private final ChannelOwner owner;
+    private final Owner owner;
+    private final ClientEvents client;
     private final Keeper keeper;
     private final Environment environment;
     private final Link link;
@@ -87,13 +110,15 @@ final class Channel implements Link.Listener {
     Channel(
             String address,
             Reputation reputation,
-            ChannelOwner owner,
+            Owner owner,
+            ClientEvents client,
             Keeper keeper,
             Environment environment,
             long now) {
         this.address = address;
         this.reputation = reputation;
         this.owner = owner;
+        this.client = client;
         this.keeper = keeper;
         this.environment = environment;
         openedAt = now;
@@ -105,10 +130,6 @@ final class Channel implements Link.Listener {
         return congested;
     }
 
-    void send(byte[] frame, boolean alone) {
-        congested |= !link.send(frame, alone);
-    }
-
     boolean hasRoomForBulk() {
         return roomGranted;
     }
@@ -116,11 +137,8 @@ final class Channel implements Link.Listener {
     void askForRoom(long frameBytes) {
         if (!roomAsked) {
             roomAsked = true;
-            ByteWriter out = new ByteWriter();
-            int begun = Frames.begin(out, Frames.ROOM_WANTED);
-            out.varint(frameBytes).endSection(begun);
             keeper.onCallSent();
-            send(out.toArray(), true);
+            sendNote(note(Frames.ROOM_WANTED).varint(frameBytes), true);
         }
     }
 
@@ -136,39 +154,38 @@ final class Channel implements Link.Listener {
     }
 
     void hello(String authToken) {
-        ByteWriter out = new ByteWriter();
-        int begun = Frames.begin(out, Frames.HELLO);
-        out.i32(Frames.MAGIC).varint(Frames.VERSION).text(authToken).endSection(begun);
-        send(out.toArray(), true);
+        sendNote(note(Frames.HELLO).i32(Frames.MAGIC).varint(Frames.VERSION).text(authToken), true);
     }
 
     /** Comes before the first call. */
     void followEras() {
-        send(new byte[] {1, 0, 0, 0, Frames.ERAS_WANTED}, false);
+        sendNote(note(Frames.ERAS_WANTED), false);
     }
 
     private void ask(EraQuestion question) {
-        ByteWriter out = new ByteWriter();
-        int begun = Frames.begin(out, Frames.ERA_QUESTION);
-        question.write(out.varint(owner.knownNamespace())).endSection(begun);
-        send(out.toArray(), true);
+        sendNote(question.write(note(Frames.ERA_QUESTION).varint(owner.knownNamespace())), true);
     }
 
     void askAbout(List<String> addresses) {
-        ByteWriter out = new ByteWriter();
-        int begun = Frames.begin(out, Frames.ADDRESSES);
-        out.varint(addresses.size());
+        ByteWriter out = note(Frames.ADDRESSES).varint(addresses.size());
         addresses.forEach(out::text);
-        out.endSection(begun);
-        send(out.toArray(), true);
-    }
-
-    void ping() {
-        sendEmpty(Frames.PING);
+        sendNote(out, true);
     }
 
     void sendEmpty(int type) {
-        send(new byte[] {1, 0, 0, 0, (byte) type}, true);
+        sendNote(note(type), true);
+    }
+
+    /** Begins a frame that is no call. */
+    private static ByteWriter note(int type) {
+        ByteWriter out = new ByteWriter();
+        Frames.begin(out, type);
+        return out;
+    }
+
+    private void sendNote(ByteWriter note, boolean alone) {
+        note.endSection(0);
+        congested |= !link.send(note.toArray(), alone);
     }
 
     void close() {
@@ -221,7 +238,7 @@ final class Channel implements Link.Listener {
     }
 
     private void whileOpen(LongConsumer action) {
-        owner.handle(now -> {
+        client.handle(now -> {
             if (open) {
                 action.accept(now);
             }
@@ -238,7 +255,7 @@ final class Channel implements Link.Listener {
         if (doubles != null && doubles.fillFrom(stream)) {
             arriving = null;
             setClusterTime(doubles.clusterTime, now);
-            replied(doubles.requestId, doubles.result(), now);
+            replied(doubles.requestId, WHOLE, doubles.result(), now);
         }
         while (open && hasWholeFrame(stream)) {
             int size = stream.i32();
@@ -266,13 +283,10 @@ final class Channel implements Link.Listener {
         int end = stream.i32() + stream.position();
         int type = stream.u8();
         long requestId = stream.varint();
-        if (type == Frames.PART) {
-            partReplied(requestId, stream.natural(), Result.OVER_HEAP, now);
-        } else if (type == Frames.REPLY) {
-            replied(requestId, Result.OVER_HEAP, now);
-        } else {
+        if (type != Frames.PART && type != Frames.REPLY) {
             throw cause;
         }
+        replied(requestId, type == Frames.PART ? stream.natural() : WHOLE, Result.OVER_HEAP, now);
         unwantedBytes = end - stream.position() - stream.remaining();
     }
 
@@ -315,13 +329,13 @@ final class Channel implements Link.Listener {
             case Frames.REPLY -> {
                 long requestId = frame.varint();
                 setClusterTime(frame.varint(), now);
-                replied(requestId, Result.read(frame), now);
+                replied(requestId, WHOLE, Result.read(frame), now);
             }
-            case Frames.PART -> partReplied(frame.varint(), frame.natural(), Result.read(frame), now);
+            case Frames.PART -> replied(frame.varint(), frame.natural(), Result.read(frame), now);
             case Frames.PONG -> {
                 setClusterTime(frame.varint(), now);
                 if (frame.bool()) {
-                    owner.heldInLine(now);
+                    client.heldInLine(now);
                 }
             }
             case Frames.ROOM -> roomGranted = true;
@@ -347,25 +361,17 @@ final class Channel implements Link.Listener {
         keeper.welcomed(this, welcome, now);
     }
 
-    private void replied(long requestId, Result result, long now) {
+    private void replied(long requestId, int place, Result result, long now) {
         if (eras.mustHold(requestId)) {
-            eras.hold(requestId, later -> deliver(requestId, result, later));
+            eras.hold(requestId, later -> deliver(requestId, place, result, later));
         } else {
-            deliver(requestId, result, now);
+            deliver(requestId, place, result, now);
         }
     }
 
-    private void deliver(long requestId, Result result, long now) {
+    private void deliver(long requestId, int place, Result result, long now) {
         if (keeper.awaits(this, requestId)) {
-            owner.replied(requestId, result, now);
-        }
-    }
-
-    private void partReplied(long requestId, int place, Result result, long now) {
-        if (eras.mustHold(requestId)) {
-            eras.hold(requestId, later -> owner.partReplied(requestId, place, result, later));
-        } else {
-            owner.partReplied(requestId, place, result, now);
+            owner.replied(requestId, place, result, now);
         }
     }
 

@@ -1,24 +1,25 @@
 package io.muster.client.engine;
 
+import static io.muster.client.engine.Time.NEVER;
 import static io.muster.client.engine.Time.SECONDS;
 
 import io.muster.client.Namespace;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
 import io.muster.protocol.eras.SeenEras;
 import java.util.Optional;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a client's calls, again and again, until each has an answer. It knows nothing of the requests that they serve. */
-final class ClientTransport implements ChannelOwner {
+final class ClientTransport implements Channel.Owner {
     /** Cluster time that is older than this is refreshed before it stamps a call. */
     private static final long STAMP_LIFE = 5 * SECONDS;
 
     /** How often a result is fetched that the heap cannot hold, in case that is only for a moment. */
     private static final int FETCHES = 3;
 
-    private static final Result SPOILED = new Result(Status.NO_ANSWER, null, LentArrayChangedException.MESSAGE);
+    private static final Result SPOILED = new Result(Status.NO_ANSWER, LentArrayChangedException.MESSAGE);
 
     private static final long UNKNOWN_NAMESPACE = -1;
 
@@ -28,12 +29,18 @@ final class ClientTransport implements ChannelOwner {
     private final ClientEvents client;
     private final SeenEras seenEras = new SeenEras();
     private final ConnectionKeeper home;
-    private final Shortcuts shortcuts;
-    private final Receipts receipts;
+    private final Suspects suspects;
     private final Renewal renewal;
 
+    // Most clients never need these.
+    private @Nullable Shortcuts shortcuts;
+    private @Nullable Receipts receipts;
+
     private long namespace;
+
+    /** Set while every other call waits for it. */
     private @Nullable Call namespaceLookup;
+
     private @Nullable Channel sendingOn;
 
     ClientTransport(Settings settings, Environment environment, Calls calls, ClientEvents client) {
@@ -41,10 +48,9 @@ final class ClientTransport implements ChannelOwner {
         this.environment = environment;
         this.calls = calls;
         this.client = client;
-        Suspects suspects = environment.suspects();
+        suspects = environment.suspects();
         home = new ConnectionKeeper(this, client, settings, environment, suspects);
-        shortcuts = new Shortcuts(this, settings, environment, calls, suspects);
-        receipts = new Receipts(calls, environment);
+
         renewal = new Renewal(environment.random());
         Namespace given = settings.namespace();
         if (given != null) {
@@ -70,12 +76,14 @@ final class ClientTransport implements ChannelOwner {
     /** Comes before a request's calls, which wait until the namespace is known. */
     void findNamespace() {
         if (namespace == UNKNOWN_NAMESPACE && namespaceLookup == null) {
-            namespaceLookup = lookUpNamespace();
+            CallBody resolve = Operations.of("$namespaces", "all", "resolve", settings.namespaceName());
+            namespaceLookup = Call.unrecorded(resolve, (result, now) -> foundNamespace(result));
+            calls.add(namespaceLookup);
         }
     }
 
     void addReceipts(boolean closing) {
-        if (home.current() != null) {
+        if (receipts != null && home.current() != null) {
             receipts.send(home.current().clusterTime, closing);
         }
     }
@@ -83,7 +91,9 @@ final class ClientTransport implements ChannelOwner {
     /** A late tick means that the process was paused. */
     void tick(boolean late, long now) {
         home.tick(late, now);
-        shortcuts.tick(now);
+        if (shortcuts != null) {
+            shortcuts.tick(now);
+        }
         calls.tick(now);
     }
 
@@ -104,27 +114,29 @@ final class ClientTransport implements ChannelOwner {
                 channel.askForRoom(bulk.mostFrameBytes());
             }
         }
-        return Math.min(Math.min(due, calls.due()), Math.min(home.silenceDue(), shortcuts.due()));
+        return Math.min(
+                Math.min(due, calls.due()), Math.min(home.silenceDue(), shortcuts == null ? NEVER : shortcuts.due()));
     }
 
     void close(long now) {
         home.close();
-        shortcuts.close(now);
+        if (shortcuts != null) {
+            shortcuts.close(now);
+        }
     }
 
     @Override
-    public void handle(LongConsumer event) {
-        client.handle(event);
-    }
-
-    @Override
-    public void heldInLine(long now) {
-        client.heldInLine(now);
+    public Channel open(String address, Channel.Keeper keeper, long now) {
+        Channel channel = new Channel(address, suspects.of(address), this, client, keeper, environment, now);
+        channel.hello(settings.authToken().get());
+        return channel;
     }
 
     @Override
     public void routesReceived(Routes routes) {
-        shortcuts.use(routes);
+        if (shortcuts != null) {
+            shortcuts.use(routes);
+        }
     }
 
     @Override
@@ -143,48 +155,40 @@ final class ClientTransport implements ChannelOwner {
     }
 
     @Override
-    public void partReplied(long requestId, int place, Result result, long now) {
-        Call call = calls.get(requestId);
-        Result deciding = call != null && call.stage == Call.Stage.SENT && call.payload instanceof Chain chain
-                ? chain.onPart(place, result)
-                : null;
-        if (deciding != null) {
-            replied(requestId, deciding, now);
+    public void replied(long requestId, int place, Result result, long now) {
+        Call call = calls.awaiting(requestId);
+        Result deciding = place == Channel.WHOLE
+                ? result
+                : call != null && call.body instanceof Chain chain ? chain.onPart(place, result) : null;
+        if (call != null && deciding != null && deciding.status() != Status.PARKED) {
+            decide(call, deciding, now);
         }
     }
 
-    @Override
-    public void replied(long requestId, Result result, long now) {
-        Call call = calls.get(requestId);
-        if (call == null || call.stage != Call.Stage.SENT) {
+    private void decide(Call call, Result result, long now) {
+        if (shortcuts != null) {
+            shortcuts.onReply(call, now);
+        }
+        if (result.isOk() && call.body instanceof Chain chain && chain.advance(result.value())) {
             return;
         }
-        if (result.status() == Status.PARKED) { // Its answer is still to come.
-            return;
-        }
-        shortcuts.onReply(call, now);
-        boolean mayFitLater = result.equals(Result.OVER_HEAP) && ++call.timesOverHeap % FETCHES != 0;
+        boolean mayFitLater = !result.isOk() && result.equals(Result.OVER_HEAP) && ++call.timesOverHeap % FETCHES != 0;
         if (mayFitLater || result.status().outcome() == Status.Outcome.SEND_AGAIN) {
             call.retry |= result.status() != Status.NOT_SENT;
             calls.sendAgainAfter(call, Time.backoff(++call.timesTurnedBack, environment.random()), now);
-        } else if (!(result.isOk() && call.payload instanceof Chain chain && chain.advance(result.value()))) {
-            receipts.answered(call, result.valueBytes());
-            calls.answer(call, result, now);
+            return;
         }
-    }
-
-    private Call lookUpNamespace() {
-        Call call = Call.unrecorded(
-                SingleOperation.of("$namespaces", "all", "resolve", settings.namespaceName()),
-                (result, now) -> foundNamespace(result));
-        call.goesFirst = true;
-        calls.add(call);
-        return call;
+        if (Receipts.isOwedFor(call, result.valueBytes())) {
+            receipts = receipts == null ? new Receipts(calls, environment) : receipts;
+            receipts.owe(call, result.valueBytes());
+        }
+        calls.answer(call, result, now);
     }
 
     private void foundNamespace(Result result) {
         if (result.value() instanceof Long generation) {
             namespace = generation;
+            namespaceLookup = null;
         } else if (result.status() == Status.OK) {
             client.refuseAll(Status.NO_NAMESPACE, "there is no namespace called " + settings.namespaceName());
         } else {
@@ -193,43 +197,61 @@ final class ClientTransport implements ChannelOwner {
     }
 
     private void sendQueued(Channel channel, GeneratedId id, long now) {
-        for (Call call; !channel.isCongested() && (call = calls.nextToSend(channel.hasRoomForBulk())) != null; ) {
-            if (namespace == UNKNOWN_NAMESPACE && call != namespaceLookup) {
-                return;
-            }
+        for (Call call; !channel.isCongested() && (call = nextToSend(channel)) != null; ) {
+            AddressProof proof = home.proof() == null || call.isOutsideNamespace() ? null : home.proof();
             if (call.sendsNothing()) {
-                calls.answer(call, new Result(Status.OK, null, ""), now);
+                calls.answer(call, Result.of(null, 0), now);
             } else if (call.clusterId != null && !call.clusterId.equals(home.clusterId())) {
                 String message = "the namespace is in cluster " + call.clusterId + ", not " + home.clusterId();
-                calls.answer(call, new Result(Status.NO_NAMESPACE, null, message), now);
-            } else if (!call.isOutsideNamespace() && home.proof.isAwaited()) {
+                calls.answer(call, new Result(Status.NO_NAMESPACE, message), now);
+            } else if (proof != null && proof.refusal() != null) {
+                calls.answer(call, proof.refusal(), now);
+            } else if (proof != null) {
                 return;
-            } else if (!call.isOutsideNamespace() && home.proof.refusal() != null) {
-                calls.answer(call, home.proof.refusal(), now);
-            } else if (call.payload.isSpoiled()) {
+            } else if (call.body.isSpoiled()) {
                 calls.answer(call, SPOILED, now);
-            } else if (call.needsStamp() && channel.clusterTimeAge(now) > STAMP_LIFE) {
-                // Sent into a connection that died meanwhile, a stale stamp could never be replaced.
+            } else if (stamp(call, channel, id, now)) {
+                send(call, channel, now);
+            } else {
                 home.ping(channel, now);
                 return;
-            } else {
-                send(call, channel, id, now);
             }
         }
     }
 
-    private void send(Call call, Channel channel, GeneratedId id, long now) {
-        if (call.needsStamp()) {
-            call.stamp(id, channel.clusterTime, environment);
+    private @Nullable Call nextToSend(Channel channel) {
+        if (namespaceLookup != null) {
+            return namespaceLookup.state == Call.Stage.QUEUED ? namespaceLookup : null;
+        }
+        return calls.nextToSend(channel.hasRoomForBulk());
+    }
+
+    /** False if the time is stale. Sent into a connection that died meanwhile, such a stamp could never be replaced. */
+    private boolean stamp(Call call, Channel channel, GeneratedId id, long now) {
+        if (call.identity instanceof Identity.Generated generated && generated.needsStamp(call.retry)) {
+            if (channel.clusterTimeAge(now) > STAMP_LIFE) {
+                return false;
+            }
+            generated.stamp(id, channel.clusterTime, environment);
             if (renewal.isDue(id, now)) {
                 home.renew(channel, now);
             }
         }
+        return true;
+    }
+
+    private void send(Call call, Channel channel, long now) {
         if (call == calls.nextBulk()) {
             channel.giveUpRoom();
         }
-        Channel way = shortcuts.choose(call, channel, now);
-        calls.sent(call);
+        Channel way = channel;
+        if (channel.nodesListed >= Frames.ADDRESSES_LISTED
+                && call.firstSentAt == NEVER
+                && settings.homes() == Settings.Homes.ANY) {
+            shortcuts = shortcuts == null ? new Shortcuts(this, environment, calls) : shortcuts;
+            way = shortcuts.choose(call, channel, now);
+        }
+        calls.sent(call, way == channel ? Call.Stage.AT_HOME : new Call.OnShortcut(way.address), now);
         try {
             way.send(call.frame(namespace, now), calls.size() == 1);
         } catch (LentArrayChangedException e) {

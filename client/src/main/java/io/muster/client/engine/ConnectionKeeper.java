@@ -8,7 +8,6 @@ import io.muster.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +33,10 @@ final class ConnectionKeeper implements Channel.Keeper {
     private static final int MAX_ATTEMPTS = 3;
     private static final int IDLE_TRIES = 3;
 
-    final AddressProof proof;
-    private final ChannelOwner owner;
+    private final Channel.Owner owner;
     private final ClientEvents client;
     private final Environment environment;
-    private final Supplier<String> authToken;
-    private final Suspects suspects;
+
     private final Addresses addresses;
     private final Failback failback;
     private final IdleTimer silence = new IdleTimer();
@@ -48,6 +45,13 @@ final class ConnectionKeeper implements Channel.Keeper {
     private final List<Channel> attempts = new ArrayList<>(1);
 
     private @Nullable Channel current;
+
+    /** Set until the client's addresses are known to lead to one cluster. */
+    private @Nullable AddressProof proof;
+
+    /** Whether it has a node that answers, and wants no other. Only a tick or an event of its own can end that. */
+    private boolean isContent;
+
     private volatile @Nullable String clusterId;
     private String foreignWelcome = "";
 
@@ -64,15 +68,14 @@ final class ConnectionKeeper implements Channel.Keeper {
     private String lastProblem = "no node has answered yet";
 
     ConnectionKeeper(
-            ChannelOwner owner, ClientEvents client, Settings settings, Environment environment, Suspects suspects) {
+            Channel.Owner owner, ClientEvents client, Settings settings, Environment environment, Suspects suspects) {
         this.owner = owner;
         this.client = client;
         this.environment = environment;
-        authToken = settings.authToken();
-        this.suspects = suspects;
+
         addresses = new Addresses(settings, suspects, environment.random());
         failback = new Failback(environment.random());
-        proof = new AddressProof(settings);
+        proof = settings.clusterId() == null ? new AddressProof(settings.addresses()) : null;
         clusterId = settings.clusterId();
     }
 
@@ -86,6 +89,11 @@ final class ConnectionKeeper implements Channel.Keeper {
         return clusterId;
     }
 
+    @Nullable
+    AddressProof proof() {
+        return proof;
+    }
+
     /** For the message of a call that went unanswered. */
     String describe() {
         return current == null
@@ -96,6 +104,14 @@ final class ConnectionKeeper implements Channel.Keeper {
     /** Runs after every event, and returns when it next needs a tick. */
     long maintain(boolean busy, long now) {
         maintainedAt = now;
+        long due = isContent ? NEVER : seekNode(busy, now);
+        if (busy && current != null) {
+            silence.expectAnswer(now);
+        }
+        return due;
+    }
+
+    private long seekNode(boolean busy, long now) {
         long due = attempts.isEmpty() ? NEVER : reviewAttempts(busy, now);
         if (busy ? needsNode() : toldToMove && setbacks <= IDLE_TRIES) {
             if (now >= nextAttemptAt) {
@@ -107,9 +123,7 @@ final class ConnectionKeeper implements Channel.Keeper {
             open(failback.beginTry(now), now);
             due = now + ATTEMPT_LIMIT;
         }
-        if (busy && current != null) {
-            silence.expectAnswer(now);
-        }
+        isContent = attempts.isEmpty() && !needsNode() && !failback.isPlanned();
         return due;
     }
 
@@ -124,6 +138,7 @@ final class ConnectionKeeper implements Channel.Keeper {
     }
 
     void tick(boolean late, long now) {
+        isContent = false;
         if (late) {
             silence.excuse(now);
         }
@@ -165,7 +180,10 @@ final class ConnectionKeeper implements Channel.Keeper {
             failed(channel, problem, now);
             return;
         }
-        proof.onWelcome(welcome);
+        if (proof != null) {
+            proof.onWelcome(welcome);
+            proof = proof.isComplete() ? null : proof;
+        }
         clusterId = welcome.clusterId();
         deniedBy = null;
         channel.id = welcome.id();
@@ -192,7 +210,10 @@ final class ConnectionKeeper implements Channel.Keeper {
 
     @Override
     public void toldOfStrangers(List<String> strangers) {
-        proof.onAnswer(strangers, Objects.requireNonNull(clusterId));
+        if (proof != null) {
+            proof.onAnswer(strangers, Objects.requireNonNull(clusterId));
+            proof = proof.isComplete() ? null : proof;
+        }
     }
 
     @Override
@@ -269,6 +290,7 @@ final class ConnectionKeeper implements Channel.Keeper {
 
     /** Connections that end as soon as they begin count as failures, so that they too are spaced out. */
     private void setBack(Channel channel, long now) {
+        isContent = false;
         if (channel.id == null) {
             addresses.couldNotReach(channel.address, now);
         } else {
@@ -307,7 +329,9 @@ final class ConnectionKeeper implements Channel.Keeper {
         close();
         current = channel;
         channel.followEras();
-        proof.onNewHome(channel);
+        if (proof != null) {
+            proof.onNewHome(channel);
+        }
         toldToMove = false;
         quickHedgesLeft = addresses.areMany() ? QUICK_HEDGES : 0;
         nextAttemptAt = Long.MIN_VALUE;
@@ -364,9 +388,8 @@ final class ConnectionKeeper implements Channel.Keeper {
             hedge = QUICK_HEDGE_AFTER;
         }
         nextAttemptAt = now + hedge + environment.random().nextLong(hedge / 4);
-        Channel channel = new Channel(address, suspects.of(address), owner, this, environment, now);
-        attempts.add(channel);
-        channel.hello(authToken.get());
+        isContent = false;
+        attempts.add(owner.open(address, this, now));
     }
 
     private void closeAttempts() {

@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One method call on one object, as it is sent. Equal ones have the same bytes. */
-final class EncodedOperation {
+final class EncodedOperation implements CallBody {
     /** Smaller arrays cost less to copy than to check. */
     private static final int LEAST_LENT_BYTES = 2048;
 
@@ -89,13 +89,23 @@ final class EncodedOperation {
         frame.out.raw(own, from, own.length - from);
     }
 
-    /** From now on the caller may change the arrays that it lent. */
-    void giveBack() {
+    @Override
+    public long size() {
+        return length;
+    }
+
+    @Override
+    public EncodedOperation current() {
+        return this;
+    }
+
+    @Override
+    public void giveBack() {
         loans.forEach(loan -> loan.piece.giveBack());
     }
 
-    /** Whether its bytes are lost, because a lent array was changed. */
-    boolean isSpoiled() {
+    @Override
+    public boolean isSpoiled() {
         for (int i = 0; i < loans.size(); i++) {
             if (loans.get(i).piece.isChanged()) {
                 return true;

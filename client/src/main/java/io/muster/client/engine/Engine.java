@@ -25,22 +25,25 @@ import org.jspecify.annotations.Nullable;
  * One client. Every request, tick and event of a link is handled under this object's lock, and ends by sending what
  * can be sent. Futures are completed after the lock has been released. Only closing blocks.
  */
-public final class Engine implements Request.Owner, SpareConnection.Carrier {
+public final class Engine implements Request.Owner, SpareConnection.Carrier, ClientEvents {
 
     /** A tick that is later than this means that the process was paused. */
     private static final long LATE = 50 * MILLIS;
 
+    /** A busy client moves a tick that it no longer needs by this much at least. To take it would cost far more. */
+    private static final long LEAST_POSTPONEMENT = 100 * MILLIS;
+
     /** How long a client that closes waits for its releases and receipts, whose loss only costs time and memory. */
     private static final long TIDYING_LIMIT = 1 * SECONDS;
 
-    private static final Result CLOSED = new Result(Status.NOT_SENT, null, "the client is closed");
+    private static final Result CLOSED = new Result(Status.NOT_SENT, "the client is closed");
 
     private final Settings settings;
+    private final long maxQueuedBytes;
     private final Environment environment;
     private final Calls calls = new Calls();
     private final OpenRequests open;
-    private final OwnLeases leases;
-    private final UnwantedItems unwanted = new UnwantedItems(calls);
+
     private final @Nullable NamedClient named;
     private final int clientNameBytes;
     private final Handlers handlers;
@@ -49,6 +52,7 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier {
     private final SpareConnection spare;
     private final TaskHistory taskHistory = new TaskHistory();
 
+    private @Nullable Leasing leasing;
     private @Nullable CompletableFuture<?> room;
     private @Nullable Result finalRefusal;
 
@@ -63,13 +67,13 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier {
     public Engine(Settings settings, Environment environment) {
         this.settings = settings;
         this.environment = environment;
-        open = new OpenRequests(settings.deadline());
-        leases = new OwnLeases(calls, environment, this::sendApart);
+        maxQueuedBytes = settings.maxQueuedBytes();
+        open = new OpenRequests(calls, settings.deadline());
         String name = settings.clientName();
-        named = name == null ? null : new NamedClient(name, calls, open, environment);
+        named = name == null ? null : new NamedClient(name, open, environment);
         clientNameBytes = name == null ? 0 : name.getBytes(UTF_8).length;
-        handlers = new Handlers(calls, open, leases, unwanted, named);
-        transport = new ClientTransport(settings, environment, calls, new Events());
+        handlers = new Handlers(open, named, this::leasing);
+        transport = new ClientTransport(settings, environment, calls, this);
         heartbeats = new Heartbeats(environment);
         spare = new SpareConnection(() -> new Engine(settings, environment.another()));
     }
@@ -191,7 +195,8 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier {
         return Optional.ofNullable(transport.current()).map(channel -> channel.address);
     }
 
-    private void handle(LongConsumer event) {
+    @Override
+    public void handle(LongConsumer event) {
         List<Request<?>> finished;
         CompletableFuture<?> freed = null;
         CompletableFuture<@Nullable MusterException> ended;
@@ -212,7 +217,7 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier {
             }
             ended = finalRefusal == null ? null : closed;
             finished = open.takeFinished();
-            if (room != null && queuedBytes() <= settings.maxQueuedBytes()) {
+            if (room != null && queuedBytes() <= maxQueuedBytes) {
                 freed = room;
                 room = null;
             }
@@ -234,10 +239,10 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier {
 
     /** Leaves only what gives something back, or is about to give a caller its item. */
     private void windDown(long now) {
-        List<Request<?>> ended = open.all();
-        ended.removeIf(request -> request.handler != null && request.handler.outlastsClose());
-        open.giveUpAll(ended, "the client was closed", now);
-        leases.releaseAll(now);
+        open.giveUpAll(handler -> !handler.outlastsClose(), "the client was closed", now);
+        if (leasing != null) {
+            leasing.leases.releaseAll(now);
+        }
         calls.all().stream().filter(call -> !call.outlastsClose).forEach(calls::remove);
     }
 
@@ -246,14 +251,14 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier {
         if (closed == null) {
             return NEVER;
         }
-        boolean holdsItem = unwanted.isPuttingBack() || !open.isEmpty();
+        boolean holdsItem = open.size() > 0 || (leasing != null && leasing.unwanted.isPuttingBack());
         return closingSince + Math.max(TIDYING_LIMIT, holdsItem ? open.defaultDeadline : 0);
     }
 
     private void finishClosing(long now) {
         finalRefusal = CLOSED;
-        open.giveUpAll(open.all(), "the client was closed", now);
-        leftOver = unwanted.failure(transport.describe());
+        failAll("the client was closed");
+        leftOver = leasing == null ? null : leasing.unwanted.failure(transport.describe());
         transport.close(now);
         environment.wakeAt(now, () -> {}); // In place of a later tick, which would keep this client in memory.
     }
@@ -270,13 +275,13 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier {
         transport.findNamespace();
         long before = queuedBytes();
         handlers.begin(request, now);
-        if (paced || request.handler == null || queuedBytes() <= settings.maxQueuedBytes()) {
+        if (paced || request.handler == null || queuedBytes() <= maxQueuedBytes) {
             return;
         }
         if (environment.mayBlock()) {
             room = room == null ? new CompletableFuture<>() : room;
             request.room = room;
-        } else if (before / 2 > settings.maxQueuedBytes()) { // Threads that can wait keep the first half full.
+        } else if (before / 2 > maxQueuedBytes) { // Threads that can wait keep the first half full.
             open.giveUp(request, before + " bytes of calls are unanswered, and this thread cannot wait for room", now);
         }
     }
@@ -299,50 +304,53 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier {
         if (now >= open.due()) {
             open.expire("the deadline passed (" + transport.describe() + ")", now);
         }
-        leases.tick(now);
+        if (leasing != null) {
+            leasing.leases.tick(now);
+        }
     }
 
     private void advance(long now) {
         long due = transport.advance(now);
-        due = Math.min(Math.min(due, closingLimit()), Math.min(open.due(), leases.due()));
-        if (due < tickAt) {
+        due = Math.min(
+                Math.min(due, closingLimit()), Math.min(open.due(), leasing == null ? NEVER : leasing.leases.due()));
+        if (due < tickAt || (calls.size() > 0 && due != NEVER && due - LEAST_POSTPONEMENT >= tickAt)) {
             tickAt = due;
             environment.wakeAt(due, () -> handle(this::tick));
         }
     }
 
+    private Leasing leasing() {
+        if (leasing == null) {
+            leasing = new Leasing(open, new OwnLeases(calls, environment, this::sendApart), named);
+        }
+        return leasing;
+    }
+
     /** The spare connection has a lock of its own, so it is used once this one has been released. */
-    private void sendApart(Payload payload, Duration deadline) {
+    private void sendApart(CallBody body, Duration deadline) {
         Request<Object> request =
                 new Request<>(this, CallOptions.DEFAULTS.withDeadline(deadline), Kind.CHANGE, result -> result);
-        request.payload = payload;
+        request.body = body;
         environment.runAfter(0, () -> {
             var unused = spare.submit(request);
         });
     }
 
-    private final class Events implements ClientEvents {
-        @Override
-        public void handle(LongConsumer event) {
-            Engine.this.handle(event);
-        }
+    @Override
+    public void heldInLine(long now) {
+        open.noteProgress(now);
+    }
 
-        @Override
-        public void heldInLine(long now) {
-            open.noteProgress(now);
-        }
+    @Override
+    public void failAll(String why) {
+        open.giveUpAll(handler -> true, why, environment.nanoTime());
+    }
 
-        @Override
-        public void failAll(String why) {
-            open.giveUpAll(open.all(), why, environment.nanoTime());
-        }
-
-        @Override
-        public void refuseAll(Status status, String message) {
-            finalRefusal = new Result(status, null, message);
-            mayBeInDoubt = named != null && named.isInDoubt();
-            open.refuseAll(finalRefusal, environment.nanoTime());
-            transport.close(environment.nanoTime());
-        }
+    @Override
+    public void refuseAll(Status status, String message) {
+        finalRefusal = new Result(status, message);
+        mayBeInDoubt = named != null && named.isInDoubt();
+        open.refuseAll(finalRefusal, environment.nanoTime());
+        transport.close(environment.nanoTime());
     }
 }

@@ -33,6 +33,12 @@ final class EraWatch {
 
     private @Nullable EraRange[] byLabel = {};
 
+    /** For each label, what was last found to be the latest in its slots. */
+    private SeenEras.@Nullable Seen[] latestByLabel = {};
+
+    /** False only if there are no doubts and nothing is held, which spares the usual result a look at either. */
+    private boolean isInquiring;
+
     private record Source(EraRange range, long index) {}
 
     /** A chain's results must stay in order, so they wait together. */
@@ -44,18 +50,22 @@ final class EraWatch {
     }
 
     void onReached(ByteReader frame) {
-        doubts.clear();
+        if (isInquiring) {
+            doubts.clear();
+            isInquiring = !heldByRequest.isEmpty();
+        }
         while (frame.hasMore()) {
-            EraRange range = readRange(frame);
+            int label = readLabel(frame);
             long index = frame.varint();
-            if (!acceptOrAsk(range, index)) {
-                doubts.add(new Source(range, index));
+            SeenEras.Seen latest = latestByLabel[label];
+            if (latest == null || !latest.reach(index)) {
+                judge(label, index);
             }
         }
     }
 
     boolean mustHold(long requestId) {
-        return !doubts.isEmpty() || (!heldByRequest.isEmpty() && heldByRequest.containsKey(requestId));
+        return isInquiring && (!doubts.isEmpty() || heldByRequest.containsKey(requestId));
     }
 
     void hold(long requestId, LongConsumer delivery) {
@@ -82,20 +92,31 @@ final class EraWatch {
         return freed;
     }
 
-    private EraRange readRange(ByteReader frame) {
+    private int readLabel(ByteReader frame) {
         int labelAndFlag = frame.upTo(2 * Frames.ERA_LABELS - 1);
         int label = labelAndFlag / 2;
-        if (label >= byLabel.length) {
+        if (label >= latestByLabel.length) {
             byLabel = Arrays.copyOf(byLabel, label + 1);
+            latestByLabel = Arrays.copyOf(latestByLabel, label + 1);
         }
         if (labelAndFlag % 2 == 1) {
             byLabel[label] = EraRange.read(frame);
+            latestByLabel[label] = null;
         }
+        return label;
+    }
+
+    private void judge(int label, long index) {
         EraRange range = byLabel[label];
         if (range == null) {
             throw new MalformedException("no era has the label " + label);
         }
-        return range;
+        if (acceptOrAsk(range, index)) {
+            latestByLabel[label] = seen.latest(range);
+        } else {
+            doubts.add(new Source(range, index));
+            isInquiring = true;
+        }
     }
 
     private void review(List<Source> sources) {

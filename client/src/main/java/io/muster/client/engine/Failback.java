@@ -32,7 +32,7 @@ final class Failback {
     }
 
     void moved(String address, boolean forced, boolean bySilence, long now) {
-        boolean away = tryAt != NEVER;
+        boolean away = isPlanned();
         if (favourite == null || address.equals(favourite) || (!forced && !away)) {
             favourite = address;
             arrivedAt = now;
@@ -44,6 +44,10 @@ final class Failback {
             eagerTriesLeft = troubled || bySilence ? 0 : EAGER_TRIES;
             plan(now);
         }
+    }
+
+    boolean isPlanned() {
+        return tryAt != NEVER;
     }
 
     boolean isDue(long now) {

@@ -1,13 +1,10 @@
 package io.muster.client.engine;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-
-/** The id that one welcome gave, and the numbers handed out under it. It outlives its connection in retries. */
-final class GeneratedId {
+/** The id that one welcome gave, and those of its numbers that are unanswered. It outlives its connection in retries. */
+final class GeneratedId extends LinkedItems<Identity.Generated> {
     final long high;
     final long low;
-    private final Set<Long> unanswered = new LinkedHashSet<>(4);
+
     private long next = 1;
 
     GeneratedId(long high, long low) {
@@ -15,14 +12,9 @@ final class GeneratedId {
         this.low = low;
     }
 
-    long take() {
-        unanswered.add(next);
+    long take(Identity.Generated taker) {
+        link(taker);
         return next++;
-    }
-
-    /** The client will not ask for this number's result again. */
-    void release(long sequence) {
-        unanswered.remove(sequence);
     }
 
     long next() {
@@ -30,11 +22,12 @@ final class GeneratedId {
     }
 
     long floor() {
-        return unanswered.isEmpty() ? next : unanswered.iterator().next();
+        Identity.Generated oldest = oldest();
+        return oldest == null ? next : oldest.sequence;
     }
 
     /** How many results the cluster keeps only because an older call is unanswered. */
     long resultsHeldUp() {
-        return next - floor() - unanswered.size();
+        return next - floor() - size();
     }
 }

@@ -66,8 +66,8 @@ final class GivenUpArrivals {
 
     /** Takes any call whose outcome is unknown, whether or not it is still under way. */
     void add(Call call) {
-        EncodedOperation operation = call.payload.current();
-        boolean isUnderWay = call.stage != Call.Stage.OVER;
+        EncodedOperation operation = call.body.current();
+        boolean isUnderWay = !call.isOver();
         if (operation.effect == MethodEffect.NAMED_ARRIVAL) {
             if (namedInDoubt.add(operation.hashCode()) && namedInDoubt.size() > MOST_BARRIERS) {
                 namedInDoubt.remove(namedInDoubt.iterator().next());
@@ -127,7 +127,7 @@ final class GivenUpArrivals {
     private void answered(Call call, Doubt doubt, Result result) {
         doubt.unanswered.remove(call);
         doubt.counted += result.showsNoEffect() ? 0 : 1;
-        removeIfClear(call.payload.current().object, doubt);
+        removeIfClear(call.body.current().object, doubt);
         if (doubt.unanswered.isEmpty()) {
             doubt.whenAnswered.forEach(Runnable::run);
             doubt.whenAnswered.clear();

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** Who the cluster is told is calling, and so under what a call's result is recorded. */
 @SuppressWarnings("ArrayRecordComponent") // They are never compared.
 sealed interface Identity {
-    /** Writes the header of the payload's operation with this index. */
-    void write(ByteWriter out, int flags, long namespace, long limitMillis, Payload payload, int index);
+    /** Writes the header of the body's operation with this index. */
+    void write(ByteWriter out, int flags, long namespace, long limitMillis, CallBody body, int index);
 
     /** How long the client's name is, or 0 if it gives none. */
     default int nameBytes() {
@@ -24,28 +24,54 @@ sealed interface Identity {
         LOGGED;
 
         @Override
-        public void write(ByteWriter out, int flags, long namespace, long limitMillis, Payload payload, int index) {
+        public void write(ByteWriter out, int flags, long namespace, long limitMillis, CallBody body, int index) {
             CallHeader.unrecorded(out, flags | (this == LOGGED ? CallHeader.LOGGED : 0), namespace);
         }
     }
 
     /** A number under the id of the connection on which the call is first sent. */
-    final class Generated implements Identity {
+    final class Generated extends LinkedItems.Item<Generated> implements Identity {
         @Nullable
         GeneratedId id;
 
         long sequence;
-        long stamp;
+        private long stamp;
         private int nonce;
+        private boolean wasRenumbered;
 
-        void takeNumber(GeneratedId current, int drawnNonce) {
-            id = current;
-            sequence = current.take();
-            nonce = drawnNonce;
+        /** A stamp may change only while no copy can have got through, or a forgotten call could run again. */
+        boolean needsStamp(boolean isRetry) {
+            return !isRetry || stamp == CallHeader.NO_TIME;
+        }
+
+        void stamp(GeneratedId current, long clusterTime, Environment environment) {
+            if (id == null) {
+                id = current;
+                sequence = current.take(this);
+                nonce = environment.nonce();
+            }
+            stamp = clusterTime;
+        }
+
+        /** The client will not ask for this number's result again. */
+        void release() {
+            if (id != null) {
+                id.unlink(this);
+            }
+        }
+
+        /** Gives up a released number, which a clone of this process has used. False if it has done so before. */
+        boolean renumber() {
+            if (wasRenumbered) {
+                return false;
+            }
+            id = null;
+            wasRenumbered = true;
+            return true;
         }
 
         @Override
-        public void write(ByteWriter out, int flags, long namespace, long limitMillis, Payload payload, int index) {
+        public void write(ByteWriter out, int flags, long namespace, long limitMillis, CallBody body, int index) {
             GeneratedId own = Objects.requireNonNull(id);
             CallHeader.generated(
                     out,
@@ -64,9 +90,9 @@ sealed interface Identity {
     /** A named client's calls, numbered from {@code first} on. Each that can be the first to run has the context. */
     record Numbered(byte[] client, long first, long floor, long turn, long context) implements Identity {
         @Override
-        public void write(ByteWriter out, int flags, long namespace, long limitMillis, Payload payload, int index) {
-            long own = context != 0 && payload.isInFirstStage(index) ? context : 0;
-            var number = new CallNumber(first + index, floor, turn, payload.isBesideNext(index), own);
+        public void write(ByteWriter out, int flags, long namespace, long limitMillis, CallBody body, int index) {
+            long own = context != 0 && body.isInFirstStage(index) ? context : 0;
+            var number = new CallNumber(first + index, floor, turn, body.isBesideNext(index), own);
             CallHeader.numbered(out, flags, namespace, limitMillis, client, number);
         }
 
@@ -78,7 +104,7 @@ sealed interface Identity {
 
     record Keyed(byte[] client, byte[] step) implements Identity {
         @Override
-        public void write(ByteWriter out, int flags, long namespace, long limitMillis, Payload payload, int index) {
+        public void write(ByteWriter out, int flags, long namespace, long limitMillis, CallBody body, int index) {
             CallHeader.step(out, flags, namespace, limitMillis, client, step);
         }
 
@@ -90,7 +116,7 @@ sealed interface Identity {
 
     record Chosen(byte[] client, long number) implements Identity {
         @Override
-        public void write(ByteWriter out, int flags, long namespace, long limitMillis, Payload payload, int index) {
+        public void write(ByteWriter out, int flags, long namespace, long limitMillis, CallBody body, int index) {
             CallHeader.named(out, flags, namespace, limitMillis, client, number, 0);
         }
 

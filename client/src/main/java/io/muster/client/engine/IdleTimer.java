@@ -4,6 +4,8 @@ import static io.muster.client.engine.Time.MILLIS;
 import static io.muster.client.engine.Time.NEVER;
 import static io.muster.client.engine.Time.SECONDS;
 
+import io.muster.protocol.Frames;
+
 /**
  * Decides when a quiet node is pinged, and when it has been quiet for too long. A long wait pings more and more rarely,
  * so a node that falls silent lengthens it by half at most, and thousands that wait at a barrier cost little.
@@ -14,6 +16,9 @@ final class IdleTimer {
 
     private static final long PING_AFTER = 200 * MILLIS;
     private static final long LONGEST_REST = 1500 * MILLIS;
+
+    /** While the node speaks to the process's other clients, only this connection is in doubt, and its alarm is far off. */
+    private static final long LATEST_PING = 800 * MILLIS;
 
     private static final long PATIENCE = 450 * MILLIS;
     /** For a node that has answered every ping promptly of late. By then its own groups have elected other primaries. */
@@ -30,6 +35,7 @@ final class IdleTimer {
     private long since = NEVER;
 
     private long lastCallAt;
+    private long sparedUntil = Long.MIN_VALUE;
     private long alarmAt = NEVER;
     private boolean pinged;
     private boolean alarmed;
@@ -40,10 +46,11 @@ final class IdleTimer {
 
     /** An answer that only the raised patience waited for keeps it raised. */
     void broken(long now) {
-        if (pinged && now - since > PING_AFTER + PROMPT) {
+        long asked = Math.max(since + PING_AFTER, sparedUntil);
+        if (pinged && now - asked > PROMPT) {
             punctualFrom = now + LATENESS_REMEMBERED;
         }
-        if (pinged && now - since > PATIENCE) {
+        if (pinged && now - asked > PATIENCE - PING_AFTER) {
             recentAlarms = alarmsRemembered(now);
             lastAlarmAt = now;
         }
@@ -56,6 +63,7 @@ final class IdleTimer {
     }
 
     void reset() {
+        sparedUntil = Long.MIN_VALUE;
         since = NEVER;
         alarmAt = NEVER;
         pinged = false;
@@ -75,12 +83,12 @@ final class IdleTimer {
     }
 
     long due() {
-        return pinged || since == NEVER ? alarmAt : since + PING_AFTER;
+        return pinged || since == NEVER ? alarmAt : Math.max(since + PING_AFTER, sparedUntil);
     }
 
     void ping(Channel channel, long now) {
         if (!pinged) {
-            channel.ping();
+            channel.sendEmpty(Frames.PING);
             if (channel.isCongested()) {
                 punctualFrom = now + LATENESS_REMEMBERED; // The ping waits behind an upload.
             }
@@ -103,7 +111,10 @@ final class IdleTimer {
             return;
         }
         if (!pinged) {
-            ping(channel, now);
+            sparedUntil = Math.min(channel.reputation.trustedAt(now) + PING_AFTER, since + LATEST_PING);
+            if (now >= sparedUntil) {
+                ping(channel, now);
+            }
         } else if (lenient && now < since + LENIENCE * Math.max(PATIENCE, patience(now))) {
             alarmAt = now + AFTER_OWN_PAUSE;
         } else {

@@ -4,26 +4,15 @@ import io.muster.protocol.Status;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Asks for an item or for permits, again whenever its lease is lost, until it has a grant that cannot have expired. */
-final class LeaseRequest {
+/**
+ * Asks for an item or for permits, again whenever its lease is lost, until it has a grant that cannot have expired. By
+ * itself it is an unnamed client's {@code acquire} or {@code receive}, whose caller gets the lease.
+ */
+class LeaseRequest extends Handler {
     private static final int MOST_SHORT_TERMS = 3;
 
-    /** Hears one of these for each {@link #begin}, unless the request is given up first. */
-    interface Listener {
-        /** The result is the object's: the lease's number, or a list of that and the item. */
-        void granted(OwnLease lease, Object result, long now);
-
-        /** A success means that a poll found no item. */
-        void notGranted(Result result, long now);
-
-        default void stillWaiting(long now) {}
-    }
-
-    private final LeaseTerms terms;
-    private final long waitLimitAt;
-    private final OwnLeases leases;
-    private final Calls calls;
-    private final Listener listener;
+    final LeaseTerms terms;
+    final OwnLeases leases;
 
     /** Both are set while it is under way. The call is the request, or after the grant a renewal. */
     private @Nullable OwnLease lease;
@@ -31,17 +20,33 @@ final class LeaseRequest {
     private @Nullable Call call;
     private int shortTerms;
 
-    LeaseRequest(LeaseTerms terms, long waitLimitAt, OwnLeases leases, Calls calls, Listener listener) {
+    LeaseRequest(Request<?> request, LeaseTerms terms, OpenRequests open, OwnLeases leases) {
+        super(request, open);
         this.terms = terms;
-        this.waitLimitAt = waitLimitAt;
         this.leases = leases;
-        this.calls = calls;
-        this.listener = listener;
     }
 
+    @Override
     void begin(long now) {
+        ask(now);
+    }
+
+    /** The result is the object's: the lease's number, or a list of that and the item. */
+    void granted(OwnLease granted, Object result, long now) {
+        succeed(result);
+    }
+
+    /** A success means that a poll found no item. */
+    void notGranted(Result result, long now) {
+        end(result);
+    }
+
+    void stillWaiting(long now) {}
+
+    /** Leads to {@link #granted} or {@link #notGranted}, unless it is stopped first. */
+    final void ask(long now) {
         OwnLease asked = leases.begin(terms.type(), terms.object(), now);
-        asked.atRenewal = listener::stillWaiting;
+        asked.atRenewal = this::stillWaiting;
         Call.Listener onAnswer = (result, then) -> answered(asked, result, then);
         lease = asked;
         call = switch (terms.effect()) {
@@ -50,11 +55,16 @@ final class LeaseRequest {
             default -> leases.call(asked, onAnswer, "receive", asked.key);
         };
         call.waits = terms.effect() != MethodEffect.POLL;
-        call.waitLimitAt = waitLimitAt;
+        call.waitLimitAt = request.waitLimitAt;
+    }
+
+    @Override
+    boolean abandon(long now) {
+        return stopAsking(now);
     }
 
     /** Says whether the object may have heard of it. Does nothing if it is not under way. */
-    boolean giveUp(long now) {
+    final boolean stopAsking(long now) {
         OwnLease unwanted = lease;
         Call last = call;
         lease = null;
@@ -62,7 +72,7 @@ final class LeaseRequest {
             return false;
         }
         if (unwanted.number == 0 && last.mayHaveHappened()) {
-            abandon(unwanted, last, now);
+            callOff(unwanted, last, now);
             return true;
         }
         calls.remove(last);
@@ -75,20 +85,20 @@ final class LeaseRequest {
     }
 
     /** The release may overtake the request, which would then keep its grant from others for a whole term. */
-    private void abandon(OwnLease unwanted, Call request, long now) {
-        request.listener = (result, then) -> {
+    private void callOff(OwnLease unwanted, Call asking, long now) {
+        asking.listener = (result, then) -> {
             if (result.value() != null) {
                 leases.release(unwanted, then);
             }
         };
-        request.waitLimitAt = now; // For any further copy.
-        request.outlastsClose = true;
-        calls.expireAt(request, now + OwnLeases.TERM);
+        asking.waitLimitAt = now; // For any further copy.
+        asking.outlastsClose = true;
+        calls.expireAt(asking, now + OwnLeases.TERM);
         Call.Listener onRelease = (result, then) -> {
             if (result.isOk()) {
-                calls.remove(request);
+                calls.remove(asking);
             } else {
-                calls.endWait(request, then);
+                calls.endWait(asking, then);
             }
         };
         leases.release(unwanted, onRelease, now);
@@ -102,7 +112,7 @@ final class LeaseRequest {
             check(asked, grant, now);
         } else if (isLost(result) || result.status() == Status.CONFLICT) {
             leases.stopRenewing(asked);
-            begin(now);
+            ask(now);
         } else {
             fail(asked, result, now);
         }
@@ -129,7 +139,7 @@ final class LeaseRequest {
             check(granted, grant, now);
         } else if (isLost(result)) {
             leases.stopRenewing(granted);
-            begin(now);
+            ask(now);
         } else {
             fail(granted, result, now);
         }
@@ -143,18 +153,18 @@ final class LeaseRequest {
             fail(granted, result, now);
         } else if (++shortTerms < MOST_SHORT_TERMS) {
             leases.release(granted, now);
-            begin(now);
+            ask(now);
         } else {
             String message =
                     "the time to live of " + terms.ttlMillis() + " ms is shorter than a call takes: give a longer one";
-            fail(granted, new Result(Status.LEASE_LOST, null, message), now);
+            fail(granted, new Result(Status.LEASE_LOST, message), now);
         }
     }
 
     private void handOver(OwnLease granted, Object grant, long now) {
         lease = null;
         call = null;
-        listener.granted(granted, grant, now);
+        granted(granted, grant, now);
     }
 
     private void fail(OwnLease failed, Result result, long now) {
@@ -164,7 +174,7 @@ final class LeaseRequest {
         } else {
             leases.stopRenewing(failed);
         }
-        listener.notGranted(result, now);
+        notGranted(result, now);
     }
 
     private static boolean isLost(Result result) {

@@ -48,8 +48,8 @@ record LeaseTerms(String type, String object, MethodEffect effect, long permits,
     }
 
     /** With a lease's number, or with none to record that no item came. Its fingerprint leaves that out. */
-    Payload namedConfirm(Object... number) {
-        return SingleOperation.of(type, object, effect == MethodEffect.POLL ? "confirm-poll" : "confirm-take", number);
+    CallBody namedConfirm(Object... number) {
+        return Operations.of(type, object, effect == MethodEffect.POLL ? "confirm-poll" : "confirm-take", number);
     }
 
     /** Whether the caller gets the lease. Otherwise the client confirms it, which is its own check. */

@@ -2,20 +2,17 @@ package io.muster.client.engine;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A named client's requests in the order of its program. Steps start at once. Any other request starts when all before it
  * have ended, so one numbered call or chain is under way at a time.
  */
-final class Line {
+final class Line extends LinkedItems<Line.Entry> {
     /** The keys that were used before the first request in the line. */
     final StepKeys keys = new StepKeys();
 
     private final OpenRequests open;
-    private @Nullable Entry first;
-    private @Nullable Entry last;
     private int waits;
 
     /** How many of the entries are not steps. */
@@ -23,23 +20,23 @@ final class Line {
 
     private long queuedBytes;
 
-    static final class Entry {
-        private final Request<?> request;
-        private final boolean isStep;
+    interface Starter {
+        /** The request may send from now on. */
+        void start(long now);
+    }
+
+    static class Entry extends LinkedItems.Item<Entry> {
+        final Request<?> request;
+        private boolean isInOrder;
 
         /** Null once it has started. */
-        private @Nullable LongConsumer start;
+        private @Nullable Starter starter;
 
         /** Those that were used between this request and the next. */
         private @Nullable StepKeys laterKeys;
 
-        private @Nullable Entry before;
-        private @Nullable Entry behind;
-
-        private Entry(Request<?> request, @Nullable LongConsumer start) {
+        Entry(Request<?> request) {
             this.request = request;
-            this.start = start;
-            isStep = start == null;
         }
 
         private StepKeys laterKeys() {
@@ -58,49 +55,42 @@ final class Line {
     }
 
     /** Throws if it would be behind a wait, which may be waiting for just this request. */
-    Entry join(Request<?> request, LongConsumer start, long now) {
-        for (Entry ahead = last; waits > 0 && ahead != null; ahead = ahead.before) {
+    void join(Entry entry, Starter starter, long now) {
+        for (Entry ahead = newest(); waits > 0 && ahead != null; ahead = ahead.older) {
             if (ahead.request.kind.waits()) {
-                throw new IllegalStateException(request.describe() + " cannot queue behind " + ahead.request.describe()
-                        + ", which is waiting: a named client makes one call at a time. Wait for that first, give the "
-                        + "calls of concurrent jobs step keys, or give each job a name of its own");
+                throw new IllegalStateException(
+                        entry.request.describe() + " cannot queue behind " + ahead.request.describe()
+                                + ", which is waiting: a named client makes one call at a time. Wait for that first, give the "
+                                + "calls of concurrent jobs step keys, or give each job a name of its own");
             }
         }
-        Entry entry = append(new Entry(request, start));
+        joinAsStep(entry);
+        entry.isInOrder = true;
+        entry.starter = starter;
         inOrder++;
-        queuedBytes += Call.weightOf(request.payload);
+        queuedBytes += Call.weightOf(entry.request.body);
         startFirst(now);
-        return entry;
     }
 
-    Entry joinAsStep(Request<?> request) {
-        return append(new Entry(request, null));
+    void joinAsStep(Entry entry) {
+        link(entry);
+        waits += entry.request.kind.waits() ? 1 : 0;
     }
 
     /** Those to which a key belongs that is used now. */
     StepKeys latestKeys() {
+        Entry last = newest();
         return inOrder == 0 || last == null ? keys : last.laterKeys();
     }
 
     void leave(Entry entry, long now) {
-        Entry before = entry.before;
-        Entry behind = entry.behind;
-        if (before == null) {
-            first = behind;
-        } else {
-            before.behind = behind;
-        }
-        if (behind == null) {
-            last = before;
-        } else {
-            behind.before = before;
-        }
-        waits -= entry.request.kind.waits() ? 1 : 0;
-        inOrder -= entry.isStep ? 0 : 1;
-        queuedBytes -= entry.start == null ? 0 : Call.weightOf(entry.request.payload);
         if (entry.laterKeys != null) {
-            (before == null ? keys : before.laterKeys()).addAll(entry.laterKeys);
+            (entry.older == null ? keys : entry.older.laterKeys()).addAll(entry.laterKeys);
         }
+        unlink(entry);
+        waits -= entry.request.kind.waits() ? 1 : 0;
+        inOrder -= entry.isInOrder ? 1 : 0;
+        queuedBytes -= entry.starter == null ? 0 : Call.weightOf(entry.request.body);
         startFirst(now);
     }
 
@@ -116,9 +106,9 @@ final class Line {
     /** The program made the later requests on the assumption that this one would be settled, so they fail with it. */
     void leaveUnsettled(Entry entry, long now) {
         List<Request<?>> followers = new ArrayList<>(0);
-        int others = inOrder - (entry.isStep ? 0 : 1);
-        for (Entry later = entry.behind; others > 0 && later != null; later = later.behind) {
-            if (!later.isStep) {
+        int others = inOrder - (entry.isInOrder ? 1 : 0);
+        for (Entry later = entry.newer; others > 0 && later != null; later = later.newer) {
+            if (later.isInOrder) {
                 followers.add(later.request);
             }
         }
@@ -126,24 +116,13 @@ final class Line {
         leave(entry, now);
     }
 
-    private Entry append(Entry entry) {
-        entry.before = last;
-        if (last == null) {
-            first = entry;
-        } else {
-            last.behind = entry;
-        }
-        last = entry;
-        waits += entry.request.kind.waits() ? 1 : 0;
-        return entry;
-    }
-
     private void startFirst(long now) {
-        if (first != null && first.start != null) {
-            LongConsumer start = first.start;
-            first.start = null;
-            queuedBytes -= Call.weightOf(first.request.payload);
-            start.accept(now);
+        Entry first = oldest();
+        if (first != null && first.starter != null) {
+            Starter starter = first.starter;
+            first.starter = null;
+            queuedBytes -= Call.weightOf(first.request.body);
+            starter.start(now);
         }
     }
 }

@@ -4,22 +4,20 @@ import java.util.OptionalLong;
 
 /** Gives a named client's requests their places, and knows when it numbers none. */
 final class NamedClient {
-    private final Calls calls;
+    private final OpenRequests open;
     private final Series series;
     private final Line line;
     private final Steps steps;
-    private final Checkpoints checkpoints;
 
     // Each run gets other tasks and items, so the calls that it makes for them have no place in its series.
     private int taskLoops;
     private int heldItems;
 
-    NamedClient(String name, Calls calls, OpenRequests open, Environment environment) {
-        this.calls = calls;
+    NamedClient(String name, OpenRequests open, Environment environment) {
+        this.open = open;
         series = new Series(name, environment);
         line = new Line(open);
-        steps = new Steps(series.nameBytes, line, calls);
-        checkpoints = new Checkpoints(series, line, steps, calls, open);
+        steps = new Steps(series.nameBytes, line, open.calls);
     }
 
     long queuedBytes() {
@@ -55,8 +53,12 @@ final class NamedClient {
         heldItems--;
     }
 
+    Handler call(Request<?> request) {
+        return new NamedCall(request, placeOf(request, request.body), open);
+    }
+
     /** A later request that asks for the same resumes this one, if it is left in doubt. */
-    Place placeOf(Request<?> request, Payload asked) {
+    Place placeOf(Request<?> request, CallBody asked) {
         if (!request.options.isExplicit() && !numbersCalls()) {
             throw new IllegalStateException(refusalOfChange(request));
         }
@@ -64,16 +66,16 @@ final class NamedClient {
     }
 
     /** For a request that takes its identity from other options than its own, whatever loop it is in. */
-    Place placeOf(Request<?> request, Payload asked, CallOptions options) {
+    Place placeOf(Request<?> request, CallBody asked, CallOptions options) {
         if (options.isExplicit()) {
             return steps.placeOf(request, options, numbersCalls());
         }
         steps.requireNoneGivenUp(request);
-        return new NumberedPlace(request, asked, series, line, calls);
+        return new NumberedPlace(request, asked, series, line, open.calls);
     }
 
     Handler checkpoint(Request<?> request) {
-        return checkpoints.store(request);
+        return new CheckpointCall(request, series, line, steps, open);
     }
 
     Handler resume(Request<?> request) {
@@ -81,7 +83,7 @@ final class NamedClient {
             throw new IllegalStateException("resume must wait until "
                     + (taskLoops > 0 ? "the loop over tasks has ended" : "the item has been confirmed or released"));
         }
-        return checkpoints.load(request);
+        return checkpoint(request);
     }
 
     private String refusalOfChange(Request<?> request) {
@@ -89,7 +91,7 @@ final class NamedClient {
             return request.describe() + " is a change between a receive and its confirm, where a named client numbers "
                     + "no calls: give the call a step key, or use take";
         }
-        return request.payload instanceof Chain
+        return request.body instanceof Chain
                 ? "a task cannot make a chain: write through the task"
                 : request.describe() + " is a change during a loop over tasks, where a named client numbers no calls: "
                         + "write through the task, or give the call a step key";

@@ -1,6 +1,5 @@
 package io.muster.client.engine;
 
-import io.muster.client.MusterException;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import java.util.List;
@@ -12,17 +11,12 @@ import org.jspecify.annotations.Nullable;
  * A named client's {@code take}, {@code poll} or {@code receive}. Only the confirm is recorded, with the item, so a rerun
  * asks for that record before it receives anything. A receive leaves the confirm to its caller.
  */
-final class NamedTake implements Handler, LeaseRequest.Listener {
+final class NamedTake extends LeaseRequest implements Line.Starter {
     /** No lease has it, so a confirm of it can only find a record. */
     private static final long NO_LEASE = 0;
 
-    private final Request<?> request;
-    private final LeaseTerms terms;
     private final Place place;
-    private final OwnLeases leases;
-    private final OpenRequests open;
     private final ReceivedItems received;
-    private final LeaseRequest asking;
     private boolean isLookingForRecord;
 
     /** Whether the queue has answered: with {@link #grant}, or else with no item. */
@@ -37,35 +31,31 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
             Request<?> request,
             LeaseTerms terms,
             Place place,
-            OwnLeases leases,
-            Calls calls,
             OpenRequests open,
+            OwnLeases leases,
             ReceivedItems received) {
-        this.request = request;
-        this.terms = terms;
+        super(request, terms, open, leases);
         this.place = place;
-        this.leases = leases;
-        this.open = open;
         this.received = received;
-        asking = new LeaseRequest(terms, request.waitLimitAt, leases, calls, this);
     }
 
     @Override
-    public void begin(long now) {
-        place.enter(this::start, now);
+    void begin(long now) {
+        place.enter(this, now);
     }
 
-    private void start(long now) {
+    @Override
+    public void start(long now) {
         if (place.mayHaveRecord()) {
-            lookForRecord(asking::begin, now);
+            lookForRecord(this::ask, now);
         } else {
-            asking.begin(now);
+            ask(now);
         }
     }
 
     /** A twin may have taken an item for this place meanwhile, and no other may ever come. */
     @Override
-    public void stillWaiting(long now) {
+    void stillWaiting(long now) {
         if (!isLookingForRecord) {
             lookForRecord(this::confirmIfAnswered, now);
         }
@@ -78,14 +68,14 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
             if (result.status() == Status.LEASE_LOST) {
                 ifNone.accept(then);
             } else {
-                end(result, then);
+                settle(result, then);
             }
         };
         place.send(terms.namedConfirm(NO_LEASE), listener, now);
     }
 
     @Override
-    public void granted(OwnLease lease, Object result, long now) {
+    void granted(OwnLease lease, Object result, long now) {
         grant = lease;
         numberAndItem = result;
         isAnswered = true;
@@ -93,7 +83,7 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
     }
 
     @Override
-    public void notGranted(Result result, long now) {
+    void notGranted(Result result, long now) {
         wasDeleted = result.status() == Status.DELETED;
         // The confirm meets a wrong type too, and records that.
         if (result.isOk()
@@ -104,7 +94,7 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
             confirmIfAnswered(now);
         } else {
             boolean lacksRoom = result.status() == Status.FULL || result.status() == Status.TOO_LARGE;
-            open.end(request, lacksRoom ? new Result(Status.NO_ROOM, null, result.message()) : result);
+            end(lacksRoom ? new Result(Status.NO_ROOM, result.message()) : result);
             place.leave(Place.Use.IN_DOUBT, now);
         }
     }
@@ -114,7 +104,7 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
             return;
         }
         if (grant == null) {
-            place.send(wasDeleted ? terms.namedConfirm(LeaseCalls.DELETED) : terms.namedConfirm(), this::end, now);
+            place.send(wasDeleted ? terms.namedConfirm(LeaseCalls.DELETED) : terms.namedConfirm(), this::settle, now);
         } else if (!terms.isForCaller()) {
             place.send(terms.namedConfirm(grant.number), this::confirmed, now);
         } else if (terms.isFresh(grant, leases.readClocks(now))) {
@@ -129,7 +119,7 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
         if (result.status() == Status.LEASE_LOST) {
             receiveAgain(now);
         } else {
-            end(result, now);
+            settle(result, now);
         }
     }
 
@@ -137,11 +127,11 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
         leases.stopRenewing(Objects.requireNonNull(grant));
         grant = null;
         isAnswered = false;
-        asking.begin(now);
+        ask(now);
     }
 
     /** Takes the place's answer, which may be another run's. */
-    private void end(Result result, long now) {
+    private void settle(Result result, long now) {
         List<?> recorded = (List<?>) result.value();
         long number = recorded == null ? NO_LEASE : (Long) recorded.get(0);
         giveBackAllBut(number, now);
@@ -150,23 +140,23 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
             return;
         }
         if (recorded != null) {
-            open.succeed(request, recorded.get(1));
+            succeed(recorded.get(1));
         } else if (result.isOk() && terms.effect() != MethodEffect.POLL) {
-            open.end(request, new Result(Status.WAIT_LIMIT, null, "no item came within the wait limit"));
+            end(new Result(Status.WAIT_LIMIT, "no item came within the wait limit"));
         } else {
-            open.end(request, result);
+            end(result);
         }
         place.leaveAfter(result, now);
     }
 
     private void handOver(long number, boolean isReplayed, @Nullable Object result, long now) {
         received.add(terms, number, isReplayed, request.options);
-        open.succeed(request, result);
+        succeed(result);
         place.leave(Place.Use.UNUSED, now);
     }
 
     private void giveBackAllBut(long confirmedNumber, long now) {
-        asking.giveUp(now);
+        stopAsking(now);
         if (grant != null && grant.number == confirmedNumber) {
             leases.stopRenewing(grant);
         } else if (grant != null) {
@@ -175,9 +165,9 @@ final class NamedTake implements Handler, LeaseRequest.Listener {
     }
 
     @Override
-    public MusterException giveUp(String why, long now) {
+    boolean abandon(long now) {
         giveBackAllBut(NO_LEASE, now);
         place.leave(Place.Use.IN_DOUBT, now);
-        return Result.unanswered(request.describe(), true, why);
+        return true;
     }
 }

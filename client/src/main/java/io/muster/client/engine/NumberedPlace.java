@@ -4,46 +4,50 @@ import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The next numbers of a {@link Series}. It gets the run its turn where a call needs one, which its listener never sees. */
-final class NumberedPlace implements Place, Call.Listener {
-    private final Request<?> request;
+final class NumberedPlace extends Line.Entry implements Place, Line.Starter, Call.Listener {
 
     /** What a later request must equal to resume this one. */
-    private final Payload asked;
+    private final CallBody asked;
 
     private final Series series;
     private final Line line;
     private final Calls calls;
-    private Line.@Nullable Entry entry;
-    private boolean hasStarted;
+
+    /** Set while it waits in the line. */
+    private Line.@Nullable Starter waiting;
+
     private boolean resumes;
     private boolean mayHaveArrived;
     private long context;
-    private Payload payload;
+    private CallBody body;
     private Call.Listener listener = NOBODY;
     private @Nullable Call call;
 
-    NumberedPlace(Request<?> request, Payload asked, Series series, Line line, Calls calls) {
-        this.request = request;
+    NumberedPlace(Request<?> request, CallBody asked, Series series, Line line, Calls calls) {
+        super(request);
         this.asked = asked;
         this.series = series;
         this.line = line;
         this.calls = calls;
-        payload = asked;
+        body = asked;
     }
 
     @Override
-    public void enter(LongConsumer start, long now) {
-        LongConsumer atFront = then -> {
-            hasStarted = true;
-            context = line.keys.sum();
-            resumes = series.start(asked, context, then);
-            start.accept(then);
-        };
-        entry = line.join(request, atFront, now);
+    public void enter(Line.Starter starter, long now) {
+        waiting = starter;
+        line.join(this, this, now);
+    }
+
+    @Override
+    public void start(long now) {
+        Line.Starter starter = Objects.requireNonNull(waiting);
+        waiting = null;
+        context = line.keys.sum();
+        resumes = series.start(asked, context, now);
+        starter.start(now);
     }
 
     @Override
@@ -52,8 +56,8 @@ final class NumberedPlace implements Place, Call.Listener {
     }
 
     @Override
-    public void send(Payload sent, Call.Listener whom, long now) {
-        payload = sent;
+    public void send(CallBody sent, Call.Listener whom, long now) {
+        body = sent;
         listener = whom;
         if (series.hasBegun()) {
             sendAfter(0, now);
@@ -63,21 +67,19 @@ final class NumberedPlace implements Place, Call.Listener {
     }
 
     private void sendAfter(long pause, long now) {
-        Identity.Numbered identity = series.identityOf(payload, context);
+        Identity.Numbered identity = series.identityOf(body, context);
         if (identity.turn() > 0 && series.mustDraw(calls.connection())) {
             draw();
             return;
         }
-        call = new Call(identity, payload, this);
-        call.waits = request.kind.waits();
-        call.waitLimitAt = request.waitLimitAt;
+        call = request.call(identity, body, this);
         call.retry = resumes || mayHaveArrived;
         call.replacesLimit = resumes || identity.turn() == 0;
         calls.addAfter(call, pause, now);
     }
 
     private void draw() {
-        Payload question = SingleOperation.of(TurnCalls.TYPE, series.name, TurnCalls.DRAW, series.next());
+        CallBody question = Operations.of(TurnCalls.TYPE, series.name, TurnCalls.DRAW, series.next());
         call = new Call(Identity.Unrecorded.LOGGED, question, (result, now) -> {
             series.drew(result.value() instanceof Long turn ? turn : 0, calls.connection());
             sendAfter(0, now);
@@ -87,15 +89,15 @@ final class NumberedPlace implements Place, Call.Listener {
 
     @Override
     public void answered(Result result, long now) {
-        if (result.equals(Calls.CUT_OFF)) {
+        if (result.status().isRecorded() || result.status() == Status.LEASE_LOST) {
+            listener.answered(result, now);
+        } else if (result.equals(Calls.CUT_OFF)) {
             mayHaveArrived = Objects.requireNonNull(call).retry;
             sendAfter(0, now);
         } else if (result.status() == Status.NOT_YOURS) {
             foundNoRecord((Identity.Numbered) Objects.requireNonNull(call).identity, now);
         } else if (result.status() == Status.DIVERGED) {
             diverge(now);
-        } else if (result.status().isRecorded() || result.status() == Status.LEASE_LOST) {
-            listener.answered(result, now);
         } else {
             listener.answered(result.inDoubt(), now); // Another run may have made the call.
         }
@@ -105,12 +107,12 @@ final class NumberedPlace implements Place, Call.Listener {
         if (sent.turn() > 0) {
             sendAfter(series.loseTurn(), now);
         } else if (!series.hasTurn()) {
-            int earlier = payload.stageStart();
+            int earlier = body.stageStart();
             askAboutTurn(
                     answer -> series.tookOver(((long[]) answer)[0], earlier + ((long[]) answer)[1], calls.connection()),
                     TurnCalls.TAKE_OVER,
                     series.next() + earlier);
-        } else if (series.hasUnseenRecords(payload)) {
+        } else if (series.hasUnseenRecords(body)) {
             diverge(now);
         } else {
             sendAfter(0, now);
@@ -118,7 +120,7 @@ final class NumberedPlace implements Place, Call.Listener {
     }
 
     private void askAboutTurn(Consumer<Object> use, String method, Object... arguments) {
-        Payload question = SingleOperation.of(TurnCalls.TYPE, series.name, method, arguments);
+        CallBody question = Operations.of(TurnCalls.TYPE, series.name, method, arguments);
         call = new Call(Identity.Unrecorded.LOGGED, question, (result, now) -> {
             if (result.isOk()) {
                 use.accept(Objects.requireNonNull(result.value()));
@@ -132,26 +134,24 @@ final class NumberedPlace implements Place, Call.Listener {
 
     private void diverge(long now) {
         series.dropTurn();
-        String message = "call " + (series.next() + payload.stageStart()) + " of client '" + series.name + "', "
+        String message = "call " + (series.next() + body.stageStart()) + " of client '" + series.name + "', "
                 + request.describe() + ", is not the call that an earlier run made there. Every run must make the same "
                 + "calls in the same order: make reads that a run may skip or add through unrecorded(), and give calls "
                 + "whose order can vary step keys";
-        listener.answered(new Result(Status.DIVERGED, null, message), now);
+        listener.answered(new Result(Status.DIVERGED, message), now);
     }
 
     @Override
     public void leave(Use use, long now) {
-        if (call != null) {
-            calls.remove(call);
-        }
+        calls.remove(call);
         if (use == Use.SETTLED) {
-            series.settle(payload.stageEnd());
-            line.leaveSettled(Objects.requireNonNull(entry), now);
+            series.settle(body.stageEnd());
+            line.leaveSettled(this, now);
             return;
         }
-        if (use == Use.IN_DOUBT && hasStarted) {
+        if (use == Use.IN_DOUBT && waiting == null) {
             series.leaveInDoubt(asked, context);
         }
-        line.leaveUnsettled(Objects.requireNonNull(entry), now);
+        line.leaveUnsettled(this, now);
     }
 }

@@ -8,18 +8,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The requests that have no outcome yet, with their deadlines, and those whose callers are about to be told. */
-final class OpenRequests {
+/** The handlers of the requests that have no outcome yet, and the requests whose callers are about to be told. */
+final class OpenRequests extends LinkedItems<Handler> {
     static final long USUAL_DEADLINE = 30 * SECONDS;
 
+    final Calls calls;
     final long defaultDeadline;
     private final boolean isDeadlineChosen;
-
-    /** The others follow it through {@link Request#older}. */
-    private @Nullable Request<?> newest;
-
     private List<Request<?>> finished = List.of();
 
     /** No deadline is due before this. One bound for all requests saves each a timer. */
@@ -28,49 +26,40 @@ final class OpenRequests {
     /** A deadline that the user did not choose is put off until then. */
     private long patientUntil = Long.MIN_VALUE;
 
-    OpenRequests(@Nullable Duration deadline) {
+    OpenRequests(Calls calls, @Nullable Duration deadline) {
+        this.calls = calls;
         isDeadlineChosen = deadline != null;
         defaultDeadline = deadline == null ? USUAL_DEADLINE : Time.nanos(deadline);
     }
 
-    boolean isEmpty() {
-        return newest == null;
-    }
-
-    void add(Request<?> request, long now) {
+    /** Starts the request's clocks, and its handler. */
+    void begin(Handler handler, long now) {
+        Request<?> request = handler.request;
         CallOptions options = request.options;
+        request.handler = handler;
         request.waitLimitAt = options.waitLimit() == null ? NEVER : now + Time.nanos(options.waitLimit());
         if (options.deadline() != null) {
-            request.deadline = now + Time.nanos(options.deadline());
+            handler.deadline = now + Time.nanos(options.deadline());
         } else if (options.waitLimit() != null) {
-            request.deadline = request.waitLimitAt + defaultDeadline;
+            handler.deadline = request.waitLimitAt + defaultDeadline;
         } else {
-            request.deadline = request.kind == Request.Kind.WAIT ? NEVER : now + defaultDeadline;
+            handler.deadline = request.kind == Request.Kind.WAIT ? NEVER : now + defaultDeadline;
         }
-        due = Math.min(due, request.deadline);
-        request.older = newest;
-        if (newest != null) {
-            newest.newer = request;
-        }
-        newest = request;
+        due = Math.min(due, handler.deadline);
+        link(handler);
+        handler.begin(now);
     }
 
-    void succeed(Request<?> request, @Nullable Object value) {
-        request.value = value;
-        finish(request);
+    /** For a request that has been given its value or failure. */
+    void finish(Request<?> request) {
+        remove(request);
+        finished = finished.isEmpty() ? new ArrayList<>(2) : finished;
+        finished.add(request);
     }
 
     void fail(Request<?> request, RuntimeException failure) {
         request.failure = failure;
         finish(request);
-    }
-
-    void end(Request<?> request, Result result) {
-        if (result.isOk()) {
-            succeed(request, result.value());
-        } else {
-            fail(request, result.failureOf(request.payload));
-        }
     }
 
     /** Does nothing if the request has an outcome. */
@@ -87,22 +76,22 @@ final class OpenRequests {
         Handler handler = request.handler;
         if (handler != null) {
             remove(request);
-            var unused = handler.giveUp("its caller gave it up", now);
+            handler.abandon(now);
         }
         return handler != null;
     }
 
-    /** Oldest first. */
-    List<Request<?>> all() {
-        List<Request<?>> all = new ArrayList<>();
-        for (Request<?> request = newest; request != null; request = request.older) {
-            all.add(request);
-        }
-        Collections.reverse(all);
-        return all;
+    /** Tells their callers oldest first, but ends them backwards, or one could start the next. */
+    void giveUpAll(Predicate<Handler> which, String why, long now) {
+        giveUpAll(
+                all().stream()
+                        .filter(which)
+                        .<Request<?>>map(handler -> handler.request)
+                        .toList(),
+                why,
+                now);
     }
 
-    /** Takes them oldest first, and tells their callers in that order. It ends them backwards, or one could start the next. */
     void giveUpAll(List<Request<?>> requests, String why, long now) {
         int before = finished.size();
         for (int i = requests.size() - 1; i >= 0; i--) {
@@ -115,9 +104,11 @@ final class OpenRequests {
 
     /** For a client that has sent none of its user's calls. */
     void refuseAll(Result refusal, long now) {
-        List<Request<?>> refused = all();
-        giveUpAll(refused, refusal.message(), now);
-        refused.forEach(request -> request.failure = new DidNotHappenException(refusal.status(), refusal.message()));
+        List<Handler> refused = all();
+        giveUpAll(handler -> true, refusal.message(), now);
+        for (Handler handler : refused) {
+            handler.request.failure = new DidNotHappenException(refusal.status(), refusal.message());
+        }
     }
 
     /** Requests are in a line that is moving, so only a deadline that the user chose may end them. */
@@ -133,42 +124,26 @@ final class OpenRequests {
 
     /** Gives up the requests whose deadlines have passed. */
     void expire(String why, long now) {
-        due = NEVER;
-        List<Request<?>> overdue = new ArrayList<>(0);
-        for (Request<?> request : all()) {
-            long deadline =
-                    request.options.deadline() == null ? Math.max(request.deadline, patientUntil) : request.deadline;
-            if (now >= deadline) {
-                overdue.add(request);
-            } else {
-                due = Math.min(due, deadline);
-            }
-        }
-        giveUpAll(overdue, why, now);
+        giveUpAll(handler -> now >= deadlineOf(handler), why, now);
+        due = all().stream().mapToLong(this::deadlineOf).min().orElse(NEVER);
     }
 
     List<Request<?>> takeFinished() {
         List<Request<?>> taken = finished;
-        finished = List.of();
+        if (!taken.isEmpty()) {
+            finished = List.of();
+        }
         return taken;
     }
 
-    private void finish(Request<?> request) {
-        remove(request);
-        finished = finished.isEmpty() ? new ArrayList<>(2) : finished;
-        finished.add(request);
+    private long deadlineOf(Handler handler) {
+        return handler.request.options.deadline() == null ? Math.max(handler.deadline, patientUntil) : handler.deadline;
     }
 
     private void remove(Request<?> request) {
-        if (request.older != null) {
-            request.older.newer = request.newer;
+        if (request.handler != null) {
+            unlink(request.handler);
+            request.handler = null;
         }
-        if (request.newer != null) {
-            request.newer.older = request.older;
-        } else if (newest == request) {
-            newest = request.older;
-        }
-        request.older = request.newer = null;
-        request.handler = null;
     }
 }

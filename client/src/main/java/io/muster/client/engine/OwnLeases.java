@@ -22,7 +22,7 @@ final class OwnLeases {
 
     private final Calls calls;
     private final Environment environment;
-    private final BiConsumer<Payload, Duration> spareConnection;
+    private final BiConsumer<CallBody, Duration> spareConnection;
 
     /** In the order of their next renewals. */
     private final Set<OwnLease> renewed = new LinkedHashSet<>(0);
@@ -31,7 +31,7 @@ final class OwnLeases {
 
     private record Grant(String type, String object, long number) {}
 
-    OwnLeases(Calls calls, Environment environment, BiConsumer<Payload, Duration> spareConnection) {
+    OwnLeases(Calls calls, Environment environment, BiConsumer<CallBody, Duration> spareConnection) {
         this.spareConnection = spareConnection;
         this.calls = calls;
         this.environment = environment;
@@ -80,7 +80,7 @@ final class OwnLeases {
     }
 
     void release(String type, String object, Object keyOrNumber, Call.Listener listener, long now) {
-        Call release = Call.generated(SingleOperation.of(type, object, "release", keyOrNumber), listener);
+        Call release = Call.generated(Operations.of(type, object, "release", keyOrNumber), listener);
         release.outlastsClose = true;
         calls.add(release);
         calls.expireAt(release, now + TERM);
@@ -92,7 +92,7 @@ final class OwnLeases {
 
     /** Calls the lease's object. */
     Call call(OwnLease lease, Call.Listener listener, String method, @Nullable Object... arguments) {
-        Call call = Call.generated(SingleOperation.of(lease.type, lease.object, method, arguments), listener);
+        Call call = Call.generated(Operations.of(lease.type, lease.object, method, arguments), listener);
         calls.add(call);
         return call;
     }
@@ -121,8 +121,7 @@ final class OwnLeases {
         ClockReading began = readClocks(now);
         boolean wasGranted = lease.number != 0;
         if (wasGranted && lease.isRenewalUnanswered) { // It may be behind large calls.
-            spareConnection.accept(
-                    SingleOperation.of(lease.type, lease.object, "renew", lease.key), Duration.ofNanos(TERM));
+            spareConnection.accept(Operations.of(lease.type, lease.object, "renew", lease.key), Duration.ofNanos(TERM));
         }
         lease.isRenewalUnanswered = true;
         Call.Listener listener = (result, then) -> {

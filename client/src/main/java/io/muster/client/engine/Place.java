@@ -1,7 +1,5 @@
 package io.muster.client.engine;
 
-import java.util.function.LongConsumer;
-
 /** The number or step key under which one request of a named client is recorded. */
 interface Place {
     enum Use {
@@ -12,14 +10,14 @@ interface Place {
         UNUSED
     }
 
-    /** Runs {@code start} once the request may send. Throws if the request is refused. */
-    void enter(LongConsumer start, long now);
+    /** Throws if the request is refused. */
+    void enter(Line.Starter starter, long now);
 
     /** False only if no earlier request or run is known to have got here. */
     boolean mayHaveRecord();
 
     /** One at a time. */
-    void send(Payload payload, Call.Listener listener, long now);
+    void send(CallBody body, Call.Listener listener, long now);
 
     /** Forgets any call that is under way. */
     void leave(Use use, long now);

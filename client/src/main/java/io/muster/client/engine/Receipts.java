@@ -30,14 +30,14 @@ final class Receipts {
         this.environment = environment;
     }
 
+    static boolean isOwedFor(Call call, int resultBytes) {
+        return resultBytes >= LEAST_BYTES && call.identity instanceof Identity.Generated && !call.isOutsideNamespace();
+    }
+
     /** One receipt serves for an object's earlier results too. */
-    void answered(Call call, int resultBytes) {
-        if (resultBytes < LEAST_BYTES
-                || call.isOutsideNamespace()
-                || !(call.identity instanceof Identity.Generated own)) {
-            return;
-        }
-        EncodedOperation operation = call.payload.current();
+    void owe(Call call, int resultBytes) {
+        Identity.Generated own = (Identity.Generated) call.identity;
+        EncodedOperation operation = call.body.current();
         GeneratedId id = Objects.requireNonNull(own.id);
         // A shared result is not worth a call from each worker in every round.
         boolean isUrgent = resultBytes >= URGENT_BYTES && !operation.effect.sharesResult();
@@ -59,9 +59,9 @@ final class Receipts {
             Receipt receipt = owed.get(i);
             if ((receipt.isUrgent || closing) && receipt.id.floor() > receipt.sequence) {
                 owed.remove(i);
-                Call call = Call.generated(
-                        SingleOperation.of(receipt.type, receipt.object, "$receipt"), Call.Listener.NOBODY);
-                call.stamp(receipt.id, clusterTime, environment);
+                Call call =
+                        Call.generated(Operations.of(receipt.type, receipt.object, "$receipt"), Call.Listener.NOBODY);
+                ((Identity.Generated) call.identity).stamp(receipt.id, clusterTime, environment);
                 call.outlastsClose = true;
                 calls.add(call);
             }

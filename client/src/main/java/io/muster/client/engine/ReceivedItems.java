@@ -1,7 +1,6 @@
 package io.muster.client.engine;
 
 import io.muster.client.DidNotHappenException;
-import io.muster.client.MusterException;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import java.util.HashMap;
@@ -77,22 +76,24 @@ final class ReceivedItems {
         }
     }
 
-    private final class Confirm implements Handler, Call.Listener {
-        private final Request<?> request;
+    private final class Confirm extends NamedCall {
         private final Key key;
         private final Item item;
-        private final Place place;
 
         Confirm(Request<?> request, Key key, Item item, Place place) {
-            this.request = request;
+            super(request, place, open);
             this.key = key;
             this.item = item;
-            this.place = place;
         }
 
         @Override
-        public void begin(long now) {
-            place.enter(then -> place.send(item.terms.namedConfirm(key.number), this, then), now);
+        public void start(long now) {
+            place.send(item.terms.namedConfirm(key.number), this, now);
+        }
+
+        @Override
+        void begin(long now) {
+            super.begin(now);
             leases.stopRenewing(LeaseCalls.QUEUE, key.queue, key.number);
             letGo(item);
         }
@@ -103,25 +104,18 @@ final class ReceivedItems {
                 items.remove(key, item);
             }
             if (!result.isOk()) {
-                open.end(request, result);
-                place.leaveAfter(result, now);
+                super.answered(result, now);
             } else if (result.value() instanceof List<?> recorded
                     && recorded.get(0).equals(key.number)) {
-                open.succeed(request, true);
+                succeed(true);
                 place.leaveAfter(result, now);
             } else {
                 leases.release(LeaseCalls.QUEUE, key.queue, key.number, NOBODY, now);
                 String message =
                         "another run of this client has received something else here, so the item goes back to its queue: receive again";
-                open.end(request, new Result(Status.LEASE_LOST, null, message));
+                end(new Result(Status.LEASE_LOST, message));
                 place.leave(Place.Use.IN_DOUBT, now);
             }
-        }
-
-        @Override
-        public MusterException giveUp(String why, long now) {
-            place.leave(Place.Use.IN_DOUBT, now);
-            return Result.unanswered(request.describe(), true, why);
         }
     }
 }

@@ -74,9 +74,9 @@ public class Request<T> extends CompletableFuture<T> {
     /** Changed if it is made on a spare connection. */
     Owner owner;
 
-    Payload payload = SingleOperation.NONE;
+    CallBody body = Call.NOTHING;
 
-    /** A checkpoint's. Its payload depends on the number that it gets. */
+    /** A checkpoint's. Its body depends on the number that it gets. */
     byte @Nullable [] state;
 
     /** Whether it goes under a generated id even from a named client. */
@@ -89,20 +89,13 @@ public class Request<T> extends CompletableFuture<T> {
     String clusterId;
 
     // Guarded by the engine.
-    /** Set while it has no outcome, as are its neighbors among the open requests. */
+    /** Set while it has no outcome. */
     @Nullable
     Handler handler;
 
     @Nullable
-    Request<?> older;
-
-    @Nullable
-    Request<?> newer;
-
-    @Nullable
     CompletableFuture<?> room;
 
-    long deadline;
     long waitLimitAt = Time.NEVER;
 
     @Nullable
@@ -130,7 +123,7 @@ public class Request<T> extends CompletableFuture<T> {
             @Nullable Object... arguments) {
         this(owner, options, kind, convert);
         try {
-            payload = new SingleOperation(Operations.of(borrows, type, name, method, arguments));
+            body = Operations.of(borrows, type, name, method, arguments);
         } catch (DidNotHappenException e) {
             failure = e;
         }
@@ -242,12 +235,20 @@ public class Request<T> extends CompletableFuture<T> {
         return failure;
     }
 
+    /** A call that waits as this does. */
+    Call call(Identity identity, CallBody sent, Call.Listener listener) {
+        Call call = new Call(identity, sent, listener);
+        call.waits = kind.waits();
+        call.waitLimitAt = waitLimitAt;
+        return call;
+    }
+
     String describe() {
         return switch (kind) {
             case READY -> "connecting";
             case CHECKPOINT -> "a checkpoint";
             case RESUME -> "a resume";
-            default -> payload.describe();
+            default -> body.toString();
         };
     }
 

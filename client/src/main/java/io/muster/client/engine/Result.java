@@ -17,14 +17,17 @@ import org.jspecify.annotations.Nullable;
  */
 record Result(Status status, @Nullable Object value, String message, int valueBytes, boolean isInDoubt) {
     static final Result OVER_HEAP = new Result(
-            Status.NO_ANSWER, null, "its result does not fit in this process's heap, which needs room for two copies");
+            Status.NO_ANSWER, "its result does not fit in this process's heap, which needs room for two copies");
 
-    Result(Status status, @Nullable Object value, String message) {
-        this(status, value, message, 0, status.outcome() == Status.Outcome.UNKNOWN);
+    private static final Result NULL = new Result(Status.OK, null, "", 1, false);
+
+    /** One without a value. */
+    Result(Status status, String message) {
+        this(status, null, message, 0, status.outcome() == Status.Outcome.UNKNOWN);
     }
 
     static Result of(@Nullable Object value, int valueBytes) {
-        return new Result(Status.OK, value, "", valueBytes, false);
+        return value == null ? NULL : new Result(Status.OK, value, "", valueBytes, false);
     }
 
     static Result read(ByteReader in) {
@@ -33,17 +36,10 @@ record Result(Status status, @Nullable Object value, String message, int valueBy
             int bytes = in.remaining();
             return status == Status.OK
                     ? of(Values.read(in), bytes)
-                    : new Result(status, null, new String(in.raw(bytes), StandardCharsets.UTF_8));
+                    : new Result(status, new String(in.raw(bytes), StandardCharsets.UTF_8));
         } catch (OutOfMemoryError e) {
             return OVER_HEAP;
         }
-    }
-
-    /** What a caller that stops waiting for an answer is told. */
-    static MusterException unanswered(String what, boolean mayHaveHappened, String why) {
-        return mayHaveHappened
-                ? new OutcomeUnknownException(Status.NO_ANSWER, "the outcome of " + what + " is unknown: " + why)
-                : new DidNotHappenException(Status.NOT_SENT, what + " did not happen: " + why);
     }
 
     boolean isOk() {
@@ -78,11 +74,11 @@ record Result(Status status, @Nullable Object value, String message, int valueBy
         return new OutcomeUnknownException(status == Status.DROPPED ? Status.NO_NAMESPACE : status, message);
     }
 
-    MusterException failureOf(Payload payload) {
-        int done = payload.doneCount();
-        if (status == Status.WAIT_LIMIT && payload.current().effect == MethodEffect.NAMED_ARRIVAL) {
+    MusterException failureOf(CallBody body) {
+        int done = body.doneCount();
+        if (status == Status.WAIT_LIMIT && body.current().effect == MethodEffect.NAMED_ARRIVAL) {
             var failure = new OutcomeUnknownException(status, message + ", and a named party's arrival still counts");
-            return payload instanceof SingleOperation ? failure : new ChainBrokenException(done + 1, failure);
+            return body instanceof EncodedOperation ? failure : new ChainBrokenException(done + 1, failure);
         }
         // To say that a chain did not happen would invite its caller to make its first calls twice.
         return done == 0 || isInDoubt ? failure() : new ChainBrokenException(done, failure());

@@ -45,7 +45,7 @@ final class Series {
     /** The last request, if it may have a record although it was not settled. */
     private @Nullable Doubt doubt;
 
-    private record Doubt(Payload payload, long context) {}
+    private record Doubt(CallBody body, long context) {}
 
     Series(String name, Environment environment) {
         this.name = name;
@@ -70,7 +70,7 @@ final class Series {
     }
 
     /** Whether there are records beyond those that the request under way has been given. */
-    boolean hasUnseenRecords(Payload underWay) {
+    boolean hasUnseenRecords(CallBody underWay) {
         return unseen > 0 && unseen > underWay.recordedCount();
     }
 
@@ -94,12 +94,12 @@ final class Series {
     }
 
     /** Says whether the request resumes the one in doubt. Any other must take over, which stops that one's late copies. */
-    boolean start(Payload payload, long context, long now) {
+    boolean start(CallBody body, long context, long now) {
         dropTurnIfCloned(now);
         if (doubt == null) {
             return false;
         }
-        if (doubt.context == context && doubt.payload.equals(payload)) {
+        if (doubt.context == context && doubt.body.equals(body)) {
             return true;
         }
         doubt = null;
@@ -116,8 +116,8 @@ final class Series {
         clockOffsetMillis = offset;
     }
 
-    Identity.Numbered identityOf(Payload payload, long context) {
-        return new Identity.Numbered(nameBytes, next, floor, hasUnseenRecords(payload) ? 0 : turn, context);
+    Identity.Numbered identityOf(CallBody body, long context) {
+        return new Identity.Numbered(nameBytes, next, floor, hasUnseenRecords(body) ? 0 : turn, context);
     }
 
     /** The records are counted from {@link #next} on. */
@@ -146,13 +146,13 @@ final class Series {
         doubt = null;
     }
 
-    void leaveInDoubt(Payload payload, long context) {
-        if (hasUnseenRecords(payload)) {
+    void leaveInDoubt(CallBody body, long context) {
+        if (hasUnseenRecords(body)) {
             dropTurn();
         }
         unseen = 0;
-        payload.giveBack();
-        doubt = new Doubt(payload, context);
+        body.giveBack();
+        doubt = new Doubt(body, context);
     }
 
     long nextSerial() {

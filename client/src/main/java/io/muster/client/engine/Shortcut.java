@@ -42,10 +42,10 @@ final class Shortcut implements Channel.Keeper {
         return channel == null && now >= closedUntil;
     }
 
-    void open(Channel opened, String authToken) {
+    void open(Channel opened) {
         channel = opened;
         usedAt = opened.openedAt;
-        opened.hello(authToken);
+
         opened.followEras();
         opened.sendEmpty(Frames.SHORTCUT);
     }
@@ -88,8 +88,8 @@ final class Shortcut implements Channel.Keeper {
 
     @Override
     public boolean awaits(Channel from, long requestId) {
-        Call call = calls.get(requestId);
-        return call != null && from == channel && from.address.equals(call.shortcut);
+        Call call = calls.awaiting(requestId);
+        return call != null && from == channel && call.isOnShortcutTo(from.address);
     }
 
     @Override

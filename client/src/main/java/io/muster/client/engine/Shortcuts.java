@@ -43,11 +43,11 @@ final class Shortcuts {
     private static final long ROUTES_LIFE = 30 * SECONDS;
     private static final long IDLE_LIFE = 30 * SECONDS;
 
-    private final ChannelOwner owner;
-    private final Settings settings;
+    private final Channel.Owner owner;
+
     private final Environment environment;
     private final Calls calls;
-    private final Suspects suspects;
+
     private final Map<String, Shortcut> byAddress = new LinkedHashMap<>();
     private Routes routes = Routes.NONE;
     private long periodEndsAt = Long.MIN_VALUE;
@@ -59,40 +59,37 @@ final class Shortcuts {
     private long sweepAt = NEVER;
     private long answerDue = NEVER;
 
-    Shortcuts(ChannelOwner owner, Settings settings, Environment environment, Calls calls, Suspects suspects) {
+    Shortcuts(Channel.Owner owner, Environment environment, Calls calls) {
         this.owner = owner;
-        this.settings = settings;
+
         this.environment = environment;
         this.calls = calls;
-        this.suspects = suspects;
     }
 
-    /** The connection for a call that is about to be sent. */
+    /** The connection for a call that is about to be sent for the first time. */
     Channel choose(Call call, Channel home, long now) {
-        if (home.nodesListed < Frames.ADDRESSES_LISTED || settings.homes() != Settings.Homes.ANY || call.wasSent) {
-            return home;
-        }
+
         boolean small = isSmall(call);
-        call.timedFrom = small ? now : NEVER;
+
         count(small ? 1 : call.waits ? -CALLS_PER_WAIT : 0, now);
-        if (!small || !busy || calls.size() > MOST_UNDER_WAY || calls.mightOvertake(call)) {
+        if (!small || !busy || calls.size() > MOST_UNDER_WAY || mightOvertake(call)) {
             return home;
         }
         if (now >= askAt) {
             askAt = now + environment.random().nextLong(ROUTES_LIFE, 2 * ROUTES_LIFE);
             home.sendEmpty(Frames.ROUTES_WANTED);
         }
-        Channel direct = channelFor(NameHash.slotOf(call.payload.current().object), home, now);
+        Channel direct = channelFor(NameHash.slotOf(call.body.current().object), home, now);
         if (direct == null) {
             return home;
         }
-        call.shortcut = direct.address;
+
         answerDue = Math.min(answerDue, now + PATIENCE);
         return direct;
     }
 
     void onReply(Call call, long now) {
-        if (call.timedFrom < now - SLOW) {
+        if (call.firstSentAt < now - SLOW && isSmall(call)) {
             slowCalls++;
         }
     }
@@ -119,10 +116,10 @@ final class Shortcuts {
             }
         }
         for (Call call : calls.all()) {
-            if (call.shortcut != null && now >= call.timedFrom + PATIENCE) {
-                to(call.shortcut).close(now);
-            } else if (call.shortcut != null) {
-                answerDue = Math.min(answerDue, call.timedFrom + PATIENCE);
+            if (call.state instanceof Call.OnShortcut way && now >= call.firstSentAt + PATIENCE) {
+                to(way.address()).close(now);
+            } else if (call.state instanceof Call.OnShortcut) {
+                answerDue = Math.min(answerDue, call.firstSentAt + PATIENCE);
             }
         }
     }
@@ -134,10 +131,22 @@ final class Shortcuts {
     /** A named client's calls keep to one connection, as do a task's, which its home gathers. */
     private static boolean isSmall(Call call) {
         return !call.waits
-                && !call.isNamed()
-                && !call.payload.current().isSystem
-                && call.payload.bytes() <= MOST_CALL_BYTES
-                && !call.payload.current().type.equals(TaskCalls.TYPE);
+                && call.identity.nameBytes() == 0
+                && !call.body.current().isSystem
+                && call.body.size() <= MOST_CALL_BYTES
+                && !call.body.current().type.equals(TaskCalls.TYPE);
+    }
+
+    /** Whether on a shortcut it could pass an earlier call on its object. */
+    private static boolean mightOvertake(Call call) {
+        String object = call.body.current().object;
+        for (Call older = call.older; older != null; older = older.older) {
+            if (!(older.state instanceof Call.OnShortcut)
+                    && older.body.current().object.equals(object)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void count(int calls, long now) {
@@ -160,9 +169,7 @@ final class Shortcuts {
         if (now >= openAt && shortcut.mayOpen(now) && environment.hasSpareSockets()) {
             openAt = now + OPEN_EVERY;
             sweepAt = Math.min(sweepAt, now + IDLE_LIFE);
-            shortcut.open(
-                    new Channel(address, suspects.of(address), owner, shortcut, environment, now),
-                    settings.authToken().get());
+            shortcut.open(owner.open(address, shortcut, now));
         }
         return shortcut.take(slot, now);
     }

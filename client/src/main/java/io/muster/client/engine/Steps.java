@@ -6,9 +6,7 @@ import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import java.util.LinkedHashSet;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A named client's calls whose identities its caller chose: step keys, and numbers. They need no turn, and never queue. */
@@ -18,7 +16,7 @@ final class Steps {
     private final Calls calls;
 
     /** The keys of the steps that may yet take effect, so that no numbered call could say whether it came after them. */
-    private final Set<String> givenUp = new LinkedHashSet<>(0);
+    private Set<String> givenUp = Set.of();
 
     Steps(byte[] name, Line line, Calls calls) {
         this.name = name;
@@ -46,7 +44,7 @@ final class Steps {
     }
 
     void forgetGivenUp() {
-        givenUp.clear();
+        givenUp = Set.of();
     }
 
     private class ChosenPlace implements Place {
@@ -60,8 +58,8 @@ final class Steps {
         }
 
         @Override
-        public void enter(LongConsumer start, long now) {
-            start.accept(now);
+        public void enter(Line.Starter starter, long now) {
+            starter.start(now);
         }
 
         @Override
@@ -70,21 +68,17 @@ final class Steps {
         }
 
         @Override
-        public void send(Payload payload, Call.Listener listener, long now) {
-            call = new Call(identity, payload, listener);
-            call.waits = request.kind.waits();
-            call.waitLimitAt = request.waitLimitAt;
-            call.replacesLimit = call.waits || BuiltInMethods.isDeployed(payload.current().type);
+        public void send(CallBody body, Call.Listener listener, long now) {
+            call = request.call(identity, body, listener);
+            call.replacesLimit = call.waits || BuiltInMethods.isDeployed(body.current().type);
             calls.add(call);
         }
 
         @Override
         public void leave(Use use, long now) {
-            if (call != null) {
-                calls.remove(call);
-            }
+            calls.remove(call);
             if (use == Use.IN_DOUBT) {
-                request.payload.giveBack();
+                request.body.giveBack();
             }
         }
     }
@@ -92,16 +86,17 @@ final class Steps {
     private final class KeyedPlace extends ChosenPlace {
         private final String key;
         private final boolean entersFingerprint;
-        private Line.@Nullable Entry entry;
+        private final Line.Entry entry;
 
         KeyedPlace(Request<?> request, String key, boolean entersFingerprint) {
             super(request, new Identity.Keyed(name, key.getBytes(UTF_8)));
             this.key = key;
             this.entersFingerprint = entersFingerprint;
+            entry = new Line.Entry(request);
         }
 
         @Override
-        public void enter(LongConsumer start, long now) {
+        public void enter(Line.Starter starter, long now) {
             if (givenUp.size() >= TurnCalls.MAX_KEYS && !givenUp.contains(key)) {
                 requireNoneGivenUp(request);
             }
@@ -114,8 +109,8 @@ final class Steps {
                 }
                 line.latestKeys().add(hash);
             }
-            entry = line.joinAsStep(request);
-            super.enter(start, now);
+            line.joinAsStep(entry);
+            super.enter(starter, now);
         }
 
         /** After {@code CONFLICT} the key is another call's, so no copy of this one can run. */
@@ -131,14 +126,15 @@ final class Steps {
         @Override
         public void leave(Use use, long now) {
             super.leave(use, now);
-            if (use == Use.SETTLED) {
+            if (use == Use.SETTLED && isAnyGivenUp()) {
                 givenUp.remove(key);
             }
             if (use == Use.IN_DOUBT) {
+                givenUp = isAnyGivenUp() ? givenUp : new LinkedHashSet<>();
                 givenUp.add(key);
-                line.leaveUnsettled(Objects.requireNonNull(entry), now);
+                line.leaveUnsettled(entry, now);
             } else {
-                line.leave(Objects.requireNonNull(entry), now);
+                line.leave(entry, now);
             }
         }
     }

@@ -37,6 +37,11 @@ public final class Suspects {
             return avoidedUntil;
         }
 
+        /** When it last spoke to some client, or a little earlier. Nothing counts while it is under suspicion. */
+        long trustedAt(long now) {
+            return now < avoidedUntil || !isLively(now) ? Long.MIN_VALUE : livelyUntil - LIVELY_FOR;
+        }
+
         /** Whether it spoke to some client just now: if so, it is slow rather than gone. */
         boolean isLively(long now) {
             return now < livelyUntil;

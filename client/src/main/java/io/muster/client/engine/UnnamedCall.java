@@ -1,27 +1,21 @@
 package io.muster.client.engine;
 
-import io.muster.client.MusterException;
 import io.muster.protocol.Status;
 
 /** A request that is one call, under a generated id or unrecorded. */
-final class UnnamedCall implements Handler, Call.Listener {
-    private final Request<?> request;
-    private final Calls calls;
-    private final OpenRequests open;
+final class UnnamedCall extends Handler implements Call.Listener {
     private final GivenUpArrivals arrivals;
     private final Call call;
 
-    UnnamedCall(Request<?> request, boolean isRecorded, Calls calls, OpenRequests open, GivenUpArrivals arrivals) {
-        this.request = request;
-        this.calls = calls;
-        this.open = open;
+    UnnamedCall(Request<?> request, boolean isRecorded, OpenRequests open, GivenUpArrivals arrivals) {
+        super(request, open);
         this.arrivals = arrivals;
-        call = isRecorded ? Call.generated(request.payload, this) : Call.unrecorded(request.payload, this);
+        call = isRecorded ? Call.generated(request.body, this) : Call.unrecorded(request.body, this);
     }
 
     @Override
-    public void begin(long now) {
-        arrivals.check(request.payload.current());
+    void begin(long now) {
+        arrivals.check(request.body.current());
         call.waits = request.kind.waits();
         call.waitLimitAt = request.waitLimitAt;
         call.clusterId = request.clusterId;
@@ -30,20 +24,24 @@ final class UnnamedCall implements Handler, Call.Listener {
 
     @Override
     public void answered(Result result, long now) {
-        EncodedOperation operation = call.payload.current();
+        if (result.isOk()) {
+            succeed(result.value());
+            return;
+        }
+        EncodedOperation operation = call.body.current();
         Status status = result.status();
         if (result.isInDoubt() || (status == Status.WAIT_LIMIT && operation.effect == MethodEffect.NAMED_ARRIVAL)) {
             arrivals.add(call);
         }
         boolean missedItsObject = status == Status.FULL || status == Status.DENIED || status == Status.MALFORMED;
-        open.end(request, missedItsObject && arrivals.mayRepeatOneThatCounts(operation) ? result.inDoubt() : result);
+        end(missedItsObject && arrivals.mayRepeatOneThatCounts(operation) ? result.inDoubt() : result);
     }
 
     @Override
-    public MusterException giveUp(String why, long now) {
+    boolean abandon(long now) {
         boolean mayHaveHappened = call.mayHaveHappened();
-        MethodEffect effect = call.payload.current().effect;
-        call.payload.giveBack();
+        MethodEffect effect = call.body.current().effect;
+        call.body.giveBack();
         call.listener = NOBODY;
         if (effect == MethodEffect.RELEASE) { // Its renewals have stopped, so others need not wait for it to expire.
             mayHaveHappened = true;
@@ -58,7 +56,6 @@ final class UnnamedCall implements Handler, Call.Listener {
         if (mayHaveHappened) {
             arrivals.add(call);
         }
-        return Result.unanswered(
-                request.describe(), mayHaveHappened || arrivals.mayRepeatOneThatCounts(call.payload.current()), why);
+        return mayHaveHappened || arrivals.mayRepeatOneThatCounts(call.body.current());
     }
 }

@@ -45,12 +45,12 @@ final class UnwantedItems {
 
     /** Takes over the confirm, which is under way. */
     void putBackAfter(Call confirm, Object value) {
-        Item item = new Item(confirm.payload.current().object, value);
+        Item item = new Item(confirm.body.current().object, value);
         items.add(item);
         confirm.listener = (result, now) -> {
             if (result.isOk()) {
                 Call put = Call.generated(
-                        SingleOperation.of(LeaseCalls.QUEUE, item.queue, "put", value),
+                        Operations.of(LeaseCalls.QUEUE, item.queue, "put", value),
                         (answer, then) -> ended(item, answer.isOk(), answer));
                 put.outlastsClose = true;
                 calls.add(put);

@@ -121,10 +121,14 @@ final class Loop extends Thread {
             try {
                 turn();
             } catch (IOException | RuntimeException | Error e) {
-                // Thousands of other clients depend on this thread, so it reports the failure and goes on.
-                getUncaughtExceptionHandler().uncaughtException(this, e);
+                report(e);
             }
         }
+    }
+
+    /** Thousands of other clients depend on this thread, so it goes on after any failure. */
+    private void report(Throwable failure) {
+        getUncaughtExceptionHandler().uncaughtException(this, failure);
     }
 
     /** Alarms come after reading, so that an answer that is already here is never taken for silence. */
@@ -135,7 +139,7 @@ final class Loop extends Thread {
         }
         long now = now();
         if (now >= alarms.earliest()) {
-            alarms.ringDue(now);
+            alarms.ringDue(now, this::report);
         }
         flush();
         if (tasks.isEmpty() && selector.keys().size() >= PACED_CONNECTIONS) {

@@ -46,18 +46,24 @@ class RenewalTest {
     void aFloorThatCreepsIsHeldAllTheSame() {
         Renewal renewal = new Renewal(random);
         GeneratedId id = new GeneratedId(0, 0);
-        Queue<Long> waits = new ArrayDeque<>();
+        Queue<Identity.Generated> waits = new ArrayDeque<>();
         while (waits.size() < 100) {
-            waits.add(id.take());
+            waits.add(take(id));
         }
         int second = 0;
         for (; !renewal.isDue(id, second * SECONDS); second++) {
-            id.release(waits.remove());
+            id.unlink(waits.remove());
             for (int i = 0; i < 200; i++) {
-                id.release(id.take());
+                id.unlink(take(id));
             }
         }
         assertThat(second).isBetween(6, 11);
+    }
+
+    private static Identity.Generated take(GeneratedId id) {
+        Identity.Generated number = new Identity.Generated();
+        number.sequence = id.take(number);
+        return number;
     }
 
     /** Runs a client that begins each wait as the last one ends. */
@@ -70,10 +76,10 @@ class RenewalTest {
             if (call % ((long) callsPerSecond * waitSeconds) == 0) {
                 endWait.run();
                 GeneratedId waiting = id;
-                long wait = id.take();
-                endWait = () -> waiting.release(wait);
+                Identity.Generated wait = take(id);
+                endWait = () -> waiting.unlink(wait);
             }
-            id.release(id.take());
+            id.unlink(take(id));
             if (renewal.isDue(id, call * SECONDS / callsPerSecond)) {
                 moves.add((int) (call / callsPerSecond));
                 id = new GeneratedId(0, moves.size());

@@ -22,21 +22,30 @@ public final class SeenEras {
 
     private final Map<EraQuestion.Pair, Long> ends = new LinkedHashMap<>();
 
-    private static final class Seen {
-        final EraRange range;
-        long index;
+    /** The highest index that answers have come from in one era and range. */
+    public static final class Seen {
+        private final EraRange range;
+        private long index;
+        private boolean isWhole = true;
 
-        Seen(EraRange range, long index) {
+        private Seen(EraRange range, long index) {
             this.range = range;
             this.index = index;
+        }
+
+        /** A quick {@link #note} of the same range. False, with no effect, once another is the later in any of its slots. */
+        public boolean reach(long reached) {
+            if (isWhole) {
+                index = Math.max(index, reached);
+            }
+            return isWhole;
         }
     }
 
     /** Takes note of where an answer came from and returns null, or returns what must be asked before it may be used. */
     public @Nullable EraQuestion note(EraRange range, long index) {
         Seen known = whole.get(range);
-        if (known != null) {
-            known.index = Math.max(known.index, index);
+        if (known != null && known.reach(index)) {
             return null;
         }
         cutAt(range.start());
@@ -52,6 +61,11 @@ public final class SeenEras {
         whole.put(range, fresh);
         pieces.replaceAll((slot, kept) -> laterOf(kept, fresh));
         return null;
+    }
+
+    /** Null unless the range has been noted, and is the latest in all its slots. */
+    public @Nullable Seen latest(EraRange range) {
+        return whole.get(range);
     }
 
     /** Takes the answer to a question: the index at which the earlier era ended. */
@@ -78,14 +92,21 @@ public final class SeenEras {
         return earlier.index <= ends.getOrDefault(eras, -1L) ? null : new EraQuestion(slot, eras, earlier.index);
     }
 
+    private void outdate(EraRange range) {
+        Seen outdated = whole.remove(range);
+        if (outdated != null) {
+            outdated.isWhole = false;
+        }
+    }
+
     private Seen laterOf(@Nullable Seen kept, Seen fresh) {
         if (kept == null) {
             return fresh;
         } else if (kept.range.isBefore(fresh.range)) {
-            whole.remove(kept.range);
+            outdate(kept.range);
             return fresh;
         }
-        whole.remove(fresh.range);
+        outdate(fresh.range);
         if (kept.range.equals(fresh.range)) {
             kept.index = Math.max(kept.index, fresh.index);
         }
