@@ -38,12 +38,14 @@ public final class MergeModel {
         for (int i = 0; i < elements.length; i++) {
             switch (type) {
                 case BOOL -> Array.set(flat, i, elements[i].intValue() != 0);
+                case INT8, UINT8 -> Array.set(flat, i, elements[i].byteValue());
+                case INT16, UINT16 -> Array.set(flat, i, elements[i].shortValue());
                 case INT32 -> Array.set(flat, i, Math.toIntExact(elements[i].longValue()));
                 case FLOAT32 -> Array.set(flat, i, elements[i].floatValue());
                 default -> Array.set(flat, i, elements[i]);
             }
         }
-        return NdArray.of(flat, shape);
+        return isUnsigned(type) ? NdArray.unsigned(flat, shape) : NdArray.of(flat, shape);
     }
 
     public void merge(String op, Object value) {
@@ -104,7 +106,15 @@ public final class MergeModel {
         Arrays.setAll(
                 elements,
                 i -> Array.get(flat, i) instanceof Boolean truth ? (truth ? 1 : 0) : (Number) Array.get(flat, i));
+        ElementType type = NdArray.from(value).type();
+        if (isUnsigned(type)) {
+            Arrays.setAll(elements, i -> elements[i].longValue() & type.max());
+        }
         return elements;
+    }
+
+    private static boolean isUnsigned(ElementType type) {
+        return type == ElementType.UINT8 || type == ElementType.UINT16;
     }
 
     private static Number[] scatter(int length, int[] indices, Object values) {

@@ -6,11 +6,13 @@ import io.muster.objects.BuiltInTypes;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.ObjectType;
 import io.muster.protocol.CallView;
+import io.muster.protocol.NdArray;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -101,6 +103,14 @@ public final class Replica {
             pass(state.view().millisUntilDue());
         }
         return advances;
+    }
+
+    /** An array that takes a hundred times its bytes once it has been merged into a new key, since its blocks are so short. */
+    public static NdArray bulky(int heapBytes) {
+        int heapBytesPerBlock = 295;
+        long[] ones = new long[2 * Math.ceilDiv(heapBytes, heapBytesPerBlock)];
+        Arrays.fill(ones, 1);
+        return NdArray.from(ones).inBlocksOf(2);
     }
 
     public Replica restored() {

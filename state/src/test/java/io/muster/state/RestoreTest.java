@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Pauses, and snapshots taken apart and loaded into groups of other shapes. */
 class RestoreTest {
@@ -36,15 +38,19 @@ class RestoreTest {
         assertThat(target.restored().digest()).isEqualTo(target.digest());
     }
 
-    @Test
-    void vectorsThatAreSmallInABackupAreWeighedBeforeTheyAreUnpacked() {
+    @ParameterizedTest
+    @EnumSource(names = {"VERSION_4", "CURRENT"})
+    void vectorsThatAreSmallInABackupAreWeighedBeforeTheyAreUnpacked(LogRules rules) {
+        source.state.allow(Room.UNLIMITED.under(rules));
         long sequence = 0;
+        source.call(Caller.generated(1, ++sequence).call("map", "m", "set", "folded", new double[2 << 20]));
         for (double term : List.of(0.1, 0.2, 1e-40, 1e300)) {
             int[] places = IntStream.range(0, 9000).map(i -> 200 * i).toArray();
             double[] values =
                     DoubleStream.generate(() -> term).limit(places.length).toArray();
             SparseDoubles sparse = new SparseDoubles(2 << 20, places, values);
             source.call(Caller.generated(1, ++sequence).call("map", "m", "merge", "sum", sparse));
+            source.call(Caller.generated(1, ++sequence).call("map", "m", "merge", "folded", sparse));
             source.call(Caller.generated(1, ++sequence)
                     .call("allreduce", "a", "contribute", 99, sequence, 0, "sum", sparse));
         }

@@ -69,8 +69,10 @@ class CombinedRunsTest {
     @Test
     void combinedSumsOfLongsLeaveTheVeryStateThatTheyWouldSingly() {
         IntStream.range(0, 400).forEach(i -> merge("key" + i % 2, counts()));
-        byte[] combined = atPrimary(atHome(calls.subList(0, 150)), atHome(calls.subList(150, 400)));
-        assertThat(new Outcome(List.of(combined)).digest).isEqualTo(new Outcome(List.of(singly(calls))).digest);
+        byte[] untilFolded = singly(calls.subList(0, 40));
+        byte[] combined = atPrimary(atHome(calls.subList(40, 150)), atHome(calls.subList(150, 400)));
+        assertThat(new Outcome(List.of(untilFolded, combined)).digest)
+                .isEqualTo(new Outcome(List.of(singly(calls))).digest);
     }
 
     @Test

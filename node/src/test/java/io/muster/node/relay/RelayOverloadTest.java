@@ -7,6 +7,7 @@ import io.muster.node.flow.Credits.Fill;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.EnvelopeWriter;
 import io.muster.objects.core.Partial;
+import io.muster.objects.vectors.Pages;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -221,14 +222,14 @@ class RelayOverloadTest {
         }
 
         @Override
-        public boolean absorb(Partial other) {
+        public boolean absorb(Partial other, Pages pages) {
             boolean takes = members == 1;
             members = 2;
             return takes;
         }
 
         @Override
-        public void retain() {}
+        public void retain(Pages pages) {}
 
         @Override
         public int members() {

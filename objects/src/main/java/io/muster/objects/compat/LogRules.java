@@ -68,10 +68,15 @@ public enum LogRules {
 
     public Sums sums() {
         return switch (version) {
-            case 1 -> OldSums.ROUNDED;
-            case 2 -> OldSums.EXACT;
-            default -> Sums.EXACT;
+            case 1 -> OldSums.VERSION_1;
+            case 2 -> OldSums.KEYS_OF_VERSION_2;
+            case 3, 4 -> OldSums.VERSION_3;
+            default -> Sums.PACKED;
         };
+    }
+
+    public Sums sumsOfRounds() {
+        return isSince(3) ? sums() : OldSums.ROUNDS_OF_VERSION_2;
     }
 
     public boolean lacksMethod(String type, String method) {

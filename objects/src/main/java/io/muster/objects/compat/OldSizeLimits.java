@@ -1,7 +1,6 @@
 package io.muster.objects.compat;
 
 import io.muster.objects.values.Refusal;
-import io.muster.objects.vectors.Operand;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Layout;
 import io.muster.protocol.Limits;
@@ -31,9 +30,9 @@ public final class OldSizeLimits {
 
     private static void check(ByteReader in, int depth) {
         int tag = in.peek();
-        if (Layout.describes(tag)) {
+        if (Layout.describes(tag) && tag != Values.PACKED) {
             long extent = 1;
-            for (int size : Operand.read(in).layout().shape()) {
+            for (int size : OldOperand.read(in).layout().shape()) {
                 extent *= Math.max(size, 1);
             }
             if (extent > MAX_ELEMENTS) {

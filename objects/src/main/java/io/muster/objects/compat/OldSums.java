@@ -1,53 +1,66 @@
 package io.muster.objects.compat;
 
-import io.muster.objects.values.Footprint;
+import io.muster.objects.values.Refusal;
 import io.muster.objects.vectors.Accumulator;
-import io.muster.objects.vectors.Operand;
+import io.muster.objects.vectors.Addend;
+import io.muster.objects.vectors.Merge;
+import io.muster.objects.vectors.ShortSum;
+import io.muster.objects.vectors.StoredValues;
 import io.muster.objects.vectors.Sums;
-import io.muster.objects.vectors.Term;
-import io.muster.objects.vectors.Total;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Floating sums before version 3, which took a merge to add one layer at most. Nothing here may change. */
+/** What entries before version 5 merge. They differ in how floating sums are made and reserved. Nothing here may change. */
 enum OldSums implements Sums {
-    /** Version 1 rounded after each term. */
-    ROUNDED {
-        @Override
-        public void merge(Total total, Accumulator into) {
-            if (total.isFloatingSum()) {
-                into.addRounding((Operand) total.terms().get(0));
-            } else {
-                total.mergeInto(into);
+    /** It rounded after each term. */
+    VERSION_1,
+    KEYS_OF_VERSION_2,
+    ROUNDS_OF_VERSION_2,
+    /** And version 4. */
+    VERSION_3;
+
+    private static final long MOST_ELEMENTS = 32 << 20;
+
+    @Override
+    public Addend readOperand(ByteReader in) {
+        OldOperand operand = OldOperand.read(in);
+        return new OldTotal(this, Merge.SUM, operand.magnitude(), List.of(operand));
+    }
+
+    @Override
+    public Addend readTotal(Merge merge, ByteReader in) {
+        long magnitude = in.varint();
+        int count = in.count();
+        List<OldTerm> terms = new ArrayList<>(1);
+        do {
+            OldTerm term = OldAccumulator.begins(in) ? new EncodedAccumulator(in) : OldOperand.read(in);
+            terms.add(term);
+            if (!term.layout.equals(terms.get(0).layout)) {
+                throw new MalformedException("the terms of a total differ in their layouts");
             }
+        } while (terms.size() < count);
+        return new OldTotal(this, merge, magnitude, terms);
+    }
+
+    @Override
+    public void writeTotal(Object stored, long magnitude, boolean isOneOperand, ByteWriter out) {
+        out.varint(magnitude).varint(1);
+        Accumulator sum = OldAccumulator.open(stored);
+        if (stored instanceof ShortSum || !(isOneOperand || sum.layout().type().isFloating())) {
+            sum.writePiece(out, 0, Integer.MAX_VALUE);
+        } else {
+            StoredValues.write(stored, out);
         }
-    },
-    EXACT;
-
-    @Override
-    public long roomToStart(Total total) {
-        return total.roomToStart() == 0 ? 0 : total.layerBytes();
     }
 
     @Override
-    public long roomToStartKey(Total total) {
-        return Footprint.atMost(roomToStart(total));
-    }
-
-    @Override
-    public long roomToMerge(Total total, Accumulator into) {
-        if (!total.isFloatingSum()) {
-            return 0;
+    public void checkElements(long count) {
+        if (count > MOST_ELEMENTS) {
+            throw new Refusal(Status.TOO_LARGE, "one merge-all may hold vectors of 256 MiB at most, counted as dense");
         }
-        long growth = total.terms().stream().mapToLong(into::nextLayerBytes).sum();
-        return Footprint.atMost(Math.min(growth, total.layerBytes()));
-    }
-
-    @Override
-    public long roomToMergeKey(Total total, Accumulator into) {
-        boolean anyDense = total.isFloatingSum() && !total.terms().stream().allMatch(OldSums::isSparse);
-        return Math.max(anyDense ? total.layerBytes() : 0, roomToMerge(total, into));
-    }
-
-    private static boolean isSparse(Term term) {
-        return term instanceof Operand operand && operand.isSparse();
     }
 }

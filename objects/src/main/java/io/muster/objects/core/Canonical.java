@@ -3,18 +3,21 @@ package io.muster.objects.core;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Key;
 import io.muster.objects.values.Refusal;
-import io.muster.objects.vectors.Operand;
 import io.muster.protocol.Block;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.ElementType;
 import io.muster.protocol.Layout;
 import io.muster.protocol.Limits;
+import io.muster.protocol.LittleEndian;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.PackedArray;
+import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Status;
 import io.muster.protocol.ValueWalk;
 import io.muster.protocol.Values;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -107,7 +110,7 @@ public final class Canonical {
             PackedArray.read(in).writeCanonical(out);
             return;
         } else if (Layout.isDenseArray(in.peek()) || Layout.isSparse(in.peek())) {
-            Operand.read(in).writeCanonical(out);
+            copyUnpacked(in, out);
             return;
         }
         int tag = in.u8();
@@ -130,6 +133,43 @@ public final class Canonical {
             }
             case Values.MAP -> copyMap(in, out, depth);
             default -> throw new MalformedException("unknown value tag " + tag);
+        }
+    }
+
+    private static void copyUnpacked(ByteReader in, ByteWriter out) {
+        ByteReader checked =
+                new ByteReader(in.array(), in.position(), PackedArray.read(in).size());
+        int tag = checked.u8();
+        Layout layout = Layout.read(checked, tag);
+        if (!Layout.isSparse(tag)) {
+            copyElements(checked, layout.type(), layout.length(), layout.writeTo(out));
+            return;
+        }
+        out.u8(tag).varint(layout.length());
+        for (ElementType type : List.of(ElementType.INT64, layout.type())) {
+            int count = checked.natural();
+            copyElements(checked, type, count, out.varint(count));
+        }
+    }
+
+    private static void copyElements(ByteReader in, ElementType type, int count, ByteWriter out) {
+        if (type == ElementType.INT64) {
+            int width = PackedLongs.readWidth(in);
+            PackedLongs.repack(in.array(), in.skip(count * width), width, count, out);
+            return;
+        }
+        int at = out.size();
+        byte[] copy = out.raw(in.array(), in.skip(count * type.width()), count * type.width())
+                .array();
+        for (int end = out.size(); type == ElementType.FLOAT64 && at < end; at += Double.BYTES) {
+            if (Double.isNaN(Double.longBitsToDouble(LittleEndian.getLong(copy, at)))) {
+                LittleEndian.putLong(copy, at, Double.doubleToLongBits(Double.NaN));
+            }
+        }
+        for (int end = out.size(); type == ElementType.FLOAT32 && at < end; at += Float.BYTES) {
+            if (Float.isNaN(Float.intBitsToFloat(LittleEndian.getInt(copy, at)))) {
+                LittleEndian.putInt(copy, at, Float.floatToIntBits(Float.NaN));
+            }
         }
     }
 

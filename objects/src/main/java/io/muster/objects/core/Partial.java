@@ -1,6 +1,8 @@
 package io.muster.objects.core;
 
+import io.muster.objects.vectors.Pages;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.PackedArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,16 @@ public interface Partial {
      * Takes the members of another, which must not be used again. Returns false, with both unchanged, if they cannot
      * go together.
      */
-    boolean absorb(Partial other);
+    boolean absorb(Partial other, Pages pages);
+
+    default boolean absorb(Partial other) {
+        return absorb(other, Pages.FRESH);
+    }
+
+    /** What the same call would be with another operand, or null unless it has one, of that layout. It may have been used. */
+    default @Nullable Partial with(PackedArray operand) {
+        return null;
+    }
 
     /** About the most heap that absorbing the other would take beyond the {@link #bytes} of both. */
     default long growthOnAbsorbing(Partial other) {
@@ -23,25 +34,34 @@ public interface Partial {
     }
 
     /** Copies the bytes that it still points to. */
-    void retain();
+    void retain(Pages pages);
+
+    default void retain() {
+        retain(Pages.FRESH);
+    }
+
+    /** Gives back its pages. It must not be used again. */
+    default void release() {}
 
     int members();
 
-    /** The heap that it takes or points to, which is about the most that {@link #writeTo} writes. */
+    /** The heap that it takes or points to. */
     long bytes();
+
+    /** The most that {@link #writeTo} writes. */
+    default long mostEncodedBytes() {
+        return bytes();
+    }
 
     /** Whether it only adds, so that its order among other sums cannot matter. */
     default boolean isSum() {
         return false;
     }
 
-    /** About what the object gains, or one that holds none of this yet. A sparse vector counts as a dense one. */
+    /** About what an object that holds none of this yet would gain. */
     default long growth(@Nullable LiveObject object) {
         return bytes();
     }
-
-    /** Makes one operand of each sum of integers, so that only the total must fit, whatever the order of its members. */
-    default void collapse() {}
 
     void writeTo(ByteWriter out);
 }

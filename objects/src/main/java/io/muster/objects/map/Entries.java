@@ -1,6 +1,7 @@
 package io.muster.objects.map;
 
 import io.muster.objects.compat.LogRules;
+import io.muster.objects.compat.OldAccumulator;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.values.Key;
 import io.muster.objects.values.Refusal;
@@ -19,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A map's contents. Every change passes through here, which keeps its sizes, shared results and open snapshot right. */
 abstract class Entries implements LiveObject {
-    /** An exact sum that takes so much heap can take 50 ms to round. */
-    public static final int WIDE_SUM_BYTES = 16 << 20;
-
     static final int MAX_KEYS = 20_000_000;
     static final long MAX_WEIGHT = 2L << 30;
 
@@ -40,7 +38,7 @@ abstract class Entries implements LiveObject {
     private long weight;
     private long leastEncodedBytes;
     private long heapBytes;
-    private boolean hasHeldWideSum;
+    private int mostReadWork;
 
     private @Nullable SharedReads sharedReads;
 
@@ -50,9 +48,9 @@ abstract class Entries implements LiveObject {
         return size;
     }
 
-    /** It differs between replicas, so no call's outcome may go by it. */
-    public final boolean hasHeldWideSum() {
-        return hasHeldWideSum;
+    /** The most {@link Accumulator#readWork} that any of its values has had. No call's outcome may go by it. */
+    public final int mostReadWork() {
+        return mostReadWork;
     }
 
     final @Nullable Object get(Key key) {
@@ -101,8 +99,12 @@ abstract class Entries implements LiveObject {
             throw new Refusal(Status.TOO_LARGE, "a map holds at most " + MAX_KEYS + " keys");
         }
         if (weight + growth > MAX_WEIGHT && (growth > 0 || !rules.refusesOnlyGrowthOfFullMaps())) {
-            throw new Refusal(Status.TOO_LARGE, "a map holds at most 2 GiB of keys and values");
+            throw tooHeavy();
         }
+    }
+
+    static Refusal tooHeavy() {
+        return new Refusal(Status.TOO_LARGE, "a map holds at most 2 GiB of keys and values");
     }
 
     /** Puts a value in place of {@code old}, or removes the key if the value is null. */
@@ -166,7 +168,7 @@ abstract class Entries implements LiveObject {
         heapBytes -= accumulator.bytes();
         change.run();
         heapBytes += accumulator.bytes();
-        noteWidth(accumulator);
+        noteReadWork(accumulator);
     }
 
     private void beforeChange(Key key, @Nullable Object old) {
@@ -262,23 +264,25 @@ abstract class Entries implements LiveObject {
     public final long bytesMoreIfMerged() {
         long[] more = {0};
         scan((key, value) -> {
-            more[0] += Math.max(0, StoredValues.heapBytesIfMerged(value) - heapBytesOf(value));
+            more[0] += Math.max(0, OldAccumulator.heapBytesIfMerged(value) - heapBytesOf(value));
             return true;
         });
         return more[0];
     }
 
-    /** Packed longs count as unpacked, since a merge unpacks them without reserving room. */
+    /** Narrow longs that are not in blocks count in full, since a merge widens them without reserving room. */
     private static long heapBytesOf(Object value) {
-        return Math.max(StoredValues.heapBytes(value), StoredValues.weight(value));
+        return Math.max(StoredValues.heapBytes(value), value instanceof Accumulator ? 0 : StoredValues.weight(value));
     }
 
-    private void noteWidth(Object value) {
-        hasHeldWideSum |= value instanceof Accumulator sum && sum.bytes() >= WIDE_SUM_BYTES;
+    private void noteReadWork(Object value) {
+        if (value instanceof Accumulator sum && sum.readWork() > mostReadWork) {
+            mostReadWork = (int) Math.min(sum.readWork(), Integer.MAX_VALUE);
+        }
     }
 
     private void count(Key key, Object value, int sign) {
-        noteWidth(value);
+        noteReadWork(value);
         size += sign;
         heapBytes += sign * (HEAP_BYTES_PER_ENTRY + key.length() + heapBytesOf(value));
         weight += sign * (key.length() + StoredValues.weight(value));

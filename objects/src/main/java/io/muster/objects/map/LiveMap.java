@@ -7,17 +7,18 @@ import static java.util.Map.entry;
 
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Canonical;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.Forecast;
 import io.muster.objects.core.Invocation;
+import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
+import io.muster.objects.core.SavedSums;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Key;
-import io.muster.objects.vectors.SavedSizes;
 import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.Layout;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -43,7 +44,7 @@ public final class LiveMap extends Entries implements Forecast.Source {
                     entry("merge", GROWS),
                     entry("merge-all", GROWS),
                     entry("merge-and-get", GROWS)),
-            Merges.COMBINER);
+            CombinedMerges.COMBINER);
 
     @Override
     public ObjectType type() {
@@ -62,7 +63,7 @@ public final class LiveMap extends Entries implements Forecast.Source {
                 } else {
                     in.wrap(in.array(), start, length);
                     if (!tryShort(call, false)) {
-                        merge(Merges.readOne(new Arguments(call)), call);
+                        merge(Merges.readOne(new Arguments(call), call.rules().sums()), call);
                     }
                 }
             }
@@ -80,13 +81,18 @@ public final class LiveMap extends Entries implements Forecast.Source {
 
     @Override
     public ToLongFunction<ByteReader> partWeigher() {
-        SavedSizes sizes = new SavedSizes();
+        SavedSums sizes = new SavedSums();
         return part -> MapSnapshot.weigh(part, sizes);
     }
 
     @Override
     public Forecast forecast(LogRules rules) {
         return new MergeForecast(this, rules);
+    }
+
+    /** What an entry of version 3 took a staged merge to add to an object: eight bytes an element for each new key. */
+    public static long guessedGrowth(LiveObject object, String method, ByteReader arguments) {
+        return MergeForecast.guessedGrowth(object, method, arguments, LogRules.VERSION_3);
     }
 
     /** The key's value in one of the forms of {@link StoredValues}, or null. */
@@ -113,7 +119,7 @@ public final class LiveMap extends Entries implements Forecast.Source {
             }
             case "merge-all" -> {
                 if (!tryShort(call, true)) {
-                    merge(Merges.readAll(arguments), call);
+                    merge(Merges.readAll(arguments, call.rules().sums()), call);
                 }
             }
             case "size" -> {
@@ -160,7 +166,7 @@ public final class LiveMap extends Entries implements Forecast.Source {
         byte[] value = arguments.value("VALUE");
         arguments.end();
         Object old = get(key);
-        if (!Arrays.equals(StoredValues.result(old), expected)) {
+        if (!Canonical.areEqual(StoredValues.result(old), expected)) {
             return false;
         }
         store(call, key, old, Arrays.equals(value, CommonResults.NULL) ? null : value);
@@ -176,10 +182,9 @@ public final class LiveMap extends Entries implements Forecast.Source {
     }
 
     private byte[] mergeAndGet(Invocation call) {
-        Merges merges = Merges.readOne(new Arguments(call));
+        Merges merges = Merges.readOne(new Arguments(call), call.rules().sums());
         Merges.Part only = merges.parts().get(0);
-        Layout layout = only.total().layout();
-        long resultBytes = (long) layout.type().width() * layout.length();
+        long resultBytes = only.addend().resultBytes();
         if (call.rules().admitsEveryCall()) {
             call.reserveResult(resultBytes);
         } else {
@@ -201,11 +206,11 @@ public final class LiveMap extends Entries implements Forecast.Source {
     private void mergeCombined(Invocation call) {
         ShortMerges merges = ShortMerges.readCombined(call.arguments());
         if (merges == null) {
-            merge(Merges.readToApply(call.arguments()), call);
+            merge(Merges.readCombined(call.arguments(), call.rules().sums()), call);
         } else if (merges.tryApply(this, call)) {
             call.complete(CommonResults.NULL);
         } else {
-            merge(merges.toMerges(), call);
+            merge(merges.toMerges(call.rules().sums()), call);
         }
     }
 

@@ -1,10 +1,12 @@
 package io.muster.objects.map;
 
+import io.muster.objects.compat.OldAccumulator;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.RecordRuns;
+import io.muster.objects.core.SavedSums;
+import io.muster.objects.values.ChunkedResult;
 import io.muster.objects.values.Key;
 import io.muster.objects.vectors.Accumulator;
-import io.muster.objects.vectors.SavedSizes;
 import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -60,12 +62,19 @@ final class MapSnapshot implements LiveObject.Saved {
             int length = part.i32();
             ByteReader piece = new ByteReader(part.array(), part.skip(length), length);
             if (kind == ENTRY) {
-                map.replace(key, null, StoredValues.restore(piece));
+                map.replace(
+                        key,
+                        null,
+                        SavedSums.begins(piece)
+                                ? StoredValues.of(SavedSums.readFirstPiece(piece))
+                                : StoredValues.restore(piece));
             } else if (kind == LATER_PIECE && map.get(key) instanceof Accumulator accumulator) {
                 map.change(key, accumulator, () -> accumulator.readLaterPiece(piece));
+            } else if (kind == LATER_PIECE && map.get(key) instanceof ChunkedResult chunked && chunked.takes(piece)) {
+                map.replace(key, chunked, chunked.withPiece(piece));
             } else if (kind == LATER_PIECE && map.get(key) != null) {
                 Object encoded = Objects.requireNonNull(map.get(key));
-                map.replace(key, encoded, StoredValues.withPiece(encoded, piece));
+                map.replace(key, encoded, OldAccumulator.withPiece(encoded, piece));
             } else {
                 throw RecordRuns.unknown(kind);
             }
@@ -73,13 +82,13 @@ final class MapSnapshot implements LiveObject.Saved {
     }
 
     /** As {@link LiveObject#partWeigher}. */
-    static long weigh(ByteReader part, SavedSizes sizes) {
+    static long weigh(ByteReader part, SavedSums sizes) {
         long bytes = 0;
         for (int kind = part.u8(); kind != END; kind = part.u8()) {
             Key.read(part, "a saved key");
             int length = part.i32();
             ByteReader piece = new ByteReader(part.array(), part.skip(length), length);
-            bytes += kind == ENTRY ? sizes.ofFirstPiece(piece) : sizes.ofLaterPiece(piece);
+            bytes += kind == ENTRY ? sizes.weighFirstPiece(piece) : sizes.weighLaterPiece(piece);
         }
         return bytes;
     }

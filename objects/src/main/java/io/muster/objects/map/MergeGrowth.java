@@ -22,21 +22,25 @@ final class MergeGrowth {
         this.rules = rules;
     }
 
-    /** A node that cannot see the map takes every key to be new. */
-    static long estimate(@Nullable LiveObject map, Key key, int elements) {
+    /** What a staged merge of version 3 was guessed to add. */
+    static long estimate(LiveObject map, Key key, int elements) {
         boolean isThere = map instanceof Entries entries && entries.get(key) != null;
         return isThere ? 0 : HEAP_BYTES_PER_KEY + key.length() + denseBytes(elements);
     }
 
-    static long denseBytes(int elements) {
-        return (long) Long.BYTES * elements;
+    static long denseBytes(long elements) {
+        return Long.BYTES * elements;
     }
 
-    /** Counts the room for a value of this weight in place of {@code old}. Returns whether it needs any. */
-    boolean addRoom(Key key, @Nullable Object old, long newWeight) {
-        long bytes = rules.footprint(Math.max(0, Entries.roomFor(key, old, newWeight)));
+    /** Counts the room for a value that is so much heavier than {@code old}. Returns whether it needs any. */
+    boolean addRoom(Key key, @Nullable Object old, long gained) {
+        long bytes = roomFor(key, old, gained, rules);
         room += bytes;
         return bytes > 0;
+    }
+
+    static long roomFor(Key key, @Nullable Object old, long gained, LogRules rules) {
+        return rules.footprint(Math.max(0, old == null ? Entries.roomFor(key, null, gained) : gained));
     }
 
     void addRoom(long footprint) {

@@ -5,9 +5,8 @@ import io.muster.objects.values.Key;
 import io.muster.objects.values.Refusal;
 import io.muster.objects.values.ValueKinds;
 import io.muster.objects.vectors.Accumulator;
+import io.muster.objects.vectors.Addend;
 import io.muster.objects.vectors.StoredValues;
-import io.muster.objects.vectors.Sums;
-import io.muster.objects.vectors.Total;
 import io.muster.protocol.Layout;
 import io.muster.protocol.Status;
 import java.util.AbstractList;
@@ -17,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The merge into one key of a map. It is first checked, which may refuse it and changes nothing, and then made. */
 final class MergeStep {
     private final Key key;
-    private final Total total;
-    private final Sums sums;
+    private final Addend addend;
     private final @Nullable Object old;
 
     /** The old value itself if the merge is to be made in place, and otherwise a copy. */
@@ -27,27 +25,26 @@ final class MergeStep {
     /** The key's new value, unless the merge is to be made in place. */
     private @Nullable Object merged;
 
-    private MergeStep(Merges.Part part, Entries map, Sums sums) {
-        this.sums = sums;
+    private MergeStep(Merges.Part part, Entries map) {
         key = part.key();
-        total = part.total();
+        addend = part.addend();
         old = map.get(key);
     }
 
     /** Merges into every key or none. */
     static void applyAll(Merges merges, Entries map, Invocation call) {
-        List<MergeStep> steps = stepsOf(merges, map, call.rules().sums());
+        List<MergeStep> steps = stepsOf(merges, map);
         MergeGrowth growth = new MergeGrowth(call.rules());
         growth.addRoom(Merges.roomForOldValues(steps.size()));
         long largestNew = 0;
         for (MergeStep step : steps) {
-            largestNew = Math.max(largestNew, step.addRoomForDenseForm(growth) ? step.total.resultBytes() : 0);
+            largestNew = Math.max(largestNew, step.addRoomToOpen(growth) ? step.addend.resultBytes() : 0);
         }
         // Checking may unpack a value, so the room for that comes first.
         growth.reserve(call);
         call.requireRoomToSend(largestNew);
         for (MergeStep step : steps) {
-            growth.addRoom(step.check());
+            growth.addRoom(step.check(call.isStaged()));
             growth.addWeight(step.key, step.old, step.mergedWeight());
         }
         growth.reserve(call);
@@ -58,15 +55,15 @@ final class MergeStep {
     }
 
     /** A step holds its key's old value and a copy, so those of many keys are made anew for each pass. */
-    private static List<MergeStep> stepsOf(Merges merges, Entries map, Sums sums) {
+    private static List<MergeStep> stepsOf(Merges merges, Entries map) {
         List<Merges.Part> parts = merges.parts();
         if (parts.size() == 1) {
-            return List.of(new MergeStep(parts.get(0), map, sums));
+            return List.of(new MergeStep(parts.get(0), map));
         }
         return new AbstractList<>() {
             @Override
             public MergeStep get(int index) {
-                return new MergeStep(parts.get(index), map, sums);
+                return new MergeStep(parts.get(index), map);
             }
 
             @Override
@@ -76,35 +73,32 @@ final class MergeStep {
         };
     }
 
-    /** By weight, since a vector of 64-bit elements may be an accumulator on one replica and encoded on another. */
-    private boolean addRoomForDenseForm(MergeGrowth growth) {
-        return (old == null || total.layout().equals(StoredValues.layoutOf(old)))
-                && growth.addRoom(
-                        key, old, MergeGrowth.denseBytes(total.layout().length()));
+    private boolean addRoomToOpen(MergeGrowth growth) {
+        return (old == null || addend.layout().equals(StoredValues.layoutOf(old)))
+                && growth.addRoom(key, old, addend.bytesToOpen(old));
     }
 
-    /** Returns the room that an exact sum needs beyond its dense form. */
-    private long check() {
+    /** Returns the rest of the room that it needs. Tasks' writes take effect together, so only their total must fit. */
+    private long check(boolean isStaged) {
         if (old == null) {
-            return sums.roomToStartKey(total);
+            addend.checkOverflow(null, key, isStaged);
+            return addend.roomToStart();
         }
         checkLayout(old);
         Accumulator sum = accumulatorOf(old);
-        total.checkOverflow(sum, key);
-        return sums.roomToMergeKey(total, sum);
+        addend.checkOverflow(sum, key, isStaged);
+        return addend.roomToMerge(sum);
     }
 
     /** Only a short value is merged before its room has been granted. */
     private long mergedWeight() {
-        Layout layout = total.layout();
-        return layout.length() > StoredValues.LONGEST_SHORT_ARRAY
-                ? MergeGrowth.denseBytes(layout.length())
-                : StoredValues.weight(merged());
+        Layout layout = addend.layout();
+        return StoredValues.isShort(layout) ? StoredValues.weight(merged()) : MergeGrowth.denseBytes(layout.length());
     }
 
     private void make(Entries map) {
-        if (old instanceof Accumulator inPlace) {
-            map.change(key, inPlace, () -> sums.merge(total, inPlace));
+        if (old instanceof Accumulator inPlace && accumulatorOf(old) == inPlace) {
+            map.change(key, inPlace, () -> addend.mergeInto(inPlace));
         } else {
             map.replace(key, old, merged());
         }
@@ -112,9 +106,9 @@ final class MergeStep {
 
     private Object merged() {
         if (merged == null) {
-            Accumulator result = old == null ? total.toAccumulator() : accumulatorOf(old);
+            Accumulator result = old == null ? addend.toAccumulator() : accumulatorOf(old);
             if (old != null) {
-                sums.merge(total, result);
+                addend.mergeInto(result);
             }
             merged = StoredValues.of(result);
         }
@@ -123,18 +117,18 @@ final class MergeStep {
 
     private Accumulator accumulatorOf(Object held) {
         if (accumulator == null) {
-            accumulator = StoredValues.toAccumulator(held);
+            accumulator = addend.open(held);
         }
         return accumulator;
     }
 
     private void checkLayout(Object held) {
         Layout layout = StoredValues.layoutOf(held);
-        if (!total.layout().equals(layout)) {
+        if (!addend.layout().equals(layout)) {
             String kind = layout == null ? ValueKinds.nameOf(StoredValues.tagOf(held)) : layout.toString();
             throw new Refusal(
                     Status.BAD_ARGUMENT,
-                    "cannot merge " + total.layout() + " into key '" + key + "', which holds " + kind);
+                    "cannot merge " + addend.layout() + " into key '" + key + "', which holds " + kind);
         }
     }
 }

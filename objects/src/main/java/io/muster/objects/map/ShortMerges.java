@@ -9,7 +9,9 @@ import io.muster.objects.core.Partial;
 import io.muster.objects.values.Key;
 import io.muster.objects.values.Refusal;
 import io.muster.objects.vectors.Merge;
+import io.muster.objects.vectors.Pages;
 import io.muster.objects.vectors.ShortValue;
+import io.muster.objects.vectors.Sums;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
@@ -29,9 +31,6 @@ final class ShortMerges implements Partial {
     /** A total is added to while a thread's other work waits, so it is kept to what takes a few milliseconds. */
     static final int MAX_COMBINED_BYTES = 4 << 20;
 
-    /** Totals from other nodes are added up on the thread that sends heartbeats, and dozens may come at once. */
-    private static final int MAX_RECOMBINED_BYTES = 256 << 10;
-
     private static final int HEAP_BYTES_WHEN_EMPTY = 96;
 
     /** A long's result is no longer than this, and no other value weighs more than this or eight bytes an element. */
@@ -42,9 +41,6 @@ final class ShortMerges implements Partial {
 
     /** The sum of the members' largest integers: no order of them takes any key further from its start. */
     private long magnitude;
-
-    /** Whether only the totals must fit, and not every order of the members. */
-    private boolean isCollapsed;
 
     private ByteReader entries;
 
@@ -109,13 +105,13 @@ final class ShortMerges implements Partial {
             return null;
         }
         ShortMerges merges = new ShortMerges(merge, members, in.varint(), in);
-        merges.isCollapsed = in.bool();
+        in.skip(1); // Unused.
         return merges;
     }
 
     @Override
     public void writeTo(ByteWriter out) {
-        merge.writeTo(out).varint(members).u8(KIND).varint(magnitude).bool(isCollapsed);
+        merge.writeTo(out).varint(members).u8(KIND).varint(magnitude).u8(0);
         out.raw(entries.array(), entries.position(), entries.remaining());
     }
 
@@ -125,12 +121,11 @@ final class ShortMerges implements Partial {
     }
 
     @Override
-    public boolean absorb(Partial partial) {
+    public boolean absorb(Partial partial, Pages pages) {
         if (!(partial instanceof ShortMerges other)
                 || merge != other.merge
                 || magnitude > Long.MAX_VALUE - other.magnitude
-                || Math.max(entries.remaining(), other.entries.remaining())
-                        > (other.isReceived() ? MAX_RECOMBINED_BYTES : MAX_COMBINED_BYTES)) {
+                || Math.max(entries.remaining(), other.entries.remaining()) > MAX_COMBINED_BYTES) {
             return false;
         }
         Walk own = new Walk(entries);
@@ -152,7 +147,6 @@ final class ShortMerges implements Partial {
         entries = new ByteReader(out.array(), 0, out.size());
         members += other.members;
         magnitude += other.magnitude;
-        isCollapsed = false;
         return true;
     }
 
@@ -212,17 +206,20 @@ final class ShortMerges implements Partial {
     }
 
     /** The same merges, in the form that can do or refuse anything. */
-    Merges toMerges() {
+    Merges toMerges(Sums sums) {
         ByteWriter parts = new ByteWriter();
         int keys = 0;
         for (Walk given = new Walk(entries); given.isOnEntry(); given.next(), keys++) {
-            given.key().writeTo(parts).varint(magnitude).varint(1);
-            given.value.writeAsTerm(parts, members == 1 || isCollapsed);
+            sums.writeTotal(
+                    given.value.store(null),
+                    magnitude,
+                    members == 1,
+                    given.key().writeTo(parts));
         }
         ByteWriter out =
                 merge.writeTo(new ByteWriter()).varint(members).bool(true).varint(keys);
-        return Merges.readToApply(
-                new ByteReader(out.raw(parts.array(), 0, parts.size()).toArray()));
+        return Merges.readCombined(
+                new ByteReader(out.raw(parts.array(), 0, parts.size()).toArray()), sums);
     }
 
     @Override
@@ -230,8 +227,7 @@ final class ShortMerges implements Partial {
         return merge == Merge.SUM;
     }
 
-    @Override
-    public long growth(@Nullable LiveObject object) {
+    long guessedGrowth(LiveObject object) {
         long bytes = 0;
         for (Walk given = new Walk(entries); given.isOnEntry(); given.next()) {
             bytes += MergeGrowth.estimate(object, given.key(), given.value.length());
@@ -240,12 +236,7 @@ final class ShortMerges implements Partial {
     }
 
     @Override
-    public void collapse() {
-        isCollapsed = true;
-    }
-
-    @Override
-    public void retain() {
+    public void retain(Pages pages) {
         if (isReceived()) {
             entries = new ByteReader(entries.raw(entries.remaining()));
         }

@@ -2,25 +2,29 @@ package io.muster.objects.rendezvous;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Partial;
 import io.muster.objects.core.Roster;
+import io.muster.objects.core.RoundPart;
 import io.muster.objects.values.Refusal;
+import io.muster.objects.vectors.Addend;
 import io.muster.objects.vectors.Merge;
-import io.muster.objects.vectors.Operand;
+import io.muster.objects.vectors.Pages;
+import io.muster.objects.vectors.RunningTotal;
 import io.muster.objects.vectors.Total;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Layout;
-import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What one or more parties contribute to a round of an allreduce: who they are, and the total of their vectors. */
-final class Contributions implements Partial, Contribution {
+final class Contributions implements Partial, Contribution, RoundPart {
     private static final byte[] REDUCE = "reduce".getBytes(UTF_8);
     private static final byte[] CONTRIBUTE = "contribute".getBytes(UTF_8);
 
@@ -28,12 +32,12 @@ final class Contributions implements Partial, Contribution {
         @Override
         public @Nullable Partial of(CallView call) {
             boolean waits = call.method().is(REDUCE);
-            if ((!waits && !call.method().is(CONTRIBUTE)) || call.argumentsLength() > Limits.MODEST_PAYLOAD_BYTES) {
+            if (!waits && !call.method().is(CONTRIBUTE)) {
                 return null;
             }
             try {
                 ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
-                return readOne(new Arguments("", in), waits);
+                return readOne(new Arguments("", in), waits, LogRules.CURRENT).toCombine();
             } catch (Refusal | MalformedException e) {
                 return null;
             }
@@ -42,7 +46,8 @@ final class Contributions implements Partial, Contribution {
         @Override
         public Partial read(byte[] bytes, int offset, int length) {
             try {
-                return readCombined(new ByteReader(bytes, offset, length), true);
+                return readCombined(new ByteReader(bytes, offset, length), LogRules.CURRENT)
+                        .toCombine();
             } catch (Refusal e) {
                 throw new MalformedException("bad combined contributions: " + e.getMessage());
             }
@@ -50,7 +55,10 @@ final class Contributions implements Partial, Contribution {
     };
 
     private final Target target;
-    private final Total total;
+
+    // It has the first where it is applied, and the second on its way there.
+    private @Nullable Addend addend;
+    private @Nullable RunningTotal total;
 
     /** For each member, its party and then its fingerprint. A party that has been run twice may be there twice. */
     private long[] contributors;
@@ -60,30 +68,30 @@ final class Contributions implements Partial, Contribution {
     /** All that the calls have in common. */
     record Target(long round, int parties, Merge merge, Layout layout, boolean waits) {}
 
-    private Contributions(Target target, long[] contributors, Total total) {
+    private Contributions(Target target, long[] contributors, Addend addend) {
         this.target = target;
         this.contributors = contributors;
-        this.total = total;
+        this.addend = addend;
         members = contributors.length / 2;
     }
 
-    static Contributions readOne(Arguments arguments, boolean waits) {
+    static Contributions readOne(Arguments arguments, boolean waits, LogRules rules) {
         int parties = (int) arguments.integer("PARTIES", 1, Roster.MAX_PARTIES);
         int party = (int) arguments.integer("PARTY", 0, parties - 1);
         long round = arguments.integer("ROUND", 0, Rendezvous.LAST_ROUND);
         Merge merge = arguments.merge();
         ByteReader vector = arguments.at("VECTOR");
         int start = vector.position();
-        Operand operand = Operand.read(vector);
+        Addend operand = rules.sumsOfRounds().readOperand(vector);
         long fingerprint = Contribution.fingerprintOf(vector, start);
         arguments.end();
         arguments.checkFits(merge, operand.layout());
         Target target = new Target(round, parties, merge, operand.layout(), waits);
-        return new Contributions(target, new long[] {party, fingerprint}, new Total(merge, operand));
+        return new Contributions(target, new long[] {party, fingerprint}, operand.mergedBy(merge));
     }
 
     /** Reads what {@link #writeTo} wrote. */
-    static Contributions readCombined(ByteReader in, boolean hasFingerprints) {
+    static Contributions readCombined(ByteReader in, LogRules rules) {
         Merge merge = Merge.read(in);
         long round = in.varint();
         int parties = in.upTo(Roster.MAX_PARTIES);
@@ -91,12 +99,12 @@ final class Contributions implements Partial, Contribution {
         long[] contributors = new long[2 * in.count()];
         for (int at = 0; at < contributors.length; at += 2) {
             contributors[at] = in.upTo(parties - 1);
-            contributors[at + 1] = hasFingerprints ? in.i64() : NO_FINGERPRINT;
+            contributors[at + 1] = rules.hasFingerprints() ? in.i64() : NO_FINGERPRINT;
         }
         if (round < 0 || contributors.length == 0) {
             throw new MalformedException("combined contributions need a round and a party");
         }
-        Total total = Total.read(merge, in);
+        Addend total = rules.sumsOfRounds().readTotal(merge, in);
         return new Contributions(new Target(round, parties, merge, total.layout(), waits), contributors, total);
     }
 
@@ -111,7 +119,7 @@ final class Contributions implements Partial, Contribution {
         for (int member = 0; member < members; member++) {
             out.varint(party(member)).i64(fingerprint(member));
         }
-        total.writeTo(out);
+        total().writeTo(out);
     }
 
     @Override
@@ -119,8 +127,18 @@ final class Contributions implements Partial, Contribution {
         return target;
     }
 
-    Total total() {
-        return total;
+    Addend addend() {
+        return Objects.requireNonNull(addend);
+    }
+
+    private Partial toCombine() {
+        total = new RunningTotal((Total) addend());
+        addend = null;
+        return this;
+    }
+
+    private RunningTotal total() {
+        return Objects.requireNonNull(total);
     }
 
     static String nameOf(Merge merge) {
@@ -142,6 +160,11 @@ final class Contributions implements Partial, Contribution {
     }
 
     @Override
+    public int parties() {
+        return target.parties;
+    }
+
+    @Override
     public boolean waits() {
         return target.waits;
     }
@@ -158,17 +181,19 @@ final class Contributions implements Partial, Contribution {
 
     @Override
     public long growthOnAbsorbing(Partial partial) {
-        return partial instanceof Contributions other ? total.growthOnAbsorbing(other.total) : 0;
+        return partial instanceof Contributions other && total().canAbsorb(other.total())
+                ? total().growthOnAbsorbing(other.total())
+                : 0;
     }
 
     @Override
-    public boolean absorb(Partial partial) {
+    public boolean absorb(Partial partial, Pages pages) {
         if (!(partial instanceof Contributions other)
                 || !target.equals(other.target)
-                || !total.canAbsorb(other.total)) {
+                || !total().canAbsorb(other.total())) {
             return false;
         }
-        total.absorb(other.total);
+        total().absorb(other.total(), pages);
         if (2 * (members + other.members) > contributors.length) {
             contributors = Arrays.copyOf(contributors, 4 * (members + other.members));
         }
@@ -178,8 +203,18 @@ final class Contributions implements Partial, Contribution {
     }
 
     @Override
-    public void retain() {
-        total.retain();
+    public void retain(Pages pages) {
+        total().retain(pages);
+    }
+
+    @Override
+    public void release() {
+        total().release();
+    }
+
+    @Override
+    public long mostEncodedBytes() {
+        return 2L * Long.BYTES * (2 + members) + total().mostEncodedBytes();
     }
 
     @Override
@@ -189,6 +224,6 @@ final class Contributions implements Partial, Contribution {
 
     @Override
     public long bytes() {
-        return 128 + (long) Long.BYTES * contributors.length + total.bytes();
+        return 128 + (long) Long.BYTES * contributors.length + total().bytes();
     }
 }

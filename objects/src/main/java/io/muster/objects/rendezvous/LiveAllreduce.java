@@ -15,10 +15,10 @@ import io.muster.objects.core.Invocation;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.RecordRuns;
+import io.muster.objects.core.SavedSums;
 import io.muster.objects.rendezvous.Contribution.Terms;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
-import io.muster.objects.vectors.SavedSizes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
@@ -83,11 +83,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         Arguments arguments = new Arguments(call);
         switch (call.method()) {
             case "reduce", "contribute", "allgather", "broadcast", "fail" -> readAndContribute(arguments, call);
-            case Combiner.METHOD ->
-                contribute(
-                        Contributions.readCombined(
-                                call.arguments(), call.rules().hasFingerprints()),
-                        call);
+            case Combiner.METHOD -> contribute(Contributions.readCombined(call.arguments(), call.rules()), call);
             case "total" -> {
                 long round = readRound(arguments);
                 reserveKnownResult(round, call);
@@ -117,6 +113,12 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         return finished.forgottenBytes();
     }
 
+    /** A copy of the set of parties that have counted in a round, or null if no more can. */
+    public @Nullable BitSet countedParties(long number) {
+        OpenRound round = open.get(number);
+        return abortMessage != null || isOver(number) ? null : round == null ? new BitSet() : round.counted();
+    }
+
     /** The totals of the rounds below this are not kept. */
     public long oldestKept() {
         return finished.oldestKept();
@@ -129,7 +131,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         try {
             given = switch (call.method()) {
                 case "reduce", "contribute" ->
-                    Contributions.readOne(arguments, call.method().equals("reduce"));
+                    Contributions.readOne(arguments, call.method().equals("reduce"), call.rules());
                 case "fail" -> throw RefusedParty.refusalIn(arguments);
                 default -> PartyValue.read(arguments, call.method().equals("broadcast"));
             };
@@ -405,13 +407,15 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
 
     @Override
     public ToLongFunction<ByteReader> partWeigher() {
-        SavedSizes sizes = new SavedSizes();
+        SavedSums sizes = new SavedSums();
         Set<Long> begun = new HashSet<>();
         return part -> {
             if (part.u8() != RoundsSnapshot.PIECE) {
                 return 0;
             }
-            return begun.add(part.varint()) ? sizes.ofFirstPiece(OpenSum.skipHeader(part)) : sizes.ofLaterPiece(part);
+            return begun.add(part.varint())
+                    ? sizes.weighFirstPiece(OpenSum.skipHeader(part))
+                    : sizes.weighLaterPiece(part);
         };
     }
 

@@ -81,6 +81,10 @@ abstract sealed class OpenRound permits OpenSum, OpenGather {
         return party >= 0 && party < terms.parties() && counted.get((int) party);
     }
 
+    final BitSet counted() {
+        return (BitSet) counted.clone();
+    }
+
     final int firstParty() {
         return counted.nextSetBit(0);
     }

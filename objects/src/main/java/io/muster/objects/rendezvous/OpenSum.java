@@ -3,23 +3,29 @@ package io.muster.objects.rendezvous;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Invocation;
+import io.muster.objects.core.SavedSums;
 import io.muster.objects.rendezvous.Contribution.Terms;
 import io.muster.objects.values.Footprint;
 import io.muster.objects.values.Refusal;
 import io.muster.objects.vectors.Accumulator;
+import io.muster.objects.vectors.Addend;
+import io.muster.objects.vectors.Chunk;
+import io.muster.objects.vectors.IntegerChunk;
 import io.muster.objects.vectors.Merge;
-import io.muster.objects.vectors.Total;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.ElementType;
+import io.muster.protocol.Layout;
 import io.muster.protocol.Status;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** A round whose vectors are merged. A sum of integers may wrap round on the way, since only its total must fit. */
 final class OpenSum extends OpenRound {
     private final Merge merge;
-    private final Accumulator accumulator;
+    private Accumulator accumulator;
 
     /** How often each element has wrapped upwards, less downwards. Empty until one may have. Never changed in place. */
     private long[] carries = {};
@@ -32,15 +38,16 @@ final class OpenSum extends OpenRound {
 
     static OpenSum of(Contributions first, Invocation call) {
         Contributions.Target target = first.target();
-        Total total = first.total();
+        Addend total = first.addend();
+        total.checkOverflow(null, "round " + target.round(), true);
         call.reserve(bytesToOpen(first, call.rules()));
         call.requireRoomToSend(total.resultBytes());
         return new OpenSum(target.round(), target.parties(), target.merge(), new BitSet(), total.toAccumulator());
     }
 
     static long bytesToOpen(Contributions first, LogRules rules) {
-        return (long) Long.BYTES * first.total().layout().length()
-                + rules.sums().roomToStart(first.total())
+        return first.addend().bytesToOpen(null)
+                + first.addend().roomToStart()
                 + first.target().parties() / 8;
     }
 
@@ -50,14 +57,15 @@ final class OpenSum extends OpenRound {
 
     @Override
     void collect(Contribution more, Invocation call) {
-        Total total = ((Contributions) more).total();
-        Refusal overflow = overflowBy(total);
+        Addend total = ((Contributions) more).addend();
+        Accumulator sum = total.open(accumulator);
+        Refusal overflow = overflowBy(total, sum);
         if (overflow != null && !call.rules().letsSumsWrap()) {
             throw overflow;
         }
         if (overflow == null && carries.length == 0) {
-            call.reserveFootprint(call.rules().sums().roomToMerge(total, accumulator));
-            total.mergeInto(accumulator);
+            call.reserveFootprint(total.roomToMerge(sum));
+            total.mergeInto(sum);
         } else if (call.method().equals(Combiner.METHOD)
                 && more.waits()
                 && count() + more.members() == terms.parties()) {
@@ -65,44 +73,55 @@ final class OpenSum extends OpenRound {
             throw new Refusal(Status.OVERFLOW, "the total of round " + number + " might not fit");
         } else {
             call.reserve((long) Long.BYTES * (accumulator.layout().length() - carries.length));
+            call.reserveFootprint(total.roomToMerge(sum));
             // For the copies of the sum, and of the carries if it has any, that last until this has been added.
             call.requireFree(
                     call.rules().admitsEveryCall()
                             ? (long) Long.BYTES * (total.layout().length() + carries.length)
                             : 0);
-            addWrapping(total);
+            addWrapping(total, sum);
         }
+        accumulator = sum;
     }
 
-    private @Nullable Refusal overflowBy(Total total) {
+    private @Nullable Refusal overflowBy(Addend total, Accumulator sum) {
         try {
-            total.checkOverflow(accumulator, "round " + number);
+            total.checkOverflow(sum, "round " + number, false);
             return null;
         } catch (Refusal overflow) {
             return overflow;
         }
     }
 
-    /** A total's own elements fit their type, so the difference that it makes tells them. */
-    private void addWrapping(Total total) {
-        Accumulator before = accumulator.snapshot();
-        total.mergeInto(accumulator);
-        carries = Arrays.copyOf(carries, accumulator.layout().length());
-        // Shifted up, 32-bit elements wrap where longs do.
-        int shift = Long.SIZE - Byte.SIZE * accumulator.layout().type().width();
-        for (int i = 0; i < carries.length; i++) {
-            long held = before.integerAt(i) << shift;
-            long sum = accumulator.integerAt(i) << shift;
-            long added = sum - held;
-            if (((held ^ sum) & (added ^ sum)) < 0) {
-                carries[i] += Long.signum(added);
+    private void addWrapping(Addend total, Accumulator sum) {
+        Accumulator before = sum.snapshot();
+        total.mergeInto(sum);
+        Layout layout = sum.layout();
+        carries = Arrays.copyOf(carries, layout.length());
+        for (int block = 0, place = 0; block < layout.blockCount(); block++) {
+            Iterator<Chunk> earlier = before.chunksOf(block).iterator();
+            for (Chunk chunk : sum.chunksOf(block)) {
+                long[] held = ((IntegerChunk) earlier.next()).values();
+                long[] sums = ((IntegerChunk) chunk).values();
+                for (int i = 0; i < sums.length; i++) {
+                    carries[place++] += carryOf(held[i], sums[i], layout.type());
+                }
             }
         }
     }
 
+    /** Narrower elements are held in longs, which do not wrap. A total's own elements fit a long, so the difference tells them. */
+    private static long carryOf(long held, long sum, ElementType type) {
+        if (type == ElementType.INT32) {
+            return ((sum - (int) sum) - (held - (int) held)) >> Integer.SIZE;
+        }
+        long added = sum - held;
+        return ((held ^ sum) & (added ^ sum)) < 0 ? Long.signum(added) : 0;
+    }
+
     @Override
     long leastBytes() {
-        return (long) Long.BYTES * accumulator.layout().length();
+        return accumulator.leastBytes();
     }
 
     @Override
@@ -132,7 +151,7 @@ final class OpenSum extends OpenRound {
 
     /** Reads the header that {@link #save} gave, and the accumulator's first piece. */
     static OpenSum readFirstPiece(long number, ByteReader in) {
-        return new OpenSum(number, in.natural(), Merge.read(in), readParties(in), Accumulator.readFirstPiece(in));
+        return new OpenSum(number, in.natural(), Merge.read(in), readParties(in), SavedSums.readFirstPiece(in));
     }
 
     static ByteReader skipHeader(ByteReader in) {

@@ -3,8 +3,8 @@ package io.muster.objects.rendezvous;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Forecast;
+import io.muster.objects.vectors.Addend;
 import io.muster.objects.vectors.SumForecast;
-import io.muster.objects.vectors.Total;
 import io.muster.protocol.ByteReader;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,13 +29,13 @@ final class RoundForecast implements Forecast {
         if (!method.equals("contribute")) {
             return 0;
         }
-        Contributions given = Contributions.readOne(new Arguments(method, in), false);
+        Contributions given = Contributions.readOne(new Arguments(method, in), false, rules);
         if (isOver.test(given.round())) {
             return 0;
         }
-        Total total = given.total();
+        Addend total = given.addend();
         OpenRound round = open.get(given.round());
-        SumForecast fresh = new SumForecast();
+        SumForecast fresh = total.forecast();
         SumForecast earlier = reached.putIfAbsent(given.round(), fresh);
         if (round == null && earlier == null) {
             int parties = given.target().parties();

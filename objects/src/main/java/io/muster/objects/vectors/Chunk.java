@@ -1,71 +1,82 @@
 package io.muster.objects.vectors;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Block;
 import io.muster.protocol.ElementType;
-import io.muster.protocol.Layout;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A stretch of an accumulator's elements. It is short enough that several passes over it stay in the fastest cache,
+ * A stretch of a sum's elements, unpacked. It is short enough that several passes over it stay in the fastest cache,
  * and that no array is large in the collector's eyes.
  */
-abstract sealed class Chunk permits IntegerChunk, FloatingChunk {
-    static final int LENGTH = 1024;
+public abstract sealed class Chunk permits IntegerChunk, FloatingChunk {
+    public static final int LENGTH = 1024;
 
-    static int countOf(Layout layout) {
-        return (layout.length() + LENGTH - 1) / LENGTH;
+    static final int PLACE_MASK = LENGTH - 1;
+
+    /**
+     * A bit for each {@link Merge} by which zeros are known to change nothing. So a sparse term visits only the chunks
+     * that it names and those that have changed since the last one.
+     */
+    private int settled = -1;
+
+    public static int countOf(int elements) {
+        return (elements + LENGTH - 1) / LENGTH;
     }
 
-    static int lengthOf(Layout layout, int index) {
-        return Math.min(LENGTH, layout.length() - index * LENGTH);
+    public static int lengthOf(int elements, int index) {
+        return Math.min(LENGTH, elements - index * LENGTH);
     }
 
-    // The results of these three may last only until this thread calls one of them again.
-
-    static Chunk zeros(ElementType type, int length) {
-        return type.isFloating() ? FloatingChunk.zeros(length) : new IntegerChunk(new long[length]);
+    public static Chunk zeros(ElementType type, int length, Pages pages) {
+        return type.isFloating() ? new FloatingChunk(type, length, pages) : new IntegerChunk(pages.takeLongs(length));
     }
 
-    static Chunk decode(ElementType type, ElementRun elements, int from, int length) {
-        return type.isFloating()
-                ? FloatingChunk.decode(elements, from, length)
-                : IntegerChunk.decode(elements, from, length);
-    }
+    public abstract Chunk copy();
 
-    /** Reads what {@link #writeExact} wrote. */
-    static Chunk read(ElementType type, ByteReader in, int length) {
-        return type.isFloating() ? FloatingChunk.read(in, length) : IntegerChunk.read(in, length);
-    }
-
-    /** Steps over what {@link #writeExact} wrote, checking its form. Returns its part of {@link Term#layerBytes}. */
-    static int skip(ElementType type, ByteReader in, int length) {
-        if (type.isFloating()) {
-            return FloatingChunk.skip(in, length);
-        }
-        IntegerChunk.skip(in, length);
+    /** The heap that it takes beyond two layers. */
+    public int lowerBytes() {
         return 0;
     }
 
-    /** For one that was just decoded, a chunk with its contents that may be kept. */
-    abstract Chunk lasting();
+    /** Merges a dense block's elements from {@code first} on. */
+    abstract void merge(Term term, Block dense, int first, Workbench bench);
 
-    abstract Chunk copy();
+    /** Merges a chunk of the same kind and length, which must not be used again. */
+    abstract void merge(Merge merge, Chunk other, Workbench bench);
 
-    /** Sets one element of a chunk of zeros. */
-    abstract void set(int place, ElementRun elements, int i);
+    /** Merges the given elements between two positions, and zeros for all others. */
+    final void merge(Term term, int[] places, Object values, int from, int to, Workbench bench) {
+        Merge merge = term.merge();
+        if (merge == null || merge == Merge.SUM) {
+            add(term, places, values, from, to, bench);
+        } else if (from < to || !isSettled(merge)) {
+            int before = settled;
+            keepExtremes(merge, places, values, from, to, bench);
+            // Zeros only bring elements nearer to zero, so they leave settled what was.
+            settled = from == to ? before | (1 << merge.code) : settled;
+        }
+    }
 
-    /** Adds to one element. */
-    abstract void add(int place, ElementRun elements, int i);
+    abstract void add(Term term, int[] places, Object values, int from, int to, Workbench bench);
 
-    /** Merges a chunk of the same kind and length, whose contents may be destroyed. */
-    abstract void merge(Merge merge, Chunk other, ElementType type);
+    abstract void keepExtremes(Merge merge, int[] places, Object values, int from, int to, Workbench bench);
 
-    /** Writes the elements as a value holds them, each at this width. */
-    abstract void writeRounded(ByteWriter out, int width);
+    /** Copies its value to a {@code long[]} or a {@code double[]}. */
+    abstract void roundTo(Object elements, int at, Workbench bench);
 
-    /** Writes all that it holds, so that what is read back goes on just as this chunk would. */
-    abstract void writeExact(ByteWriter out, ElementType type);
+    abstract void release(Pages pages);
 
-    /** The heap that it takes. */
-    abstract int bytes();
+    /** Whether merging zeros is known to change nothing. */
+    public final boolean isSettled(Merge merge) {
+        return ((settled >> merge.code) & 1) != 0 || (merge == Merge.SUM && this instanceof IntegerChunk);
+    }
+
+    final void settle(Merge merge) {
+        settled |= 1 << merge.code;
+    }
+
+    /** Zeros change a sum only where it is -0.0, and no addition makes that of anything else. */
+    final void changedBy(@Nullable Merge merge) {
+        settled &= merge == Merge.SUM ? 1 << Merge.SUM.code : 0;
+    }
 }

@@ -1,35 +1,24 @@
 package io.muster.objects.vectors;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
-import io.muster.protocol.ElementType;
-import io.muster.protocol.PackedLongs;
+import io.muster.protocol.Block;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** Integers or booleans, as longs. Whoever adds to them has ruled out overflow. */
-final class IntegerChunk extends Chunk {
-    private static final int HEAP_BYTES_WHEN_EMPTY = 32;
-
-    final long[] values;
+/** Integers or booleans, as longs. Sums wrap round, so whoever adds to them sees to overflow. */
+public final class IntegerChunk extends Chunk {
+    private final long[] values;
 
     IntegerChunk(long[] values) {
         this.values = values;
     }
 
-    static IntegerChunk decode(ElementRun elements, int from, int length) {
-        return new IntegerChunk(
-                PackedLongs.unpack(elements.bytes(), elements.offsetOf(from), elements.width(), length));
-    }
-
-    static IntegerChunk read(ByteReader in, int length) {
-        return new IntegerChunk(PackedLongs.readElements(in, length));
-    }
-
-    static void skip(ByteReader in, int length) {
-        in.skip(PackedLongs.readWidth(in) * length);
+    /** Its own array, which must only be read while the chunk is in use. */
+    public long[] values() {
+        return values;
     }
 
     /** The largest absolute value, or {@link Long#MAX_VALUE} if that is less. */
-    long magnitude() {
+    public long magnitude() {
         long most = 0;
         for (long value : values) {
             most = Math.max(most, Math.abs(Math.max(value, -Long.MAX_VALUE)));
@@ -37,53 +26,70 @@ final class IntegerChunk extends Chunk {
         return most;
     }
 
-    @Override
-    Chunk lasting() {
-        return this;
-    }
-
-    @Override
-    Chunk copy() {
-        return new IntegerChunk(values.clone());
-    }
-
-    @Override
-    void set(int place, ElementRun elements, int i) {
-        values[place] = elements.longAt(i);
-    }
-
-    @Override
-    void add(int place, ElementRun elements, int i) {
-        values[place] += elements.longAt(i);
-    }
-
-    void addAll(ElementRun elements, int from) {
-        PackedLongs.add(elements.bytes(), elements.offsetOf(from), elements.width(), values);
-    }
-
-    @Override
-    void merge(Merge merge, Chunk other, ElementType type) {
-        long[] offered = ((IntegerChunk) other).values;
-        switch (merge) {
-            case SUM -> sum(values, offered);
-            case MIN -> min(values, offered);
-            case MAX -> max(values, offered);
+    /** Merges a number into each element. The merge is null for a new chunk's first. */
+    public void merge(@Nullable Merge merge, long[] offered) {
+        changedBy(merge);
+        if (merge == Merge.MIN) {
+            min(values, offered);
+        } else if (merge == Merge.MAX) {
+            max(values, offered);
+        } else {
+            sum(values, offered);
         }
     }
 
     @Override
-    void writeRounded(ByteWriter out, int width) {
-        PackedLongs.pack(out, values, width);
+    public Chunk copy() {
+        Chunk copy = new IntegerChunk(values.clone());
+        copy.changedBy(null);
+        return copy;
     }
 
     @Override
-    void writeExact(ByteWriter out, ElementType type) {
-        PackedLongs.writeElements(out, values);
+    void merge(Term term, Block dense, int first, Workbench bench) {
+        if (term.merge() == null || term.merge() == Merge.SUM) {
+            changedBy(Merge.SUM);
+            dense.addRangeTo(values, first, values.length);
+        } else {
+            dense.unpackRangeTo(bench.longPage, first, values.length);
+            merge(term.merge(), bench.longPage);
+        }
     }
 
     @Override
-    int bytes() {
-        return HEAP_BYTES_WHEN_EMPTY + Long.BYTES * values.length;
+    void merge(Merge merge, Chunk other, Workbench bench) {
+        merge(merge, ((IntegerChunk) other).values);
+    }
+
+    @Override
+    void add(Term term, int[] places, Object given, int from, int to, Workbench bench) {
+        if (from < to) {
+            changedBy(Merge.SUM);
+            scatter(places, (long[]) given, from, to, values);
+        }
+    }
+
+    @Override
+    void keepExtremes(Merge merge, int[] places, Object given, int from, int to, Workbench bench) {
+        Arrays.fill(bench.longPage, 0, values.length, 0);
+        scatter(places, (long[]) given, from, to, bench.longPage);
+        merge(merge, bench.longPage);
+    }
+
+    @Override
+    void roundTo(Object elements, int at, Workbench bench) {
+        System.arraycopy(values, 0, elements, at, values.length);
+    }
+
+    @Override
+    void release(Pages pages) {
+        pages.giveBack(values);
+    }
+
+    private static void scatter(int[] places, long[] given, int from, int to, long[] sums) {
+        for (int i = from; i < to; i++) {
+            sums[places[i] & PLACE_MASK] += given[i];
+        }
     }
 
     private static void sum(long[] kept, long[] offered) {

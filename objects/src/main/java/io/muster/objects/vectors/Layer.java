@@ -9,16 +9,16 @@ import org.jspecify.annotations.Nullable;
  * One of a chunk's lower layers. Few elements reach those, so it lists the ones that have until half of them do, or a dense term brings many at once. A term
  * ends in the first layer that has nothing at its place, so a sum grows by one entry at most for each number added.
  */
-final class Layer {
-    static final int HEAP_BYTES_WHEN_EMPTY = 80;
+public final class Layer {
+    private static final int HEAP_BYTES_WHEN_EMPTY = 80;
 
     /** A place and a value, with room for the lists to grow by half. */
-    static final int HEAP_BYTES_PER_ENTRY = 16;
+    private static final int HEAP_BYTES_PER_ENTRY = 16;
 
     /** More terms than this are added faster by a pass over the whole layer. */
     private static final int FEW = 24;
 
-    private static final double[] ZEROS = new double[Chunk.LENGTH];
+    static final double[] ZEROS = new double[Chunk.LENGTH];
 
     private final int length;
 
@@ -35,30 +35,15 @@ final class Layer {
         values = new double[1];
     }
 
-    /** It may keep the array. */
-    static Layer of(double[] elements) {
-        Layer layer = new Layer(elements.length);
-        layer.become(elements);
-        return layer;
+    /** The heap of so many layers with so many elements in all. */
+    public static int bytesOf(int layers, int elements, boolean areDense) {
+        return HEAP_BYTES_WHEN_EMPTY * layers + (areDense ? Double.BYTES : HEAP_BYTES_PER_ENTRY) * elements;
     }
 
     /** The first place from the given one that is not zero, or {@code length}. */
     static int nextNotZero(double[] elements, int from, int length) {
         int ahead = Arrays.mismatch(elements, from, length, ZEROS, from, length);
         return ahead < 0 ? length : from + ahead;
-    }
-
-    /** At least the number of elements that are not zero. */
-    int count() {
-        return count;
-    }
-
-    int placeAt(int entry) {
-        return places == null ? entry : places[entry];
-    }
-
-    double valueAt(int entry) {
-        return values[entry];
     }
 
     boolean isDense() {
@@ -134,7 +119,7 @@ final class Layer {
     }
 
     int bytes() {
-        return HEAP_BYTES_WHEN_EMPTY + (isDense() ? Double.BYTES : HEAP_BYTES_PER_ENTRY) * count;
+        return bytesOf(1, count, isDense());
     }
 
     private boolean areFew(double[] terms) {

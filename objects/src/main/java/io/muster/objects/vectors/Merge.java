@@ -2,6 +2,7 @@ package io.muster.objects.vectors;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
 
 /** How two values are merged, element by element. Elements that a sparse vector leaves out are zeros. */
 public enum Merge {
@@ -20,6 +21,13 @@ public enum Merge {
     /** Reads what {@link #writeTo} wrote. */
     public static Merge read(ByteReader in) {
         return BY_CODE[in.upTo(BY_CODE.length - 1)];
+    }
+
+    static Merge of(int code) {
+        if (code >= BY_CODE.length) {
+            throw new MalformedException("no merge has the code " + code);
+        }
+        return BY_CODE[code];
     }
 
     public ByteWriter writeTo(ByteWriter out) {

@@ -22,19 +22,24 @@ final class Rounding {
 
     private Rounding() {}
 
-    static double[] round(double[] first, double[] second, Layer[] lower, @Nullable Layer excess, int width) {
-        double[] rounded = new double[first.length];
-        if (width == Double.BYTES) {
-            addOnce(first, second, rounded);
-            if (lower.length == 0 && excess == null) {
-                return rounded;
+    /** Fills the start of the last array, and returns it. */
+    static double[] round(
+            double[] first, double[] second, Layer[] lower, @Nullable Layer excess, int width, double[] rounded) {
+        addOnce(first, second, rounded);
+        if (lower.length == 0 && excess == null) {
+            toFloats(rounded, width == Float.BYTES ? first.length : 0);
+            for (int i = 0;
+                    width == Float.BYTES && (i = Layer.nextNotZero(second, i, first.length)) < first.length;
+                    i++) {
+                rounded[i] = round(first[i], second[i], lower, i, 0, 0, width);
             }
+            return rounded;
         }
         double[] doubts = new double[first.length];
         for (Layer layer : lower) {
             layer.addMagnitudesTo(doubts);
         }
-        for (int i = 0; i < rounded.length; i++) {
+        for (int i = 0; i < first.length; i++) {
             double beyond = excess == null ? 0 : excess.get(i);
             if (width != Double.BYTES || doubts[i] != 0 || beyond != 0) {
                 rounded[i] = round(first[i], second[i], lower, i, doubts[i], beyond, width);
@@ -46,6 +51,12 @@ final class Rounding {
     private static void addOnce(double[] first, double[] second, double[] sums) {
         for (int i = 0, end = Math.min(sums.length, Math.min(first.length, second.length)); i < end; i++) {
             sums[i] = addKeepingSign(first[i], second[i]);
+        }
+    }
+
+    static void toFloats(double[] values, int length) {
+        for (int i = 0, end = Math.min(length, values.length); i < end; i++) {
+            values[i] = (float) values[i];
         }
     }
 

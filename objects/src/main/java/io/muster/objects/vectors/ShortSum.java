@@ -1,11 +1,17 @@
 package io.muster.objects.vectors;
 
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.ElementType;
 import io.muster.protocol.Layout;
+import java.util.Arrays;
+import java.util.List;
 
 /** A floating sum of a few elements, as a map keeps it between merges: all its layers in one array. */
 public final class ShortSum {
+    /** Begins a saved one, where a value would have its tag. */
+    static final int TAG = 0x7C;
+
     /** Smaller numbers can be added 2^59 times before they come near to overflow. */
     private static final double LEAST_LARGE = 0x1p961;
 
@@ -22,10 +28,33 @@ public final class ShortSum {
         this.hasExcess = hasExcess;
     }
 
-    /** From an accumulator that has one chunk, and is not plain. */
-    public static ShortSum of(Accumulator sum) {
-        return new ShortSum(
-                sum.layout(), sum.onlyChunk().toCells(), sum.onlyChunk().hasExcess());
+    /** From a chunk that is not rounded. */
+    static ShortSum of(Layout layout, FloatingChunk sum) {
+        int length = layout.length();
+        int depth = Math.max(2, sum.depth());
+        boolean hasExcess = sum.has(FloatingChunk.EXCESS);
+        double[] cells = new double[length * (depth + (hasExcess ? 1 : 0))];
+        for (int layer = 0; layer * length < cells.length; layer++) {
+            double[] elements = sum.layer(layer == depth ? FloatingChunk.EXCESS : layer);
+            System.arraycopy(elements, 0, cells, layer * length, length);
+        }
+        return new ShortSum(layout, cells, hasExcess);
+    }
+
+    /** Reads what {@link #save} wrote, which is all of the reader's bytes. */
+    static ShortSum restore(ByteReader in) {
+        Layout layout = PackedAccumulator.readHead(in);
+        boolean hasExcess = in.bool();
+        double[] cells = new double[in.remaining() / Double.BYTES];
+        Arrays.setAll(cells, cell -> Double.longBitsToDouble(in.i64()));
+        return new ShortSum(layout, cells, hasExcess);
+    }
+
+    void save(ByteWriter out) {
+        layout.writeTo(out.u8(TAG)).bool(hasExcess);
+        for (double cell : cells) {
+            out.i64(Double.doubleToLongBits(cell));
+        }
     }
 
     static boolean isOrdinary(double value) {
@@ -37,8 +66,22 @@ public final class ShortSum {
     }
 
     /** A copy, to merge into or read. */
-    public Accumulator toAccumulator() {
-        return Accumulator.of(layout, FloatingChunk.ofCells(cells, layout.length(), hasExcess));
+    public Chunk toChunk() {
+        int length = layout.length();
+        FloatingChunk chunk = new FloatingChunk(layout.type(), length, Pages.FRESH);
+        for (int at = 0; at < cells.length; at += length) {
+            int layer = hasExcess && at + length == cells.length ? FloatingChunk.EXCESS : at / length;
+            chunk.merge(
+                    at == 0 ? null : Merge.SUM,
+                    layer,
+                    Arrays.copyOfRange(cells, at, at + length),
+                    Workbench.ofThread());
+        }
+        return chunk;
+    }
+
+    PackedAccumulator toAccumulator() {
+        return PackedAccumulator.of(layout, block -> List.of(toChunk()));
     }
 
     /** Writes the value that a read gives. */

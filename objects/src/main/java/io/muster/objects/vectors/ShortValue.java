@@ -4,6 +4,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.ElementType;
 import io.muster.protocol.Layout;
+import io.muster.protocol.LittleEndian;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Status;
@@ -53,14 +54,25 @@ public final class ShortValue {
         }
         shape((int) given | (tag == Values.DOUBLE || tag == Values.DOUBLES ? FLOATING : 0), 1);
         if (tag == Values.LONGS) {
-            ElementRun elements = ElementRun.read(in, PackedLongs.readWidth(in), length);
+            int width = PackedLongs.readWidth(in);
+            int at = in.skip(width * length);
             for (int i = 0; i < length; i++) {
-                integers[i] = elements.longAt(i);
+                integers[i] = integerAt(in.array(), at + width * i, width);
             }
         } else {
             readElements(in);
         }
         return true;
+    }
+
+    /** One element of a vector of longs that is not packed in blocks. */
+    public static long integerAt(byte[] bytes, int at, int width) {
+        return switch (width) {
+            case 1 -> bytes[at] & 0xFF;
+            case 2 -> LittleEndian.getShort(bytes, at);
+            case 4 -> LittleEndian.getInt(bytes, at);
+            default -> LittleEndian.getLong(bytes, at);
+        };
     }
 
     private boolean readNarrow(ByteReader in, Layout layout) {
@@ -69,12 +81,13 @@ public final class ShortValue {
             return false;
         }
         shape(given, 1);
-        ElementRun elements = ElementRun.read(in, layout);
+        int at = in.skip(Integer.BYTES * length);
         for (int i = 0; i < length; i++) {
+            int bits = LittleEndian.getInt(in.array(), at + Integer.BYTES * i);
             if (isFloating()) {
-                cells[i] = elements.doubleAt(i);
+                cells[i] = Float.intBitsToFloat(bits);
             } else {
-                integers[i] = elements.longAt(i);
+                integers[i] = bits;
             }
         }
         return true;
@@ -145,22 +158,6 @@ public final class ShortValue {
         }
         writeOperand(writer.u8(Status.OK.code()));
         return writer.take();
-    }
-
-    /**
-     * Writes it for {@link Term#read}.
-     *
-     * @param isOneOperand whether a sum of integers is to be checked for overflow as if it were one call's
-     */
-    public void writeAsTerm(ByteWriter out, boolean isOneOperand) {
-        if (depth > 1) {
-            ((ShortSum) store(null)).toAccumulator().writeTo(out);
-        } else if (isFloating() || isOneOperand) {
-            writeOperand(out);
-        } else {
-            LAYOUT_BY_FORM[form].writeTo(out.u8(Accumulator.TAG));
-            PackedLongs.writeElements(out, Arrays.copyOf(integers, length));
-        }
     }
 
     private void writeOperand(ByteWriter out) {

@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * see depends on that.
  */
 public final class StoredValues {
-    public static final int LONGEST_SHORT_ARRAY = ShortValue.MAX_LENGTH;
-
     private static final int LONGEST_WHOLE_RESULT = 2 * ChunkedResult.CHUNK_BYTES + 1024;
     private static final int DOUBLE_RESULT_BYTES = 2 + Double.BYTES;
 
@@ -37,24 +35,30 @@ public final class StoredValues {
         return result.length > LONGEST_WHOLE_RESULT ? new ChunkedResult(result) : result;
     }
 
-    /** The form in which to keep what was merged. */
-    public static Object of(Accumulator merged) {
-        if (merged.layout().length() > LONGEST_SHORT_ARRAY) {
-            return merged;
-        } else if (merged.layout().tag() == Values.LONGS) {
-            return merged.toLongs();
-        }
-        return merged.isPlain() ? merged.encodeResult() : ShortSum.of(merged);
+    /** Whether such a value is stored without its accumulator. */
+    public static boolean isShort(Layout layout) {
+        return !layout.isPacked();
     }
 
-    /** A number or an array, ready for a merge: the value itself if it is an accumulator, and otherwise a copy. */
-    public static Accumulator toAccumulator(Object value) {
-        if (value instanceof Accumulator accumulator) {
-            return accumulator;
+    /** The form in which to keep what was merged. */
+    public static Object of(Accumulator merged) {
+        Layout layout = merged.layout();
+        if (!isShort(layout)) {
+            return merged;
         }
-        return value instanceof ShortSum sum
-                ? sum.toAccumulator()
-                : Accumulator.of(Operand.read(CommonResults.valueOf(result(value))));
+        Chunk only = layout.length() == 0
+                ? new IntegerChunk(new long[0])
+                : merged.chunksOf(0).get(0);
+        if (layout.tag() == Values.LONGS) {
+            return ((IntegerChunk) only).values();
+        }
+        return only instanceof FloatingChunk sum && !sum.isRounded() ? ShortSum.of(layout, sum) : merged.encodeResult();
+    }
+
+    /** Whether it is a packed array or a sparse vector that has not been merged into. */
+    static boolean omitsZeros(Object value) {
+        return (value instanceof byte[] || value instanceof ChunkedResult)
+                && (tagOf(value) == Values.PACKED || Layout.isSparse(tagOf(value)));
     }
 
     /** The value as it is now, whatever is merged into it later. */
@@ -84,7 +88,7 @@ public final class StoredValues {
         }
         return value instanceof Accumulator accumulator
                 ? accumulator.result()
-                : toAccumulator(value).encodeResult();
+                : ((ShortSum) value).toAccumulator().encodeResult();
     }
 
     /** Writes the canonical encoding. */
@@ -100,14 +104,8 @@ public final class StoredValues {
         }
     }
 
-    /** A sum of 64-bit elements that rounding leaves whole is saved as a result, since another replica may hold it so. */
     public static Object toSave(Object value) {
-        return value instanceof Accumulator sum
-                        && sum.layout().type().width() == Long.BYTES
-                        && sum.isWhole()
-                        && sum.isPlain()
-                ? of(sum.result())
-                : value;
+        return value instanceof Accumulator sum && sum.isSavedAsResult() ? of(sum.result()) : value;
     }
 
     /**
@@ -122,34 +120,23 @@ public final class StoredValues {
         } else if (value instanceof ChunkedResult chunked && chunked.pieces() > 1) {
             return chunked.writePiece(out, from);
         } else if (value instanceof ShortSum sum) {
-            sum.toAccumulator().writeTo(out);
+            sum.save(out);
         } else {
             write(value, out);
         }
         return 0;
     }
 
-    /** Reads the first piece that {@link #save} wrote, which is all of the reader's bytes. */
+    /** Reads the first piece that {@link #save} wrote of anything but an accumulator. It is all of the reader's bytes. */
     public static Object restore(ByteReader piece) {
-        if (piece.peek() == Accumulator.TAG) {
-            return of(Accumulator.readFirstPiece(piece));
+        if (piece.peek() == ShortSum.TAG) {
+            return ShortSum.restore(piece);
         } else if (piece.peek() == ChunkedResult.TAG) {
             return ChunkedResult.readFirstPiece(piece);
         }
         return of(CommonResults.begin(piece.remaining())
                 .raw(piece.array(), piece.position(), piece.remaining())
                 .array());
-    }
-
-    /** An encoded value that is being restored, with one of its later pieces.  */
-    public static Object withPiece(Object value, ByteReader piece) {
-        if (value instanceof ChunkedResult chunked && chunked.takes(piece)) {
-            return chunked.withPiece(piece);
-        }
-        // Release 0.3.0 saved a half-restored sum as a result, if the pieces so far were plain.
-        Accumulator sum = toAccumulator(value);
-        sum.readLaterPiece(piece);
-        return sum;
     }
 
     /** The tag of a value that has no layout. */
@@ -172,8 +159,8 @@ public final class StoredValues {
     }
 
     /**
-     * What the value counts toward a map's limit: eight bytes an element for an array of 64-bit elements, however
-     * packed, or one that has been merged into. It is the same on every replica.
+     * What the value counts toward a map's limit: eight bytes an element for an array of 64-bit elements that is not
+     * in blocks, or one that has been merged into. It is the same on every replica.
      */
     public static long weight(Object value) {
         int length = wideLength(value);
@@ -182,7 +169,7 @@ public final class StoredValues {
 
     /** No more than the size of its encoding. */
     public static long leastEncodedBytes(Object value) {
-        int length = wideLength(value);
+        int length = value instanceof Accumulator sum ? sum.leastResultBytes() : wideLength(value);
         return length < 0 ? resultLength(value) - 1 : length;
     }
 
@@ -197,11 +184,6 @@ public final class StoredValues {
             return Count.HEAP_BYTES;
         }
         return value instanceof Accumulator accumulator ? accumulator.bytes() : ((ChunkedResult) value).heapBytes();
-    }
-
-    /** A snapshot does not say whether an array of 64-bit elements has been merged into. */
-    public static long heapBytesIfMerged(Object value) {
-        return heapBytes(value instanceof byte[] && wideLength(value) > 0 ? of(toAccumulator(value)) : value);
     }
 
     /** The length of the result that holds a value, unless that is an array which has been merged into. */

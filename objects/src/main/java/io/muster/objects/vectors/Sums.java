@@ -1,26 +1,37 @@
 package io.muster.objects.vectors;
 
-/** How an object takes in a total, and the room that it must first reserve beyond eight bytes an element. */
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Layout;
+import io.muster.protocol.PackedArray;
+
+/** How one format of the log encodes what is merged. */
 public interface Sums {
-    Sums EXACT = new Sums() {};
+    Sums PACKED = new Sums() {};
 
-    default long roomToStart(Total total) {
-        return total.roomToStart();
+    /** Reads a call's number or array where it lies, as if it were to be added. */
+    default Addend readOperand(ByteReader in) {
+        if (!Layout.describes(in.peek())) {
+            throw Addend.cannotMerge(in.peek());
+        }
+        return Total.of(Merge.SUM, PackedArray.read(in));
     }
 
-    default long roomToMerge(Total total, Accumulator into) {
-        return total.roomToMergeInto(into);
+    /** Reads what the operands of a combined call add up to, where it lies. */
+    default Addend readTotal(Merge merge, ByteReader in) {
+        return Total.read(merge, in);
     }
 
-    default long roomToStartKey(Total total) {
-        return roomToStart(total);
+    /** Writes a short stored value for {@link #readTotal}, as the sum of operands whose magnitudes add up to this. */
+    default void writeTotal(Object stored, long magnitude, boolean isOneOperand, ByteWriter out) {
+        out.varint(isOneOperand ? 0 : magnitude);
+        if (stored instanceof ShortSum sum) {
+            sum.toAccumulator().writeTotal(out);
+        } else {
+            StoredValues.write(stored, out);
+        }
     }
 
-    default long roomToMergeKey(Total total, Accumulator into) {
-        return roomToMerge(total, into);
-    }
-
-    default void merge(Total total, Accumulator into) {
-        total.mergeInto(into);
-    }
+    /** Refuses a call whose arrays have too many elements in all. */
+    default void checkElements(long count) {}
 }

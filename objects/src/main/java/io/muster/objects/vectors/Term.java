@@ -1,55 +1,122 @@
 package io.muster.objects.vectors;
 
+import io.muster.protocol.Block;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.ElementType;
 import io.muster.protocol.Layout;
-import java.util.Arrays;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.PackedArray;
+import io.muster.protocol.Packer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** What can be merged into an {@link Accumulator}: encoded elements, read where they lie. */
-public abstract sealed class Term permits Operand, EncodedAccumulator {
-    final Layout layout;
-    final byte[] bytes;
+/**
+ * One packed block, and how it is merged into what came before it. Immutable.
+ *
+ * @param merge null if nothing came before it
+ * @param layer 0, unless it holds a floating sum's rounding errors or {@link FloatingChunk#EXCESS}
+ * @param count how many elements are given
+ * @param size their bytes
+ */
+record Term(@Nullable Merge merge, int layer, PackedArray array, int index, int count, int size, boolean isDense) {
+    /** Follows a block's last term. */
+    static final int END = 0xFF;
 
-    /** Where the whole encoding starts and ends in the bytes. */
-    private final int start;
+    private static final int FIRST = 0xFE;
+    private static final int HEAP_BYTES_WHEN_EMPTY = 192;
 
-    private final int end;
+    /** Stands for an empty block of any type and length. */
+    private static final PackedArray ZEROS = alone(Layout.of(ElementType.INT64, Chunk.LENGTH), 1, Packer::addEmpty);
 
-    Term(Layout layout, byte[] bytes, int start, int end) {
-        this.layout = layout;
-        this.bytes = bytes;
-        this.start = start;
-        this.end = end;
+    static Term of(@Nullable Merge merge, int layer, PackedArray array, int index, Block view) {
+        Block block = array.block(index, view);
+        return block.isEmpty()
+                ? new Term(merge, layer, ZEROS, 0, 0, 1, false)
+                : new Term(merge, layer, array, index, block.count(), block.size(), block.isDense());
     }
 
-    /** Reads a number, an array, or what {@link Accumulator#writeTo} wrote. */
-    public static Term read(ByteReader in) {
-        return in.peek() == Accumulator.TAG ? EncodedAccumulator.read(in) : Operand.read(in);
+    static Term zeros(@Nullable Merge merge) {
+        return new Term(merge, 0, ZEROS, 0, 0, 1, false);
     }
 
-    public final Layout layout() {
-        return layout;
+    /** Writes what comes before a term's array. */
+    static ByteWriter begin(ByteWriter out, @Nullable Merge merge, int layer) {
+        return out.u8(merge == null ? FIRST : merge.code).u8(layer);
     }
 
-    final int size() {
-        return end - start;
+    /** Reads the terms of one block of a sum up to {@link #END}, where they lie. */
+    static List<Term> readAll(ByteReader in, ElementType type, int length, Block view) {
+        List<Term> terms = new ArrayList<>(2);
+        for (int code = in.u8(); code != END; code = in.u8()) {
+            Term term = of(code == FIRST ? null : Merge.of(code), in.u8(), PackedArray.read(in), type, length, view);
+            terms.add(term);
+        }
+        return terms;
     }
 
-    final void writeTo(ByteWriter out) {
-        out.raw(bytes, start, size());
+    private static Term of(
+            @Nullable Merge merge, int layer, PackedArray array, ElementType type, int length, Block view) {
+        boolean isFloating = type.isFloating();
+        Layout given = array.layout();
+        boolean fits = given.length() == length && given.type().isFloating() == isFloating;
+        if (given.blockCount() != 1
+                || (!fits && array.given() > 0)
+                || (layer > 0 && (merge != Merge.SUM || !isFloating))) {
+            throw new MalformedException(given + " cannot be a term of " + length + " elements of " + type);
+        }
+        return of(merge, layer, array, 0, view);
     }
 
-    /** The same term in bytes of its own. */
-    final Term copy() {
-        return read(new ByteReader(Arrays.copyOfRange(bytes, start, end)));
+    Block block(Block view) {
+        return array.block(index, view);
     }
 
-    /** For integers, at least the absolute value of every element; {@link Long#MAX_VALUE} stands for any more. */
-    abstract long magnitude();
+    /** As it is merged when the sum that it begins is. */
+    Term mergedBy(@Nullable Merge outer) {
+        return (merge != null || outer == null) ? this : new Term(outer, layer, array, index, count, size, isDense);
+    }
 
-    /** For floating numbers, the heap that they take if they all end in a sum's lower layers. */
-    abstract long layerBytes();
+    /** The same in bytes of its own. */
+    Term copy(Block view) {
+        return count == 0 ? this : of(merge, layer, alone(layout(), size, packer -> packer.add(block(view))), 0, view);
+    }
 
-    /** Decodes a chunk's worth of the dense form. The result may last only until this thread decodes another. */
-    abstract Chunk chunk(int index);
+    void writeTo(ByteWriter out, Block view) {
+        new Packer(begin(out, merge, layer), layout()).add(block(view));
+    }
+
+    /** The heap that a copy takes. */
+    int weight() {
+        return HEAP_BYTES_WHEN_EMPTY + size;
+    }
+
+    /** The heap that a floating sum's lower layers may gain by it, since each of its numbers can end in one. */
+    int lowerLayerBytes() {
+        if (count == 0) {
+            return layer == 0 ? 0 : Layer.bytesOf(1, 0, false);
+        } else if (merge != Merge.SUM || !array.layout().type().isFloating()) {
+            return 0;
+        }
+        int chunks = Math.min(count, Chunk.countOf(array.layout().lengthOfBlock(index)));
+        return Layer.bytesOf(chunks, count, isDense);
+    }
+
+    private Layout layout() {
+        return layoutOf(array.layout().type(), array.layout().lengthOfBlock(index));
+    }
+
+    /** Of an array that is one packed block, however short. */
+    static Layout layoutOf(ElementType type, int length) {
+        Layout alone = Layout.of(type, length);
+        return alone.isPacked() ? alone : alone.inBlocksOf(Chunk.LENGTH);
+    }
+
+    private static PackedArray alone(Layout layout, int size, Consumer<Packer> block) {
+        ByteWriter out = new ByteWriter(Long.BYTES + size);
+        block.accept(new Packer(out, layout));
+        return PackedArray.read(new ByteReader(out.array(), 0, out.size()));
+    }
 }

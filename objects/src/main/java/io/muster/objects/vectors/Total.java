@@ -1,226 +1,289 @@
 package io.muster.objects.vectors;
 
-import io.muster.objects.values.Refusal;
+import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Layout;
 import io.muster.protocol.MalformedException;
-import io.muster.protocol.Status;
+import io.muster.protocol.PackedArray;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Operands on their way to one accumulator, merged with each other as they meet. A lone operand, or a few sparse ones,
- * stay as they came, in bytes that must not change before {@link #retain}. One thread owns it at a time.
- */
-public final class Total {
-    /** Terms are kept as they came until they take this much for each element of the dense form. */
-    private static final int KEPT_BYTES_PER_ELEMENT = 2;
-
-    /** The dense form of a longer array would be too much for a node to hold on its way. */
-    private static final int LONGEST_MERGED = 2 << 20;
-
-    private static final int HEAP_BYTES_PER_TERM = 128;
-
+/** One operand, or what several add up to, checked and read where it lies. Immutable. */
+public final class Total implements Addend {
     private final Merge merge;
     private final Layout layout;
-    private final List<Term> terms = new ArrayList<>(1);
-    private int retainedTerms;
-    private long termBytes;
-    private @Nullable Accumulator merged;
 
-    /** For a sum of integers, the sum of the operands' magnitudes: no order of them gets further from the start. */
-    private long magnitude;
+    /**
+     * For a sum of several operands' integers, the sum of their magnitudes: no order of them gets further from the start.
+     * Otherwise 0.
+     */
+    private final long magnitude;
 
-    public Total(Merge merge, Operand operand) {
-        this(merge, operand, operand.magnitude());
-    }
+    private final @Nullable PackedArray operand;
 
-    private Total(Merge merge, Term first, long magnitude) {
+    /** Unless there is an operand, each block's terms. */
+    private final List<List<Term>> blocks;
+
+    private final int size;
+
+    private Total(
+            Merge merge,
+            Layout layout,
+            long magnitude,
+            @Nullable PackedArray operand,
+            List<List<Term>> blocks,
+            int size) {
         this.merge = merge;
+        this.layout = layout;
         this.magnitude = magnitude;
-        layout = first.layout;
-        keep(first);
+        this.operand = operand;
+        this.blocks = blocks;
+        this.size = size;
     }
 
-    /** Reads what {@link #writeTo} wrote, where it lies. */
+    public static Total of(Merge merge, PackedArray operand) {
+        return of(merge, 0, operand);
+    }
+
+    private static Total of(Merge merge, long magnitude, PackedArray operand) {
+        return new Total(merge, operand.layout(), magnitude, operand, List.of(), operand.size());
+    }
+
+    /** Reads what {@link RunningTotal#writeTo} wrote. */
     public static Total read(Merge merge, ByteReader in) {
         long magnitude = in.varint();
-        int count = in.count();
-        Total total = new Total(merge, Term.read(in), magnitude);
-        for (int i = 1; i < count; i++) {
-            total.keep(Term.read(in));
-            if (!total.terms.get(i).layout.equals(total.layout)) {
-                throw new MalformedException("the terms of a total differ in their layouts");
+        if (magnitude < 0) {
+            throw new MalformedException("a total's magnitude is negative");
+        } else if (in.peek() != PackedAccumulator.TAG) {
+            return of(merge, magnitude, PackedArray.read(in));
+        }
+        int start = in.position();
+        Layout layout = PackedAccumulator.readHead(in);
+        List<List<Term>> blocks = new ArrayList<>(1);
+        try (Workbench bench = Workbench.ofThread()) {
+            for (int index = 0; index < layout.blockCount(); index++) {
+                List<Term> terms = Term.readAll(in, layout.type(), layout.lengthOfBlock(index), bench.view);
+                for (int i = 0; i < terms.size(); i++) {
+                    if (i == 0 ? terms.get(i).merge() != null : terms.get(i).layer() == 0 || merge != Merge.SUM) {
+                        throw new MalformedException("a total's block is one term and its rounding errors");
+                    }
+                }
+                blocks.add(terms);
             }
         }
-        return total;
+        return new Total(merge, layout, magnitude, null, blocks, in.position() - start);
     }
 
-    public void writeTo(ByteWriter out) {
-        out.varint(magnitude).varint(merged == null ? terms.size() : 1);
-        if (merged == null) {
-            terms.forEach(term -> term.writeTo(out));
-        } else {
-            merged.writeTo(out);
-        }
+    @Override
+    public Total mergedBy(Merge other) {
+        return other == merge ? this : new Total(other, layout, magnitude, operand, blocks, size);
     }
 
+    @Override
     public Layout layout() {
         return layout;
     }
 
-    /** The heap that it takes or points to, which is about the most that {@link #writeTo} writes. */
-    public long bytes() {
-        return merged == null ? termBytes + (long) HEAP_BYTES_PER_TERM * terms.size() : merged.bytes();
+    /** A value that came unpacked is folded, since an old log may have left it so on another replica. */
+    @Override
+    public long bytesToOpen(@Nullable Object stored) {
+        if (StoredValues.isShort(layout) || (stored != null && !StoredValues.omitsZeros(stored))) {
+            return (long) Long.BYTES * layout.length() - (stored == null ? 0 : StoredValues.weight(stored));
+        }
+        return stored == null ? 0 : PackedAccumulator.frameBytes(layout);
     }
 
-    public boolean canAbsorb(Total other) {
-        return merge == other.merge
-                && layout.equals(other.layout)
-                && (layout.length() <= LONGEST_MERGED
-                        || termBytes + other.termBytes < (long) KEPT_BYTES_PER_ELEMENT * LONGEST_MERGED)
-                && (merge != Merge.SUM || magnitude <= Accumulator.mostOf(layout.type()) - other.magnitude);
+    @Override
+    public PackedAccumulator open(Object stored) {
+        if (stored instanceof PackedAccumulator inPlace) {
+            return inPlace;
+        } else if (stored instanceof Accumulator old) {
+            return PackedAccumulator.of(layout, old::chunksOf);
+        } else if (stored instanceof ShortSum sum) {
+            return sum.toAccumulator();
+        }
+        PackedArray value = PackedArray.read(CommonResults.valueOf(StoredValues.result(stored)));
+        if (StoredValues.omitsZeros(stored)) {
+            return of(merge, value).toAccumulator();
+        }
+        try (Workbench bench = Workbench.ofThread()) {
+            return PackedAccumulator.of(layout, index -> {
+                DenseBlock block = new DenseBlock(layout.type(), layout.lengthOfBlock(index), Pages.FRESH);
+                block.merge(Term.of(null, 0, value, index, bench.view), bench);
+                return block.chunks();
+            });
+        }
     }
 
-    /** As {@code Partial.growthOnAbsorbing}. Sparse terms become dense in one step. */
-    public long growthOnAbsorbing(Total other) {
-        long dense = isFloatingSum() ? 2 * layerBytes() : layerBytes();
-        return mergesWith(other) ? Math.max(0, dense - bytes() - other.bytes()) : 0;
+    @Override
+    public long roomToStart() {
+        PackedAccumulator empty = new PackedAccumulator(layout, Pages.FRESH);
+        return StoredValues.isShort(layout) ? shortRoom() : empty.bytes() + roomIn(empty, null);
     }
 
-    private boolean mergesWith(Total other) {
-        return merged != null
-                || other.merged != null
-                || termBytes + other.termBytes >= (long) KEPT_BYTES_PER_ELEMENT * layout.length();
+    @Override
+    public long roomToMerge(Accumulator opened) {
+        return StoredValues.isShort(layout) ? shortRoom() : roomIn((PackedAccumulator) opened, merge);
     }
 
-    /** Takes the operands of a total that it {@link #canAbsorb}, which must not be used again. */
-    public void absorb(Total other) {
-        magnitude = merge == Merge.SUM ? magnitude + other.magnitude : Math.max(magnitude, other.magnitude);
-        if (merged != null) {
-            other.mergeInto(merged);
-        } else {
-            boolean merges = mergesWith(other);
-            other.terms.forEach(this::keep);
-            if (merges) {
-                merged = other.merged == null ? toAccumulator() : mergeTermsInto(other.merged, 0);
-                terms.clear();
+    @Override
+    public void checkOverflow(@Nullable Accumulator opened, Object key, boolean asOne) {
+        if (merge != Merge.SUM || layout.type().isFloating()) {
+            return;
+        }
+        PackedAccumulator sum =
+                opened == null ? new PackedAccumulator(layout, Pages.FRESH) : (PackedAccumulator) opened;
+        long bound = bound();
+        try (Workbench bench = Workbench.ofThread()) {
+            for (int index = 0; index < layout.blockCount(); index++) {
+                if (magnitude > 0 && !asOne) {
+                    if (!sum.blockAt(index).hasRoomFor(magnitude, bench)) {
+                        throw Addend.overflowInSomeOrder(key);
+                    }
+                } else if (!isEmpty(index)) {
+                    int place = sum.blockAt(index)
+                            .firstOverflow(termsOf(index, merge, bench).get(0), bound, bench);
+                    if (place >= 0) {
+                        throw Addend.overflowAt(index * layout.blockLength() + place, layout, key);
+                    }
+                }
             }
         }
     }
 
-    /** Copies the bytes that it still points to. */
-    public void retain() {
-        for (; retainedTerms < terms.size(); retainedTerms++) {
-            terms.set(retainedTerms, terms.get(retainedTerms).copy());
+    @Override
+    public PackedAccumulator toAccumulator() {
+        return toAccumulator(Pages.FRESH);
+    }
+
+    @Override
+    public void mergeInto(Accumulator opened) {
+        mergeInto((PackedAccumulator) opened, merge);
+    }
+
+    @Override
+    public SumForecast forecast() {
+        long[] foldingLeft = {2L * DenseBlock.layerBytes(layout.length())};
+        return (addend, stored) -> {
+            Total next = (Total) addend;
+            // The value may be removed, or be folded by other merges, before these are made.
+            long own = Math.max(next.roomToStart(), next.lowerLayerBytes());
+            long held = stored == null || next.lowerLayerBytes() == 0 ? 0 : next.roomToMerge(next.open(stored));
+            long folding = Math.min(foldingLeft[0], Math.max(0, held - own));
+            foldingLeft[0] -= folding;
+            return own + folding;
+        };
+    }
+
+    Merge merge() {
+        return merge;
+    }
+
+    /** Its encoded bytes. */
+    int size() {
+        return size;
+    }
+
+    /** At least the absolute value of each of its integers, and of each sum of some of its operands. */
+    long bound() {
+        if (magnitude > 0 || layout.type().isFloating()) {
+            return magnitude;
         }
-    }
-
-    /** What the operands give when there is nothing to merge them into. The total must not be used again. */
-    public Accumulator toAccumulator() {
-        return merged != null ? merged : mergeTermsInto(Accumulator.of(terms.get(0)), 1);
-    }
-
-    /** An equal total whose overflow is checked exactly. This one must not be used again. */
-    public Total asOneOperand() {
-        if (merge != Merge.SUM || layout.type().isFloating() || loneOperand() != null) {
-            return this;
+        long most = operand == null ? 0 : operand.bound();
+        for (List<Term> terms : blocks) {
+            most = Math.max(most, terms.isEmpty() ? 0 : terms.get(0).array().bound());
         }
-        byte[] result = toAccumulator().encodeResult();
-        return new Total(merge, Operand.read(new ByteReader(result, 1, result.length - 1)));
+        return most;
     }
 
-    /** About the length of the result that will hold it. */
-    public long resultBytes() {
-        return (long) layout.type().width() * layout.length();
+    boolean isValue() {
+        return operand != null;
     }
 
-    /** About the heap that {@link #toAccumulator} takes beyond eight bytes an element. */
-    public long roomToStart() {
-        return isFloatingSum() && loneOperand() == null ? layerBytes() + lowerLayerBytes() : 0;
+    /** For one that {@link #isValue}, the same in bytes of its own. */
+    Total copy() {
+        return of(merge, magnitude, Objects.requireNonNull(operand).copy());
     }
 
-    /**
-     * The heap that {@link #mergeInto} may add: any second layers, and every number given, since each may end in a lower
-     * layer of its own. Dense numbers that scatter over many thin layers can take twice this, as their place in the log
-     * allows. It is the same on every replica.
-     */
-    long roomToMergeInto(Accumulator accumulator) {
-        if (!isFloatingSum()) {
-            return 0;
-        }
-        long second = merged == null ? 0 : layerBytes();
-        for (Term term : terms) {
-            second += accumulator.secondLayerBytes(term);
-        }
-        return Math.min(second, layerBytes() + (long) Layer.HEAP_BYTES_WHEN_EMPTY * Chunk.countOf(layout))
-                + lowerLayerBytes();
-    }
-
-    /** Refuses unless the operands can be merged in any order, with no overflow on the way. */
-    public void checkOverflow(Accumulator accumulator, Object key) {
-        if (merge != Merge.SUM || layout.type().isFloating()) {
+    void writeTo(ByteWriter out) {
+        out.varint(magnitude);
+        if (operand != null) {
+            operand.writeTo(out);
             return;
         }
-        Operand lone = loneOperand();
-        int place = lone == null ? -1 : accumulator.firstOverflow(lone);
-        if (place >= 0) {
-            String where = layout.isScalar() ? "" : "element " + place + " of ";
-            int bits = Byte.SIZE * layout.type().width();
-            throw new Refusal(
-                    Status.OVERFLOW, "the sum at " + where + "key '" + key + "' does not fit " + bits + " bits");
-        } else if (lone == null && !accumulator.hasRoomFor(magnitude)) {
-            throw new Refusal(Status.OVERFLOW, "in some order, these merges into key '" + key + "' might overflow");
+        layout.writeTo(out.u8(PackedAccumulator.TAG));
+        for (List<Term> terms : blocks) {
+            terms.forEach(term -> term.array().writeTo(Term.begin(out, term.merge(), term.layer())));
+            out.u8(Term.END);
         }
     }
 
-    /** Merges into an accumulator of the same layout, after {@link #checkOverflow}. The total must not be used again. */
-    public void mergeInto(Accumulator accumulator) {
-        if (merged != null) {
-            accumulator.merge(merge, merged);
-        } else {
-            mergeTermsInto(accumulator, 0);
+    PackedAccumulator toAccumulator(Pages pages) {
+        PackedAccumulator sum = new PackedAccumulator(layout, pages);
+        mergeInto(sum, null);
+        return sum;
+    }
+
+    /** The most that the lower layers of any sum gain by it. */
+    long lowerLayerBytes() {
+        if (merge != Merge.SUM || !layout.type().isFloating()) {
+            return 0;
         }
-    }
-
-    /** The terms that it has not merged with each other, as they came. */
-    public List<Term> terms() {
-        return Collections.unmodifiableList(terms);
-    }
-
-    public boolean isFloatingSum() {
-        return merge == Merge.SUM && layout.type().isFloating();
-    }
-
-    public long layerBytes() {
-        return (long) Double.BYTES * layout.length();
-    }
-
-    private long lowerLayerBytes() {
-        long bytes = merged == null ? 0 : merged.bytes();
-        for (Term term : terms) {
-            bytes += term.layerBytes();
+        long bytes = 0;
+        try (Workbench bench = Workbench.ofThread()) {
+            for (int index = 0; index < layout.blockCount(); index++) {
+                for (Term term : termsOf(index, merge, bench)) {
+                    bytes += term.lowerLayerBytes();
+                }
+            }
         }
         return bytes;
     }
 
-    private @Nullable Operand loneOperand() {
-        return terms.size() == 1 && terms.get(0) instanceof Operand operand ? operand : null;
+    /** A short sum is stored with whole layers, and gains at most one for each term. */
+    private long shortRoom() {
+        int terms = blocks.isEmpty() ? 1 : blocks.get(0).size();
+        return merge == Merge.SUM && layout.type().isFloating() ? (long) Double.BYTES * layout.length() * terms : 0;
     }
 
-    private Accumulator mergeTermsInto(Accumulator accumulator, int first) {
-        for (int i = first; i < terms.size(); i++) {
-            Term term = terms.get(i);
-            accumulator.merge(merge, term, Math.min(magnitude, term.magnitude()));
+    private long roomIn(PackedAccumulator sum, @Nullable Merge by) {
+        long room = 0;
+        try (Workbench bench = Workbench.ofThread()) {
+            for (int index = 0; index < layout.blockCount(); index++) {
+                if (!isEmpty(index) || sum.feelsZeros(index, by)) {
+                    room += sum.roomFor(index, termsOf(index, by, bench));
+                }
+            }
         }
-        return accumulator;
+        return room;
     }
 
-    private void keep(Term term) {
-        terms.add(term);
-        termBytes += term.size();
+    private void mergeInto(PackedAccumulator sum, @Nullable Merge by) {
+        long bound = bound();
+        try (Workbench bench = Workbench.ofThread()) {
+            for (int index = 0; index < layout.blockCount(); index++) {
+                if (!isEmpty(index) || sum.feelsZeros(index, by)) {
+                    sum.merge(index, termsOf(index, by, bench), bound, bench);
+                }
+            }
+        }
+    }
+
+    private boolean isEmpty(int index) {
+        return operand == null ? blocks.get(index).isEmpty() : operand.isEmpty(index);
+    }
+
+    private List<Term> termsOf(int index, @Nullable Merge by, Workbench bench) {
+        if (isEmpty(index)) {
+            return List.of(Term.zeros(by));
+        } else if (operand != null) {
+            return List.of(Term.of(by, 0, operand, index, bench.view));
+        }
+        List<Term> terms = new ArrayList<>(blocks.get(index));
+        terms.set(0, terms.get(0).mergedBy(by));
+        return terms;
     }
 }

@@ -18,6 +18,7 @@ class HalfRestoredTest {
     void aSumThatWasSavedAsAResultTakesItsLaterPieces() {
         for (int length : List.of(30_000, 200_000)) {
             FakeHost source = new FakeHost(LiveMap.TYPE);
+            source.rules = LogRules.VERSION_3;
             source.call("put", "w", new Random(1).doubles(length).toArray());
             source.call("merge", "w", new SparseDoubles(length, new int[] {length - 1}, new double[] {1e-30}));
             assertResumes(source, half -> half.call("put", "w", half.call("get", "w")));

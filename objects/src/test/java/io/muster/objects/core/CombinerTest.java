@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.objects.MergeModel;
 import io.muster.objects.map.LiveMap;
 import io.muster.objects.values.FakeHost;
+import io.muster.objects.vectors.Pages;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.ElementType;
+import io.muster.protocol.NdArray;
 import io.muster.protocol.Operation;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
@@ -78,7 +80,7 @@ public class CombinerTest {
                             .isNull();
                     restored.sendEncoded(Combiner.METHOD, written);
                 }
-                byte[] expected = Values.result(model.value());
+                byte[] expected = FakeHost.packedResult(model.value());
                 assertThat(oneByOne.send("get", "k").result)
                         .as("trial %d", trial)
                         .isEqualTo(expected);
@@ -89,6 +91,75 @@ public class CombinerTest {
                 assertThat(restored.reserved).isEqualTo(grouped.reserved);
             }
         }
+    }
+
+    /** Blocks of all lengths and densities pass through every form: none, kept terms, and folded. */
+    @ParameterizedTest
+    @EnumSource(ElementType.class)
+    void packedArraysAreMergedExactlyWithinTheirRoomAndAlikeAfterARestore(ElementType type) {
+        Pages pages = new Pages(1 << 20);
+        for (int trial = 0; trial < TRIALS / 3; trial++) {
+            int blockLength = 2 << random.nextInt(11);
+            int[] shape = {1 + random.nextInt(3), 1 + random.nextInt(blockLength)};
+            DoubleSupplier numbers = type.hasSum() ? numbers(type) : () -> random.nextLong(type.min(), type.max() + 1);
+            FakeHost grouped = new FakeHost(LiveMap.TYPE);
+            FakeHost restored = new FakeHost(LiveMap.TYPE);
+            MergeModel model = null;
+            if (random.nextInt(4) == 0) {
+                Object first = packed(type, shape, blockLength, numbers);
+                Stream.of(grouped, restored).forEach(host -> host.call("put", "k", first));
+                model = new MergeModel(type, shape, first);
+            }
+            for (int phase = 0; phase < 5; phase++) {
+                String op = type.hasSum() && random.nextInt(4) > 0 ? "sum" : random.nextBoolean() ? "min" : "max";
+                List<Partial> partials = new ArrayList<>();
+                for (int left = 1 + random.nextInt(6); left > 0; left--) {
+                    Object operand = packed(type, shape, blockLength, numbers);
+                    partials.add(partial("merge", "k", operand, op));
+                    partials.get(random.nextInt(partials.size())).retain(pages);
+                    if (model == null) {
+                        model = new MergeModel(type, shape, operand);
+                    } else {
+                        model.merge(op, operand);
+                    }
+                }
+                List<byte[]> before = grouped.parts();
+                LiveObject.Saved snapshot = grouped.object.save();
+                for (Partial group : group(partials)) {
+                    byte[] written = write(group);
+                    assertThat((long) written.length).isLessThanOrEqualTo(group.mostEncodedBytes());
+                    group.release();
+                    restored.reload();
+                    for (FakeHost host : List.of(grouped, restored)) {
+                        long slack = host.reserved - host.object.bytes();
+                        assertThat(host.sendEncoded(Combiner.METHOD, written).value())
+                                .isNull();
+                        // A call's place in the log has paid for so much.
+                        assertThat(host.reserved - host.object.bytes())
+                                .as("trial %d", trial)
+                                .isGreaterThanOrEqualTo(slack - (type.isFloating() ? 128 + 2L * written.length : 0));
+                    }
+                }
+                assertThat(FakeHost.partsOf(snapshot, () -> {})).containsExactlyElementsOf(before);
+                assertThat(grouped.send("get", "k").result)
+                        .as("trial %d", trial)
+                        .isEqualTo(FakeHost.packedResult(
+                                NdArray.from(model.value()).inBlocksOf(blockLength)));
+                assertThat(restored.parts()).containsExactlyElementsOf(grouped.parts());
+                assertThat(restored.reserved).isEqualTo(grouped.reserved);
+            }
+            grouped.call("remove", "k");
+            assertThat(grouped.object.bytes()).isEqualTo(LiveMap.TYPE.create().bytes());
+        }
+    }
+
+    private NdArray packed(ElementType type, int[] shape, int blockLength, DoubleSupplier numbers) {
+        Number[] elements = new Number[shape[0] * shape[1]];
+        for (int i = 0, oneIn = 1; i < elements.length; i++) {
+            oneIn = i % blockLength == 0 ? 1 << random.nextInt(12) : oneIn;
+            elements[i] = numberOf(type, random.nextInt(oneIn) == 0 ? numbers : () -> 0);
+        }
+        return NdArray.from(MergeModel.valueOf(type, shape, elements)).inBlocksOf(blockLength);
     }
 
     /** Short values take a way of their own, unless one of them is near overflow. */
@@ -173,7 +244,7 @@ public class CombinerTest {
                 .isFalse();
         map.call("put", "k", 1L << 62);
         assertRefused(Status.OVERFLOW, cancelling);
-        cancelling.collapse();
+        map.isStaged = true;
         map.sendEncoded(Combiner.METHOD, write(cancelling)).value();
         assertThat(map.call("all")).isEqualTo(Map.of("a", 1L, "k", 3L << 61));
 
@@ -213,8 +284,6 @@ public class CombinerTest {
 
         Partial ints = partial("merge", "i", new int[] {1 << 28});
         assertThat(ints.absorb(partial("merge", "i", new int[] {1 << 28}))).isTrue();
-        assertThat(ints.absorb(partial("merge", "i", new int[] {Integer.MAX_VALUE})))
-                .isFalse();
         map.call("put", "i", new int[] {Integer.MAX_VALUE - 5});
         assertRefused(Status.OVERFLOW, ints);
         map.assertRefused(Status.OVERFLOW, "does not fit 32 bits", "merge", "i", new int[] {6});
@@ -260,7 +329,7 @@ public class CombinerTest {
 
         Partial sparse = partial("merge", "k", new SparseDoubles(1 << 20, new int[] {5}, new double[] {1}));
         sparse.absorb(partial("merge", "k", new SparseDoubles(1 << 20, new int[] {1 << 19}, new double[] {1})));
-        assertThat(sparse.bytes()).isLessThan(1000);
+        assertThat(sparse.bytes()).isLessThan(1500);
     }
 
     private double[] gaussians(int length) {

@@ -2,6 +2,7 @@ package io.muster.objects.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Canonical;
 import io.muster.objects.values.FakeHost;
 import io.muster.objects.values.Key;
@@ -22,6 +23,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class MapTest {
     private final FakeHost map = new FakeHost(LiveMap.TYPE);
@@ -161,14 +164,15 @@ class MapTest {
 
     @Test
     void readersShareALargeResultUntilItChanges() {
-        map.call("merge", "k", new long[2048]);
+        long[] counts = IntStream.range(0, 2048).asLongStream().toArray();
+        map.call("merge", "k", counts);
         byte[] first = map.send("get", "k").result;
         assertThat(map.send("get", "k").result).isSameAs(first);
         assertThat(map.send("all").result).isSameAs(map.send("all").result);
         map.call("merge", "k", new SparseLongs(2048, new int[] {0}, new long[] {1}));
         assertThat((long[]) map.call("get", "k")).startsWith(1);
         assertThat((long[]) ((Map<?, ?>) map.call("all")).get("k")).startsWith(1);
-        assertThat(first).isEqualTo(Values.result(new long[2048]));
+        assertThat(first).isEqualTo(FakeHost.packedResult(counts));
     }
 
     @Test
@@ -203,6 +207,8 @@ class MapTest {
         for (int i = 0; i < 100; i++) {
             huge.put("k" + i, new SparseLongs(Limits.MAX_VECTOR_LENGTH, new int[0], new long[0]));
         }
+        map.assertRefused(Status.TOO_LARGE, "2 GiB", "merge-all", huge);
+        map.rules = LogRules.VERSION_4;
         map.assertRefused(Status.TOO_LARGE, "256 MiB", "merge-all", huge);
     }
 
@@ -240,20 +246,24 @@ class MapTest {
                 .isEqualTo(lasting);
     }
 
-    @Test
-    void aSnapshotIsTheStateAtItsStartWhateverFollowsOrWentBefore() {
+    @ParameterizedTest
+    @EnumSource(names = {"VERSION_4", "CURRENT"})
+    void aSnapshotIsTheStateAtItsStartWhateverFollows(LogRules rules) {
+        map.rules = rules;
         Random random = new Random(3);
         Map<String, long[]> model = new TreeMap<>();
         for (int removalPercent : new int[] {0, 0, 50, 100, 100, 20}) {
             FakeHost fresh = new FakeHost(LiveMap.TYPE);
             model.forEach((key, value) -> fresh.call("set", key, value));
+            // An old sum of longs is saved as if it had been set.
+            List<byte[]> expected = rules == LogRules.CURRENT ? map.parts() : fresh.parts();
             List<byte[]> parts = FakeHost.partsOf(map.object.save(), () -> {
                 for (int i = 0; i < 4000; i++) {
                     change(model, random, random.nextInt(100) < removalPercent);
                 }
             });
-            assertThat(parts).containsExactlyElementsOf(fresh.parts());
-            assertThat(map.send("all").result).isEqualTo(Values.result(model));
+            assertThat(parts).containsExactlyElementsOf(expected);
+            assertThat(Values.result(map.call("all"))).isEqualTo(Values.result(model));
         }
         model.keySet().forEach(key -> map.call("remove", key));
         assertThat(map.object.bytes()).isEqualTo(LiveMap.TYPE.create().bytes());

@@ -266,8 +266,9 @@ class LiveAllreduceTest {
 
     @Test
     void largeTotalsAreKeptUpToABoundAndCounted() {
+        double[] vector = new Random(1).doubles(1 << 20).toArray();
         for (int round = 0; round < 12; round++) {
-            allreduce.call("contribute", 1, 0, round, "sum", new double[1 << 20]);
+            allreduce.call("contribute", 1, 0, round, "sum", vector);
         }
         assertThat(allreduce.object.bytes()).isBetween(56L << 20, 70L << 20);
     }

@@ -128,6 +128,7 @@ class StoredValuesTest {
         long[] counts = random.longs(500_001, -1L << 40, 1L << 40).toArray();
         FakeHost value = new FakeHost(LiveValue.TYPE);
         FakeHost merged = new FakeHost(LiveMap.TYPE);
+        merged.rules = LogRules.VERSION_4;
         value.call("set", counts);
         for (FakeHost host : List.of(map, merged)) {
             host.call(host == map ? "set" : "merge", "k", counts);
@@ -143,7 +144,8 @@ class StoredValuesTest {
     }
 
     @Test
-    void aSmallSparseMergeReservesWhatItUnpacksTo() {
+    void aSmallSparseMergeOfVersion4ReservesWhatItUnpacksTo() {
+        map.rules = LogRules.VERSION_4;
         int length = 1 << 17;
         map.call("merge", "k", new SparseDoubles(length, new int[] {0}, new double[] {1}));
         assertReserved(map, 8L * length);
@@ -154,7 +156,7 @@ class StoredValuesTest {
     @Test
     void sparseTermsOfAnyRangeAddNoMoreThanTheyReserve() {
         int[] everyChunk = IntStream.range(0, 128).map(i -> i << 10).toArray();
-        map.call("merge", "k", new SparseDoubles(1 << 17, new int[0], new double[0]));
+        map.call("merge", "k", new double[1 << 17]);
         for (int members : new int[] {1, 1, 1, 1, 40, 100, 1}) {
             Partial total = null;
             for (int member = 0; member < members; member++) {

@@ -10,6 +10,7 @@ import io.muster.objects.core.ObjectType;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.PackedArray;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.nio.charset.StandardCharsets;
@@ -48,6 +49,7 @@ public final class FakeHost implements Context {
     public LiveObject object;
     public LogRules rules = LogRules.CURRENT;
     public long reserved;
+    public boolean isStaged;
     private long now;
     private long alarm = -1;
     private long nextWaiter;
@@ -61,6 +63,13 @@ public final class FakeHost implements Context {
         for (Object argument : arguments) {
             Values.write(out, argument);
         }
+        return out.toArray();
+    }
+
+    /** The result that holds a number or an array which has been merged into. */
+    public static byte[] packedResult(Object value) {
+        ByteWriter out = CommonResults.begin(16);
+        PackedArray.read(new ByteReader(encode(value))).writeCanonical(out);
         return out.toArray();
     }
 
@@ -170,6 +179,11 @@ public final class FakeHost implements Context {
         @Override
         public void reserveFootprint(long bytes) {
             reserved += Math.max(0, bytes);
+        }
+
+        @Override
+        public boolean isStaged() {
+            return isStaged;
         }
 
         @Override

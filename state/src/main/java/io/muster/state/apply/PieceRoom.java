@@ -5,7 +5,7 @@ import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Forecast;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
-import io.muster.objects.core.Partial;
+import io.muster.objects.map.LiveMap;
 import io.muster.objects.values.Footprint;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.CallView;
@@ -18,8 +18,6 @@ import io.muster.state.types.TypeTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Reckons the room for a piece's writes as it is staged: what each would reserve if they were made at once, in order. */
 final class PieceRoom {
@@ -78,7 +76,7 @@ final class PieceRoom {
         try {
             return forecasts
                     .computeIfAbsent(List.of(type.name(), call.name().toString()), _ -> source.forecast(rules))
-                    .roomFor(write.total() ? Combiner.METHOD : call.method().toString(), Staging.argumentsOf(call));
+                    .roomFor(methodOf(write), Staging.argumentsOf(call));
         } catch (Refusal | MalformedException _) {
             return 0; // It is refused when it is made.
         }
@@ -92,16 +90,14 @@ final class PieceRoom {
         }
         CallView call = write.view();
         StoredObject object = space.objectOf(call, Slots.keyOf(call));
-        Partial partial = object == null ? null : partialOf(types, call, write.total());
-        return object == null || partial == null
-                ? write.room()
-                : Math.min(write.room(), modest + partial.growth(object.live));
+        if (object == null || !call.type().toString().equals(LiveMap.TYPE.name())) {
+            return write.room();
+        }
+        return Math.min(
+                write.room(), modest + LiveMap.guessedGrowth(object.live, methodOf(write), Staging.argumentsOf(call)));
     }
 
-    static @Nullable Partial partialOf(TypeTable types, CallView call, boolean isTotal) {
-        Combiner combiner = Objects.requireNonNull(types.methodOf(call).type().combiner());
-        return isTotal
-                ? combiner.read(call.bytes(), call.argumentsOffset(), call.argumentsLength())
-                : combiner.of(call);
+    private static String methodOf(Write write) {
+        return write.total() ? Combiner.METHOD : write.view().method().toString();
     }
 }

@@ -30,7 +30,6 @@ import io.muster.state.table.CopyOnWrite;
 import io.muster.state.types.TypeTable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -272,9 +271,6 @@ public final class Staging {
         CallView call = write.view();
         ByteReader total = write.total() ? argumentsOf(call) : null;
         boolean ran = dispatch(space, call, total, write.room(), replies);
-        if (ran && total != null && host.hasFailed() && host.result()[0] == Status.OVERFLOW.code()) {
-            ran = dispatch(space, call, collapsed(call), write.room(), replies);
-        }
         if (!ran && host.account.wasPutOff()) {
             return false;
         }
@@ -301,14 +297,6 @@ public final class Staging {
         boolean ran = dispatcher.apply(space, call, Slots.keyOf(call), false, replies);
         host.endCombined();
         return ran;
-    }
-
-    private ByteReader collapsed(CallView call) {
-        Partial total = Objects.requireNonNull(PieceRoom.partialOf(types, call, true));
-        total.collapse();
-        ByteWriter out = new ByteWriter();
-        total.writeTo(out);
-        return new ByteReader(out.array(), 0, out.size());
     }
 
     /** A call with no client has stopped waiting. If it was a staged write, that has ended, or must wait for room. */

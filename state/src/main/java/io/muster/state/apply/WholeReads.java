@@ -23,6 +23,12 @@ public record WholeReads(GroupNamespaces namespaces, Extension extension) {
     private static final byte[] MERGE_AND_GET = "merge-and-get".getBytes(UTF_8);
     private static final int WORK_PER_KEY = 256;
 
+    /** A sum that takes less heap is read in a few milliseconds. */
+    private static final int LEAST_WIDE_SUM_BYTES = 1 << 20;
+
+    /** One that takes this much can take 50 ms, which is worth avoiding even if the map cannot be looked at. */
+    private static final int LEAST_FEARED_SUM_BYTES = 16 << 20;
+
     /** A key takes at least 32 bytes of heap. */
     private static final int MOST_WORK_PER_BYTE = 1 + WORK_PER_KEY / 32;
 
@@ -36,23 +42,23 @@ public record WholeReads(GroupNamespaces namespaces, Extension extension) {
     long workOf(CallView call) {
         NamespaceState space = namespaces.find(call.namespace());
         long work = 0;
-        for (byte[] name : namesOf(call, namespaces.bytes())) {
+        for (byte[] name : namesOf(call, namespaces.bytes() >= LEAST_WIDE_SUM_BYTES)) {
             StoredObject object = space == null
                     ? null
                     : space.objects.find(Slots.keyOfName(name, 0, name.length), name, 0, name.length);
-            if (object != null && object.live instanceof LiveMap map && (map.hasHeldWideSum() || !showsValue(call))) {
-                work += map.bytes() + (long) WORK_PER_KEY * map.size();
+            if (object != null && object.live instanceof LiveMap map) {
+                work += map.mostReadWork() + (showsValue(call) ? 0 : map.bytes() + (long) WORK_PER_KEY * map.size());
             }
         }
         return work;
     }
 
     long mostWorkOf(CallView call, long stateBytes) {
-        return namesOf(call, stateBytes).size() * stateBytes * MOST_WORK_PER_BYTE;
+        return namesOf(call, stateBytes >= LEAST_FEARED_SUM_BYTES).size() * stateBytes * MOST_WORK_PER_BYTE;
     }
 
-    private List<byte[]> namesOf(CallView call, long stateBytes) {
-        return isListing(call) || (stateBytes >= LiveMap.WIDE_SUM_BYTES && showsValue(call))
+    private List<byte[]> namesOf(CallView call, boolean mayHaveWideSum) {
+        return isListing(call) || (mayHaveWideSum && showsValue(call))
                 ? List.of(call.name().toArray())
                 : extension.mapsReadWhole(call);
     }

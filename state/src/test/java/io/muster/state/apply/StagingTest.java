@@ -108,14 +108,17 @@ class StagingTest extends StagingStory {
     }
 
     @Test
-    void aSparseMergeTakesTheRoomOfItsVectorOnlyForANewKey() {
+    void aSparseMergeTakesTheRoomOfItsBytesAndNotOfItsShape() {
         SparseLongs one = new SparseLongs(1_000_000, new int[] {7}, new long[] {1});
-        apply(stage(write("map", "merge", "old", one)));
         replica.state.allow(new Room(Long.MAX_VALUE / 2, 1 << 20, 2 << 20, false));
 
-        assertThat(stage(write("map", "merge", "new", one))).isEqualTo(Status.FULL);
-        assertThat(apply(stage(write("map", "merge", "old", one)))).isNull();
-        assertThat(((long[]) replica.call(write("map", "get", "old")))[7]).isEqualTo(2);
+        for (int i = 0; i < 2; i++) {
+            assertThat(apply(stage(write("map", "merge", "k", one)))).isNull();
+        }
+        assertThat(((long[]) replica.call(write("map", "get", "k")))[7]).isEqualTo(2);
+        assertThat(replica.state.view().bytes()).isLessThan(100_000);
+        assertThat(stage(write("map", "merge", "bulky", Replica.bulky(1 << 20))))
+                .isEqualTo(Status.FULL);
     }
 
     private static SparseDoubles scattered(int length, int given, double scale) {
@@ -132,12 +135,12 @@ class StagingTest extends StagingStory {
 
     static Stream<List<CallView>> writesThatOutgrowTheirBytes() {
         return Stream.of(
-                List.of(write("map", "merge-all", keys(1000, _ -> scattered(2000, 1, 1)))),
+                List.of(write("map", "merge-all", keys(3000, _ -> scattered(2000, 1, 1)))),
                 List.of(write("map", "merge-all", keys(30_000, i -> i == 0 ? new double[100] : 1))),
                 List.of(write("map", "merge-all", keys(30_000, _ -> 1))),
-                List.of(write("map", "merge-and-get", "k", scattered(1_000_000, 1, 1))),
+                List.of(write("map", "merge-and-get", "k", Replica.bulky(1 << 20))),
                 List.of(write("allreduce", "contribute", 1_000_000, 0, 0, "sum", new double[4])),
-                List.of(write("allreduce", "contribute", 1, 0, 0, "sum", scattered(1_000_000, 1, 1))),
+                List.of(write("allreduce", "contribute", 1, 0, 0, "sum", Replica.bulky(1 << 20))),
                 DoubleStream.of(1, 1e-20, 1e-40, 1e-60)
                         .mapToObj(scale -> write("map", "merge-all", keys(50, _ -> scattered(4000, 600, scale))))
                         .toList());
@@ -158,16 +161,14 @@ class StagingTest extends StagingStory {
     }
 
     @Test
-    void aMergeWhoseKeyHasGoneSinceItWasStagedWaitsForRoom() {
-        SparseLongs one = new SparseLongs(1_000_000, new int[] {7}, new long[] {1});
-        apply(stage(write("map", "merge", "k", one)));
-        Object ticket = stage(write("map", "merge", "k", one));
-        replica.call(Caller.generated(1, 1).call("map", NAME, "delete"));
+    void aMergeWhoseKeyHasChangedSinceItWasStagedWaitsForRoom() {
+        Object ticket = stage(write("map", "merge", "k", scattered(1_000_000, 100, 1)));
+        replica.call(Caller.generated(1, 1).call("map", NAME, "set", "k", new double[1_000_000]));
         replica.state.allow(new Room(Long.MAX_VALUE / 2, 1 << 20, 2 << 20, false));
         assertThat(apply(ticket)).isEqualTo(Status.LATER);
         replica.state.allow(Room.UNLIMITED);
         assertThat(apply(ticket)).isNull();
-        assertThat(((long[]) replica.call(write("map", "get", "k")))[7]).isEqualTo(1);
+        assertThat(((double[]) replica.call(write("map", "get", "k")))[0]).isEqualTo(0.1);
     }
 
     @Test

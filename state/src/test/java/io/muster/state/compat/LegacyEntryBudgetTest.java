@@ -39,6 +39,7 @@ class LegacyEntryBudgetTest {
 
     @Test
     void soAreSmallCallsWithLargeResultsAlikeOnARestoredReplica() {
+        group.state.allow(Room.OF_VERSION_1);
         group.send(named("w", 1).call("map", "m", "merge", "k", ONE_MIB));
         group.send(named("w", 2).call("map", "m", "put", "large", new byte[MIB]));
         Replica restored = group.restored();

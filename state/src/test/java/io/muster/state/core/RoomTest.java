@@ -12,6 +12,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.NdArray;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.state.Caller;
@@ -34,7 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RoomTest {
     private static final int MIB = 1 << 20;
     private static final long PLENTY = 1L << 40;
-    private static final SparseLongs ONE_MIB = new SparseLongs(MIB / Long.BYTES, new int[] {0}, new long[] {1});
+    private static final NdArray ONE_MIB = Replica.bulky(MIB);
+    private static final SparseLongs ONE_ELEMENT = new SparseLongs(MIB / Long.BYTES, new int[] {0}, new long[] {1});
     private static final Room FULL = new Room(PLENTY, -1, MIB, false);
     private static final Room RESERVE_NEARLY_SPENT = new Room(PLENTY, -8 * MIB, MIB / 2, false);
 
@@ -48,8 +50,9 @@ class RoomTest {
         allow(new Room(10 * MIB, PLENTY, PLENTY, false));
 
         assertThat(merges.stream().map(group::call)).contains(Status.LATER);
-        assertThat(group.state.view().bytes()).isLessThan(10 * MIB);
-        assertThat(group.state.view().charges().putOff()).isGreaterThan(90 * MIB);
+        long prepaid = 2L * merges.getFirst().bytes().length;
+        assertThat(group.state.view().bytes()).isLessThan(10 * (MIB + prepaid));
+        assertThat(group.state.view().charges().putOff()).isGreaterThan(90 * (MIB - prepaid));
 
         allow(Room.UNLIMITED);
         assertThat(merges.stream().map(group::call)).doesNotContain(Status.LATER);
@@ -58,7 +61,7 @@ class RoomTest {
 
     @Test
     void callsThatAddNoMoreThanTheirOwnSizeNeedNoCeiling() {
-        group.send(named("w", 1).call("map", "m", "merge", "k", ONE_MIB));
+        group.send(named("w", 1).call("map", "m", "merge", "k", ONE_ELEMENT));
         allow(new Room(0, PLENTY, PLENTY, false));
 
         assertThat(group.call(named("w", 2).call("map", "m", "set", "other", new byte[MIB])))
@@ -127,7 +130,7 @@ class RoomTest {
     void aSnapshotOfAnIdleGroupKeepsNothingHoweverLargeItsItems() {
         group.send(generated(1, 1).call("map", "sums", "merge", "k", ones(MIB)));
         for (int i = 1; i <= 12; i++) {
-            group.send(generated(2, i).call("allreduce", "rounds", "contribute", 2, 0, i - 1, ONE_MIB));
+            group.send(generated(2, i).call("allreduce", "rounds", "contribute", 2, 0, i - 1, "sum", ONE_MIB));
             group.send(generated(3, i).call("value", "v", "set", new byte[MIB + i]));
             group.send(named("reader", i).call("value", "v", "get"));
         }
@@ -368,9 +371,10 @@ class RoomTest {
         List<CallView> merges = new ArrayList<>();
         for (int i = 0; i < 60; i++) {
             String map = inOneCall ? "m" : "m" + i;
-            group.send(generated(1, i + 1).call("map", map, "merge", "k" + i, ONE_MIB));
-            update.put("k" + i, ONE_MIB);
-            merges.add(generated(2, i + 1).call("map", map, "merge", "k" + i, ONE_MIB));
+            group.send(generated(3, i + 1).call("map", map, "set", "k" + i, new long[ONE_ELEMENT.length()]));
+            group.send(generated(1, i + 1).call("map", map, "merge", "k" + i, ONE_ELEMENT));
+            update.put("k" + i, ONE_ELEMENT);
+            merges.add(generated(2, i + 1).call("map", map, "merge", "k" + i, ONE_ELEMENT));
         }
         allow(new Room(PLENTY, MIB, 2 * MIB, false));
         GroupState.Snapshot snapshot = group.state.freeze();
@@ -396,7 +400,7 @@ class RoomTest {
 
     @Test
     void anAllreduceLetsGoOfOldTotalsBeforeTheyFillANode() {
-        double[] vector = new double[MIB / Double.BYTES];
+        double[] vector = new SplittableRandom(1).doubles(MIB / Double.BYTES).toArray();
         for (int round = 0; round < 100; round++) {
             long free = 24 * MIB - group.state.view().bytes();
             allow(new Room(PLENTY, free, free, false));
@@ -412,7 +416,7 @@ class RoomTest {
 
     @Test
     void aMergeOfManyKeysAsksForAllItsRoomAtOnce() {
-        Map<String, SparseLongs> vectors = new HashMap<>();
+        Map<String, NdArray> vectors = new HashMap<>();
         IntStream.range(0, 20).forEach(key -> vectors.put("k" + key, ONE_MIB));
         CallView merge = named("w", 1).call("map", "m", "merge-all", vectors);
         allow(new Room(MIB, PLENTY, PLENTY, false));

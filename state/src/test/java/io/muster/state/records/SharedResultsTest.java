@@ -9,6 +9,7 @@ import io.muster.state.table.SharedResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class SharedResultsTest {
@@ -75,7 +76,13 @@ class SharedResultsTest {
     @Test
     void theReadersOfAValueOrAPageAreGivenOneArrayUntilTheMapChanges() {
         for (int key = 0; key < 10; key++) {
-            group.send(generated(1, key).call("map", "m", "merge", "k" + key, new double[VALUE_BYTES]));
+            group.send(generated(1, key)
+                    .call(
+                            "map",
+                            "m",
+                            "merge",
+                            "k" + key,
+                            new Random(key).doubles(VALUE_BYTES).toArray()));
         }
         List<Object[]> reads = List.of(
                 new Object[] {"get", "k1"},

@@ -248,7 +248,7 @@ class CombiningStoriesTest extends CombiningStory {
 
     /** Two sparse calls of 9 MB each would add up to 64 MiB of dense vectors. They are too large for the history's model. */
     @Test
-    void callsWhoseTotalWouldFitNoPacketAreNotAddedUpAndRunAllTheSame() {
+    void callsWhoseDenseTotalWouldFitNoPacketAreAddedUpPacked() {
         int[] indices = IntStream.range(0, 190_000).map(i -> 11 * i).toArray();
         SparseLongs sparse = new SparseLongs(
                 2 << 20,
@@ -268,7 +268,7 @@ class CombiningStoriesTest extends CombiningStory {
                 .toList());
         world.runFor(MILLISECOND / 10); // They have only asked for room, which is granted now.
         assertAllSucceed(together(() -> merges));
-        assertThat(counted(COMBINED_CALLS_SENT)).isEqualTo(2);
+        assertThat(counted(COMBINED_CALLS_SENT)).isEqualTo(1);
         assertThat(counted(MEMBERS_SENT_BACK)).isZero();
         assertThat(largestPacket[0]).isLessThan(CombinedView.MAX_BYTES);
         SimulatedClient reader = workers.getFirst();

@@ -6,7 +6,7 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.status.NodeStatus;
-import io.muster.protocol.SparseDoubles;
+import io.muster.protocol.NdArray;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
@@ -104,7 +104,7 @@ class FollowerRoomTest {
 
     @Nested
     class WithASmallHeap extends Writing {
-        private static final SparseDoubles SPARSE = new SparseDoubles(4 << 10, new int[] {7}, new double[] {1});
+        private static final NdArray BULKY = Bulky.taking(32 << 10);
         private static final long BEARABLE_BYTES = 3 * MIB / 2;
 
         private Setup setup;
@@ -199,7 +199,7 @@ class FollowerRoomTest {
         private void mergeMuch() {
             IntStream.range(0, 100)
                     .forEach(i ->
-                            assertReturns(writer.call(ModelRequest.of("map", "v" + i, "merge", "key", SPARSE)), null));
+                            assertReturns(writer.call(ModelRequest.of("map", "v" + i, "merge", "key", BULKY)), null));
         }
     }
 

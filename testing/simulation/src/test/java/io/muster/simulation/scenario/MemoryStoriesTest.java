@@ -5,7 +5,7 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Namespace;
-import io.muster.protocol.SparseDoubles;
+import io.muster.protocol.NdArray;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
@@ -26,7 +26,7 @@ class MemoryStoriesTest extends Story {
     private static final long LIMIT_BYTES = 8 << 20;
     private static final long SMALL_LIMIT_BYTES = 1 << 20;
     private static final String VALUE = "x".repeat(16 << 10);
-    private static final SparseDoubles SPARSE = new SparseDoubles(4 << 10, new int[] {7}, new double[] {1});
+    private static final NdArray BULKY = Bulky.taking(32 << 10);
 
     private final SimulatedClient writer = clientOnlyOf(a);
     private Setup setup;
@@ -44,7 +44,7 @@ class MemoryStoriesTest extends Story {
         untilHealthy();
 
         List<Answer> answers = IntStream.range(0, 200)
-                .mapToObj(i -> writer.call(ModelRequest.of("map", "sums" + i, "merge", "key", SPARSE)))
+                .mapToObj(i -> writer.call(ModelRequest.of("map", "sums" + i, "merge", "key", BULKY)))
                 .toList();
 
         assertThat(answers.stream().map(answer -> resultOf(answer).status())).containsOnly(Status.OK, Status.FULL);
@@ -54,7 +54,7 @@ class MemoryStoriesTest extends Story {
 
     @Test
     void callsThatAreLargerThanTheirGroupsShareTakeTurns() {
-        SparseDoubles large = new SparseDoubles(64 << 10, new int[] {7}, new double[] {1});
+        NdArray large = Bulky.taking(512 << 10);
 
         List<Answer> answers = IntStream.range(0, 6)
                 .mapToObj(i -> writer.call(ModelRequest.of("map", "sums" + i, "merge", "key", large)))
@@ -95,7 +95,7 @@ class MemoryStoriesTest extends Story {
         untilHealthy();
         Answer other = writer.follow(writer.muster().awaitAsync("allreduce", "model", "total", 0));
         SimulatedClient named = cluster.connectAs("ada", null);
-        SparseDoubles wide = new SparseDoubles(128 << 10, new int[] {7}, new double[] {1});
+        NdArray wide = Bulky.taking(1 << 20);
         Answer refused =
                 named.follow(named.muster().callAsync("allreduce", "model", "contribute", 2, 0, 0, "sum", wide));
 
@@ -173,7 +173,7 @@ class MemoryStoriesTest extends Story {
     enum Missed {
         EVERYTHING,
         MORE_THAN_THE_KEPT_LOG,
-        A_FEW_SPARSE_MERGES
+        A_FEW_BULKY_MERGES
     }
 
     @ParameterizedTest
@@ -184,11 +184,11 @@ class MemoryStoriesTest extends Story {
         } else {
             c.crash();
         }
-        boolean sparse = missed == Missed.A_FEW_SPARSE_MERGES;
+        boolean sparse = missed == Missed.A_FEW_BULKY_MERGES;
         if (sparse) {
             IntStream.range(0, 100)
                     .forEach(i ->
-                            assertReturns(writer.call(ModelRequest.of("map", "v" + i, "merge", "key", SPARSE)), null));
+                            assertReturns(writer.call(ModelRequest.of("map", "v" + i, "merge", "key", BULKY)), null));
         } else {
             set("", 0, 200);
         }

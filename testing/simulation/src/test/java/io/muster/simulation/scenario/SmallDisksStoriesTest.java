@@ -10,8 +10,8 @@ import io.muster.ext.redis.RedisScript;
 import io.muster.node.relay.Relay;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.NdArray;
 import io.muster.protocol.Operation;
-import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Setup;
@@ -250,11 +250,11 @@ class SmallDisksStoriesTest extends Story {
     }
 
     @Test
-    void aBurstOfSparseMergesIsRefusedBeforeItOutgrowsTheDisk() {
+    void aBurstOfSmallMergesIsRefusedBeforeItOutgrowsTheDisk() {
         SimulatedClient writer = clientOnlyOf(a);
-        SparseDoubles sparse = new SparseDoubles(8 << 10, new int[] {7}, new double[] {1});
+        NdArray bulky = Bulky.taking(64 << 10);
         List<Answer> answers = IntStream.range(0, 100)
-                .mapToObj(i -> writer.follow(writer.muster().callAsync("map", "stats", "merge", "k" + i, sparse)))
+                .mapToObj(i -> writer.follow(writer.muster().callAsync("map", "stats", "merge", "k" + i, bulky)))
                 .toList();
         assertThat(answers).map(answer -> resultOf(answer).status()).containsOnly(Status.OK, Status.FULL);
     }

@@ -79,12 +79,12 @@ class StagedRoomStoriesTest extends TaskStory {
 
     private static final int LENGTH = 20_000;
 
-    /** Each is a few bytes, and takes 160 KB or more. */
+    /** Together they are a few kilobytes, and take 160 KB or more. */
     private static void writeSparsely(Task task) {
         SparseDoubles one = new SparseDoubles(LENGTH, new int[] {task.index()}, new double[] {1});
         task.counter(ON_B).add(1);
         task.map(SUM).merge("all", one);
-        task.map(ON_A + "own").merge("k" + task.index(), one);
+        task.map(ON_A + "own").merge("k" + task.index(), Bulky.taking(160_000));
         task.allreduce(TAG + "ring", 64).contribute(0, one);
     }
 

@@ -4,13 +4,13 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.protocol.SparseDoubles;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -51,8 +51,8 @@ class WholeReadsTest extends Story {
     }
 
     @Test
-    void soItDoesWithTheRoundingOfAWideSum() {
-        SparseDoubles wide = new SparseDoubles(2_200_000, new int[] {7}, new double[] {1});
+    void soItDoesWithTheAddingUpOfAWideSum() {
+        int[] wide = new Random(1).ints(2_200_000, 1, 9).toArray();
         busyDuring(client.muster().callAsync("map", "wide", "merge", "k", wide));
 
         assertThat(busyDuring(client.muster().readAsync("map", "wide", "get", "k")))

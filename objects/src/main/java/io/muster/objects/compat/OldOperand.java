@@ -1,20 +1,25 @@
-package io.muster.objects.vectors;
+package io.muster.objects.compat;
 
-import io.muster.objects.values.Refusal;
-import io.muster.objects.values.ValueKinds;
+import io.muster.objects.vectors.Addend;
+import io.muster.objects.vectors.Chunk;
+import io.muster.objects.vectors.FloatingChunk;
+import io.muster.objects.vectors.IntegerChunk;
+import io.muster.objects.vectors.Layer;
+import io.muster.objects.vectors.Merge;
+import io.muster.objects.vectors.Workbench;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
-import io.muster.protocol.ElementType;
 import io.muster.protocol.Layout;
 import io.muster.protocol.MalformedException;
-import io.muster.protocol.PackedLongs;
-import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A number, an array or a sparse vector as it lies in a call, so that a merge need not copy it. */
-public final class Operand extends Term {
+/** A number, an array or a sparse vector as it lies in a call before version 5. */
+final class OldOperand extends OldTerm {
     private static final int NOT_YET = -1;
+
+    /** The code of the last type of element that there was. */
+    private static final int LAST_TYPE = 4;
 
     /** The elements that are given. */
     private final ElementRun values;
@@ -24,52 +29,31 @@ public final class Operand extends Term {
 
     private long magnitude = NOT_YET;
 
-    private Operand(Layout layout, ByteReader in, int start, ElementRun values, @Nullable ElementRun indices) {
-        super(layout, in.array(), start, in.position());
+    private OldOperand(Layout layout, ElementRun values, @Nullable ElementRun indices) {
+        super(layout);
         this.values = values;
         this.indices = indices;
     }
 
-    public static Operand read(ByteReader in) {
-        int start = in.position();
+    static OldOperand read(ByteReader in) {
         int tag = in.u8();
-        if (!Layout.describes(tag)) {
-            throw new Refusal(
-                    Status.BAD_ARGUMENT, "only numbers and vectors can be merged, not " + ValueKinds.nameOf(tag));
+        if (!Layout.describes(tag) || tag == Values.PACKED) {
+            throw Addend.cannotMerge(tag);
+        } else if (tag == Values.ARRAY) {
+            new ByteReader(in.array(), in.position(), in.remaining()).upTo(LAST_TYPE);
         }
         Layout layout = Layout.read(in, tag);
         if (!Layout.isSparse(tag)) {
             ElementRun values = tag == Values.LONG ? ElementRun.of(in.signed()) : ElementRun.read(in, layout);
-            return new Operand(layout, in, start, values, null);
+            return new OldOperand(layout, values, null);
         }
         ElementRun indices = ElementRun.read(in, Layout.read(in, Values.LONGS));
         ElementRun values = ElementRun.read(in, Layout.read(in, layout.tag()));
         checkIndices(indices, values.count(), layout.length());
-        return new Operand(layout, in, start, values, indices);
+        return new OldOperand(layout, values, indices);
     }
 
-    /** Writes an array or a sparse vector in the form that all its encodings share: narrowest, and with one NaN. */
-    public void writeCanonical(ByteWriter out) {
-        if (indices == null) {
-            layout.writeTo(out);
-        } else {
-            out.u8(layout.type().isFloating() ? Values.SPARSE_DOUBLES : Values.SPARSE_LONGS);
-            out.varint(layout.length()).varint(count());
-            PackedLongs.repack(bytes, indices.at(), indices.width(), count(), out);
-            out.varint(count());
-        }
-        if (layout.type() == ElementType.INT64) {
-            PackedLongs.repack(bytes, values.at(), values.width(), count(), out);
-            return;
-        }
-        int copy = out.size();
-        out.raw(bytes, values.at(), count() * values.width());
-        if (layout.type().isFloating()) {
-            new ElementRun(out.array(), copy, values.width(), count()).unifyNaNs();
-        }
-    }
-
-    public boolean isSparse() {
+    boolean isSparse() {
         return indices != null;
     }
 
@@ -116,23 +100,38 @@ public final class Operand extends Term {
 
     @Override
     long layerBytes() {
-        long chunks = Math.min(count(), Chunk.countOf(layout));
-        long perElement = isSparse() ? Layer.HEAP_BYTES_PER_ENTRY : Double.BYTES;
-        return Layer.HEAP_BYTES_WHEN_EMPTY * chunks + perElement * count();
+        return Layer.bytesOf(Math.min(count(), Chunk.countOf(layout.length())), count(), !isSparse());
     }
 
     @Override
-    Chunk chunk(int index) {
-        int from = index * Chunk.LENGTH;
-        int length = Chunk.lengthOf(layout, index);
-        if (indices == null) {
-            return Chunk.decode(layout.type(), values, from, length);
+    boolean reaches(int index) {
+        return indices == null || chunkOf(countBefore(index * Chunk.LENGTH)) == index;
+    }
+
+    @Override
+    void mergeInto(Chunk chunk, int index, @Nullable Merge merge) {
+        int length = Chunk.lengthOf(layout.length(), index);
+        int first = countBefore(index * Chunk.LENGTH);
+        int[] places = new int[countBefore(index * Chunk.LENGTH + length) - first];
+        Arrays.setAll(places, i -> indexAt(first + i) % Chunk.LENGTH);
+        if (!(chunk instanceof FloatingChunk sum)) {
+            long[] integers = new long[length];
+            for (int i = 0; i < places.length; i++) {
+                integers[places[i]] = values.longAt(first + i);
+            }
+            ((IntegerChunk) chunk).merge(merge, integers);
+        } else if (isSparse() && merge == Merge.SUM) {
+            sum.addZeros(places, 0, places.length, Workbench.ofThread());
+            for (int i = 0; i < places.length; i++) {
+                sum.add(0, places[i], values.doubleAt(first + i));
+            }
+        } else {
+            double[] doubles = new double[length];
+            for (int i = 0; i < places.length; i++) {
+                doubles[places[i]] = values.doubleAt(first + i);
+            }
+            sum.merge(merge, 0, doubles, Workbench.ofThread());
         }
-        Chunk chunk = Chunk.zeros(layout.type(), length);
-        for (int i = countBefore(from); i < count() && indexAt(i) < from + length; i++) {
-            chunk.set(indexAt(i) - from, values, i);
-        }
-        return chunk;
     }
 
     private static void checkIndices(ElementRun indices, int valueCount, int length) {

@@ -1,0 +1,272 @@
+package io.muster.objects.vectors;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.ElementType;
+import io.muster.protocol.Layout;
+import io.muster.protocol.PackedLongs;
+import io.muster.protocol.Packer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One block of an accumulator. It keeps its terms as they came until they take as much heap as its elements would, and
+ * is then folded for good. So a sum of integers never takes more room than its terms did, and replicas that apply one
+ * log hold it in one form.
+ */
+final class MergedBlock {
+    static final int HEAP_BYTES_WHEN_EMPTY = 96;
+
+    /** Lets even the shortest block keep a few terms. */
+    private static final int LEAST_KEPT_BYTES = 512;
+
+    /** Neighbouring blocks are due at so many different times, so that no small call has a whole array to fold. */
+    private static final int STAGGER = 16;
+
+    /** A byte of a term can be an element to add, which takes as long as copying so many. */
+    private static final int WORK_PER_TERM_BYTE = 8;
+
+    // What a saved record is. For a chunk, it is the number of whole layers.
+    private static final int TERM = 0;
+    private static final int PLAIN = 1;
+    private static final int LAYERED = 2;
+
+    private final ElementType type;
+    private final int length;
+    private final int mostKeptBytes;
+
+    private List<Term> terms = List.of();
+    private int termBytes;
+
+    /** The sum of the terms' {@link Term#lowerLayerBytes}. */
+    private int termLayerBytes;
+
+    private @Nullable DenseBlock folded;
+
+    /** At least the absolute value of every integer. It differs between replicas, so only the true one may refuse. */
+    private long bound;
+
+    MergedBlock(Layout layout, int index, @Nullable DenseBlock folded, long bound) {
+        this.folded = folded;
+        this.bound = bound;
+        type = layout.type();
+        length = layout.lengthOfBlock(index);
+        mostKeptBytes = LEAST_KEPT_BYTES + DenseBlock.layerBytes(length) + index % STAGGER * (length / 4);
+    }
+
+    long bytes() {
+        return HEAP_BYTES_WHEN_EMPTY + (folded == null ? termBytes : folded.bytes());
+    }
+
+    long readWork() {
+        return folded == null ? (long) WORK_PER_TERM_BYTE * termBytes : folded.bytes();
+    }
+
+    /** No more than {@link #bytes}, and the same on every replica. */
+    long leastBytes() {
+        return folded == null ? termBytes : (long) Long.BYTES * length;
+    }
+
+    /** The most heap that merging these adds. It is the same on every replica. */
+    long roomFor(List<Term> more) {
+        long weight = 0;
+        long lower = 0;
+        for (Term term : more) {
+            weight += term.weight();
+            lower += term.lowerLayerBytes();
+        }
+        return folded == null && !isDue(more) ? weight : roomToFold(lower);
+    }
+
+    /** The same for a block of another total. */
+    long roomFor(Merge merge, MergedBlock other) {
+        if (other.folded == null) {
+            return roomFor(other.termsMergedBy(merge));
+        }
+        return roomToFold(merge == Merge.SUM && type.isFloating() ? other.bytes() : 0);
+    }
+
+    /** Merges terms whose integers add up to no more than the given bound. It keeps none of their bytes. */
+    void merge(List<Term> more, long addedBound, Pages pages, Workbench bench) {
+        bound += Math.min(addedBound, Long.MAX_VALUE - bound);
+        if (folded == null && isDue(more)) {
+            fold(pages, bench);
+        }
+        takeIn(more, bench);
+    }
+
+    /** Merges a block of another total, which must then only be released. */
+    void merge(Merge merge, MergedBlock other, Pages pages, Workbench bench) {
+        merge(other.folded == null ? other.termsMergedBy(merge) : List.of(), other.bound, pages, bench);
+        if (other.folded != null) {
+            fold(pages, bench).merge(merge, other.folded, bench);
+        }
+    }
+
+    /** Whether integers whose magnitudes add up to this can be added in any order, with no overflow on the way. */
+    boolean hasRoomFor(long added, Workbench bench) {
+        if (bound > type.max() - added) {
+            bound = elements(bench).magnitude();
+        }
+        return bound <= type.max() - added;
+    }
+
+    /** The first element at which adding a term with this bound would overflow, or -1. */
+    int firstOverflow(Term term, long added, Workbench bench) {
+        // Looking at every element is worth it only if the exact check would do so too.
+        boolean fits = (term.isDense() || folded == null) ? hasRoomFor(added, bench) : bound <= type.max() - added;
+        return fits ? -1 : elements(bench).firstOverflow(term.block(bench.view));
+    }
+
+    /** They must only be read. */
+    DenseBlock elements(Workbench bench) {
+        return folded == null ? sumOfTerms(Pages.FRESH, bench) : folded;
+    }
+
+    void writeRounded(Packer packer, Workbench bench) {
+        try (BlockValue value = value(bench)) {
+            value.writeRounded(packer);
+        }
+    }
+
+    /** Writes the fewest terms that have its exact value. */
+    void writeTotal(ByteWriter out, Workbench bench) {
+        if (terms.size() == 1 && terms.get(0).merge() == null) {
+            terms.get(0).writeTo(out, bench.view);
+            return;
+        }
+        try (BlockValue value = value(bench)) {
+            value.writeTerms(out);
+        }
+    }
+
+    /** The most that the elements of one layer take when they are packed at this width. */
+    long mostPackedBytes(int mostWidth) {
+        long given = folded == null ? 0 : length;
+        for (Term term : terms) {
+            given += term.count();
+        }
+        int width = type.isFloating() ? mostWidth : Math.min(mostWidth, PackedLongs.widthFor((bound << 1) | 1));
+        return 2 * given > length ? 1 + (long) width * length : 3 + width * given + Math.min(2 * given, length / 8 + 1);
+    }
+
+    /** The same for all that {@link #writeTotal} writes. */
+    long mostTotalBytes() {
+        boolean isLayered = folded == null ? termLayerBytes > 0 : folded.isLayered();
+        return (isLayered ? 2 : 1) * mostPackedBytes(Long.BYTES)
+                + (folded == null ? termLayerBytes : 2 * folded.lowerBytes());
+    }
+
+    /** It is saved a term or a chunk at a time. */
+    int records() {
+        return folded == null ? terms.size() : Chunk.countOf(length);
+    }
+
+    void save(ByteWriter out, int record, Workbench bench) {
+        if (folded == null) {
+            terms.get(record).writeTo(out.u8(TERM), bench.view);
+        } else {
+            BlockValue.of(folded.only(record), bench)
+                    .writeTerms(out.u8(folded.isLayered() ? LAYERED : PLAIN).u8(record));
+        }
+        out.u8(Term.END);
+    }
+
+    /** Reads what {@link #save} wrote. */
+    void restore(ByteReader in, Workbench bench) {
+        int form = in.upTo(LAYERED);
+        if (form == TERM) {
+            takeIn(Term.readAll(in, type, length, bench.view), bench);
+        } else {
+            int chunk = in.upTo(Chunk.countOf(length) - 1);
+            List<Term> layers = Term.readAll(in, type, Chunk.lengthOf(length, chunk), bench.view);
+            fold(Pages.FRESH, bench).restore(chunk, layers, form == LAYERED, bench);
+        }
+        bound = Long.MAX_VALUE;
+    }
+
+    /** Steps over the same, and returns the heap that restoring it would take. */
+    static long weigh(ByteReader in, ElementType type, int length, Workbench bench) {
+        int layers = in.upTo(LAYERED);
+        int elements = layers == TERM ? length : Chunk.lengthOf(length, in.upTo(Chunk.countOf(length) - 1));
+        long bytes = (long) layers * DenseBlock.layerBytes(elements);
+        for (Term term : Term.readAll(in, type, elements, bench.view)) {
+            bytes += layers == TERM
+                    ? HEAP_BYTES_WHEN_EMPTY + term.weight()
+                    : term.layer() > 1 ? term.lowerLayerBytes() : 0;
+        }
+        return bytes;
+    }
+
+    /** The block as it is now, which must only be read. */
+    MergedBlock snapshot(Layout layout, int index) {
+        MergedBlock snapshot = new MergedBlock(layout, index, folded == null ? null : folded.snapshot(), bound);
+        snapshot.terms = List.copyOf(terms);
+        snapshot.termBytes = termBytes;
+        return snapshot;
+    }
+
+    void release(Pages pages) {
+        if (folded != null) {
+            folded.release(pages);
+        }
+    }
+
+    private boolean isDue(List<Term> more) {
+        long weight = termBytes;
+        for (Term term : more) {
+            weight += term.size() < Long.BYTES * length ? term.weight() : mostKeptBytes;
+        }
+        return weight >= mostKeptBytes;
+    }
+
+    private long roomToFold(long addedLowerBytes) {
+        long lower = addedLowerBytes + termLayerBytes;
+        int newLayers = (folded == null ? 1 : 0) + (lower > 0 && (folded == null || !folded.isLayered()) ? 1 : 0);
+        return Math.max(0, (long) newLayers * DenseBlock.layerBytes(length) + lower - termBytes);
+    }
+
+    private DenseBlock fold(Pages pages, Workbench bench) {
+        if (folded == null) {
+            folded = sumOfTerms(pages, bench);
+            terms = List.of();
+            termBytes = termLayerBytes = 0;
+        }
+        return folded;
+    }
+
+    private DenseBlock sumOfTerms(Pages pages, Workbench bench) {
+        DenseBlock sum = new DenseBlock(type, length, pages);
+        terms.forEach(term -> sum.merge(term, bench));
+        return sum;
+    }
+
+    private void takeIn(List<Term> more, Workbench bench) {
+        for (Term term : more) {
+            if (folded != null) {
+                folded.merge(term, bench);
+            } else if (term.count() > 0 || terms.isEmpty() || !term.equals(terms.get(terms.size() - 1))) {
+                Term kept = term.copy(bench.view);
+                terms = terms.isEmpty() ? new ArrayList<>(2) : terms;
+                terms.add(kept);
+                termBytes += kept.weight();
+                termLayerBytes += kept.lowerLayerBytes();
+            }
+        }
+    }
+
+    /** If its first term is not marked so, zeros came before it. */
+    private List<Term> termsMergedBy(Merge merge) {
+        List<Term> all = new ArrayList<>();
+        if (terms.isEmpty() || terms.get(0).merge() != null) {
+            all.add(Term.zeros(merge));
+        }
+        terms.forEach(term -> all.add(term.mergedBy(merge)));
+        return all;
+    }
+
+    private BlockValue value(Workbench bench) {
+        return folded == null ? BlockValue.of(terms, type, length, bench) : BlockValue.of(folded, bench);
+    }
+}
