@@ -39,6 +39,8 @@ import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.tasks.BatchRecovery;
 import io.muster.node.tasks.Reminders;
+import io.muster.node.tasks.SlotGatherer;
+import io.muster.node.tasks.WaveExchange;
 import io.muster.node.upgrade.ClusterUpgrade;
 import io.muster.placement.Housekeeper;
 import io.muster.placement.map.ClusterMap;
@@ -163,7 +165,6 @@ public final class Node {
         upgrade = new ClusterUpgrade(outside, contents, clock, peers, new TrialFindings(groups), this::map);
         peers.useHeader(upgrade.before(epochs));
         homeCombiner = new HomeCombiner(clock::nanos, settings.combiningBytes());
-        taskBatchers = new AttemptBatchers(clock::nanos, settings.combiningBytes());
         combining =
                 new JunctionCombiner(clock, peers, junctions, replyBatcher, counters, settings.combiningBytes() / 2);
         router = new Router(id, map(), clock, peers, junctions, relays, groups::onCalls, settings.timing());
@@ -184,8 +185,10 @@ public final class Node {
         Adders adders = new Adders(outside.adderThreads(), stirred, settings.bulkTotalBytes());
         Rows rows = new Rows(id, node -> junctions.wayTo(node).firstHopTo(node), settings.heavyBytes());
         gatherings = new Gatherings(pulls, adders, rows, counters, settings.pileBytes() / 2);
+        WaveExchange waves = new WaveExchange(pulls, adders);
+        taskBatchers = new AttemptBatchers(clock::nanos, pileMemory, waves);
         cutOff = new CutOff(id, groups, peers, settings.timing());
-        readiness = new Readiness(id, this::map, clock, groups, condition, peers.health(), cutOff, relays);
+        readiness = new Readiness(id, this::map, clock, groups, condition, peers.health(), cutOff, relays, waves);
         home = new RelayGateway(
                 id,
                 outside.self().address(),
@@ -200,6 +203,7 @@ public final class Node {
         Relay ownRelay = newRelay(outside.nodeThread());
         systemCalls = new SystemCalls(ownRelay, clock, outside.nodeThread());
         batchRecovery = new BatchRecovery(taskBatchers, ownRelay.taskPort(), groups::abandonedBatches);
+        SlotGatherer.serve(pulls, gatherings, pileMemory, ownRelay.taskPort());
         reminders = new Reminders(ownRelay.taskPort(), groups::reminders);
         pressureWatch = new PressureWatch(settings.stateBytes(), condition, relayBudget);
         fencing = new Fencing(outside.states(), systemCalls);
@@ -347,6 +351,10 @@ public final class Node {
     /** Whether most of its groups are out of its reach, so that it sends its clients elsewhere. */
     public boolean isCutOff() {
         return cutOff.holds();
+    }
+
+    public long pileBytes() {
+        return pileMemory.heldBytes();
     }
 
     public boolean isDraining() {

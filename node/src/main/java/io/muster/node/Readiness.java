@@ -7,6 +7,7 @@ import io.muster.node.relay.Sessions;
 import io.muster.node.replica.GroupReplica;
 import io.muster.node.replica.Replicas;
 import io.muster.node.route.Relays;
+import io.muster.node.tasks.WaveExchange;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
 import io.muster.replication.LogPosition;
@@ -31,6 +32,7 @@ final class Readiness {
     private final LinkHealth links;
     private final CutOff cutOff;
     private final Relays relays;
+    private final WaveExchange waves;
     private final CatchUp catchUp = new CatchUp();
     private volatile boolean serving;
     private volatile boolean knowsTime;
@@ -53,7 +55,9 @@ final class Readiness {
             NodeCondition condition,
             LinkHealth links,
             CutOff cutOff,
-            Relays relays) {
+            Relays relays,
+            WaveExchange waves) {
+        this.waves = waves;
         this.self = self;
         this.map = map;
         this.clock = clock;
@@ -134,6 +138,7 @@ final class Readiness {
     private void shedClients(boolean wanted, long now) {
         if (wanted != sheddingClients) {
             sheddingClients = wanted;
+            waves.setLeaving(wanted);
             relays.tellSessions(wanted ? Sessions::beginShedding : Sessions::endShedding);
         }
         boolean moving = relays.haveClientsToMove();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.combine.HomeCombiner;
 import io.muster.node.env.Lane;
+import io.muster.node.pile.PileMemory;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.RelayBudget;
 import io.muster.node.relay.RelayNode;
@@ -83,7 +84,7 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
                 new int[] {0},
                 new RelayBudget(1 << 20),
                 new HomeCombiner(System::nanoTime, 0),
-                new AttemptBatchers(System::nanoTime, 0),
+                new AttemptBatchers(System::nanoTime, new PileMemory(0), null),
                 new PathCounters(),
                 1000,
                 new SplittableRandom(1),

@@ -10,6 +10,15 @@ import java.util.function.Supplier;
  * @param bulkBytes less work than this is done at once, since it takes less time than waking a thread
  */
 public record Adders(Executor threads, Executor nodeThread, long bulkBytes) {
+    /** Any thread may call it. */
+    public void execute(long bytes, Runnable work) {
+        if (bytes < bulkBytes) {
+            work.run();
+        } else {
+            threads.execute(work);
+        }
+    }
+
     /** Call it on the node thread, which also gets the result. */
     public <T> void run(long bytes, Supplier<T> work, Consumer<T> then) {
         if (bytes < bulkBytes) {

@@ -47,7 +47,12 @@ public final class Pulls {
         TOTALS,
         /** A large result that many calls share. */
         SHARED_RESULT,
-        WAVE_PARTS
+        /** The slots of a home's sums for a wave of tasks. */
+        WAVE_SLOTS,
+        /** One slot's part of those sums. */
+        WAVE_PARTS,
+        /** The receipts for one slot of a wave, once the node has gathered and staged it. */
+        WAVE_GATHERING
     }
 
     /** Serves one kind of request. It may get a request again whose answer was lost. */

@@ -3,7 +3,7 @@ package io.muster.node.tasks;
 import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
 import static java.util.function.Predicate.not;
 
-import io.muster.node.tasks.AttemptBatcher.Ending;
+import io.muster.node.pile.Adders;
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.Status;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class AttemptBatch {
     final List<WorkerCall> members = new ArrayList<>();
-    final BatchWrites writes;
+    final PiledWrites writes;
+    final boolean joinsWave;
     final long openedAt;
 
     long lastJoinedAt;
@@ -36,9 +37,6 @@ final class AttemptBatch {
     /** Whether a member could be doing another task. */
     boolean hurried;
 
-    /** Set as it is sealed, if its pieces may be added to other nodes'. */
-    Offer.@Nullable Progress progress;
-
     private final IntSet tasks = new IntOpenHashSet();
     private final AttemptBatcher batcher;
     private boolean written;
@@ -46,7 +44,8 @@ final class AttemptBatch {
     /** The set's answer to the claims that were made while the writes were being applied. */
     private byte @Nullable [] grants;
 
-    AttemptBatch(AttemptBatcher batcher, BatchWrites writes, long now) {
+    AttemptBatch(AttemptBatcher batcher, PiledWrites writes, boolean joinsWave, long now) {
+        this.joinsWave = joinsWave;
         this.batcher = batcher;
         this.writes = writes;
         openedAt = now;
@@ -60,32 +59,32 @@ final class AttemptBatch {
         return tasks.add(member.task);
     }
 
-    void send(BatcherPort port) {
+    void send(BatcherPort port, Adders threads) {
+        if (joinsWave) {
+            batcher.enterWave(port, new WaveEntrant.Summed(members, writes));
+            return;
+        }
         long id = newId(port);
-        List<BatcherPort> helpers =
-                members.stream().map(member -> member.port).distinct().toList();
-        writes.stage(
-                port,
-                helpers,
-                new Upload.Label(batcher.set, id, members.getFirst().worker),
-                0,
-                progress,
-                this::moveOn,
-                staged -> {
-                    byte[] failure = staged.failure();
-                    if (failure == null) {
-                        batcher.onStaged();
-                        commit(port, id, staged.receipts(), staged.shares(), WorkerCall.SEND_AGAIN);
-                    } else {
-                        // Only this node knows of the batch, so nobody will ask for its commit.
-                        new StagedBatch(port, batcher.set, id, staged.receipts(), () -> {}).discard();
-                        if (failure[0] == Status.FULL.code()) {
-                            batcher.checkProgress(port, this::moveOn, _ -> foundNoRoom(port, failure));
-                        } else {
-                            fail(port, failure);
-                        }
-                    }
-                });
+        Stager stager = new Stager(port, batcher.set, id, members.getFirst().worker, this::moveOn);
+        stager.stageAll(writes, 0, threads, () -> {
+            byte[] failure = stager.failure();
+            if (failure == null) {
+                batcher.onStaged();
+                commit(port, id, stager.receipts(), null);
+                return;
+            }
+            // Only this node knows of the batch, so nobody will ask for its commit.
+            new StagedBatch(port, batcher.set, id, stager.receipts(), () -> {}).discard();
+            onRefusal(port, failure);
+        });
+    }
+
+    private void onRefusal(BatcherPort port, byte[] result) {
+        if (result[0] == Status.FULL.code() || (result[0] == Status.TOO_LARGE.code() && members.size() > 1)) {
+            batcher.checkProgress(port, this::moveOn, _ -> foundNoRoom(port, result));
+        } else {
+            fail(port, result);
+        }
     }
 
     /** The worker that is told so is alone in its batch. An earlier copy of its call may have won, and taken the room. */
@@ -93,17 +92,21 @@ final class AttemptBatch {
         if (batcher.mayFindRoom(members.size())) {
             members.forEach(member -> batcher.expectAgain(member, false));
             WorkerCall.answer(members, WorkerCall.NO_ROOM_YET);
-            end(port, List.of(), Ending.BEATEN);
+            end(port, List.of(), BatchEnding.BEATEN);
             return;
         }
         var question = batcher.set.operation("is-won", members.getFirst().task);
         port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, question, this::moveOn, result -> {
             if (Arrays.equals(result, CommonResults.of(true))) {
-                end(port, members, Ending.BEATEN);
+                end(port, members, BatchEnding.BEATEN);
             } else {
                 fail(port, SetAddress.isOk(result) ? refusal : result);
             }
         });
+    }
+
+    static long[] tasksOf(List<WorkerCall> members) {
+        return members.stream().mapToLong(member -> member.task).distinct().toArray();
     }
 
     static long newId(BatcherPort port) {
@@ -111,26 +114,24 @@ final class AttemptBatch {
     }
 
     /** If the batch is refused, {@code again} is the answer for the members whose tasks are still to be won. */
-    void commit(BatcherPort port, long id, long[] receipts, long[] shares, byte[] again) {
-        long[] numbers =
-                members.stream().mapToLong(member -> member.task).distinct().toArray();
+    void commit(BatcherPort port, long id, long[] receipts, byte @Nullable [] again) {
         StagedBatch staged = new StagedBatch(port, batcher.set, id, receipts, this::moveOn);
-        var decide = batcher.set.operation("decide", batcher.count, id, numbers, receipts, batcher.id, shares);
+        var decide = batcher.set.operation("decide", batcher.count, id, tasksOf(members), receipts, batcher.id);
         port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, decide, this::moveOn, result -> {
             if (!(SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof List<?> decision)) {
-                if (result[0] == Status.ABORTED.code() || result[0] == Status.DELETED.code()) {
+                if (Set.of(Status.ABORTED, Status.DELETED, Status.FULL).contains(Status.of(result[0]))) {
                     staged.discard();
                 }
-                fail(port, result);
+                onRefusal(port, result);
                 return;
             }
             long unclaimed = (Long) decision.get(1);
             batcher.noteUnclaimed(unclaimed);
             if (!(Boolean) decision.get(0)) {
                 staged.discard();
-                refused(port, setOf(decision.get(2)), setOf(decision.get(3)), again);
+                refused(port, setOf(decision.get(2)), (long[]) decision.get(3), again);
             } else if (receipts.length == 0) {
-                end(port, members, Ending.WON);
+                end(port, members, BatchEnding.WON);
             } else if (unclaimed > 0) {
                 applyAndClaim(port, staged);
             } else {
@@ -150,7 +151,7 @@ final class AttemptBatch {
             if (written && grants != null) {
                 batcher.onGrants(port, claimants, grants);
                 Set<WorkerCall> served = Set.copyOf(claimants);
-                end(port, members.stream().filter(not(served::contains)).toList(), Ending.WON);
+                end(port, members.stream().filter(not(served::contains)).toList(), BatchEnding.WON);
             }
         };
         Claims.ask(port, batcher, claimants, this::moveOn, result -> {
@@ -169,19 +170,22 @@ final class AttemptBatch {
 
     private void applied(BatcherPort port, byte[] result) {
         if (SetAddress.isOk(result)) {
-            end(port, members, Arrays.equals(result, CommonResults.of(true)) ? Ending.ALL_DONE : Ending.WON);
+            end(port, members, Arrays.equals(result, CommonResults.of(true)) ? BatchEnding.ALL_DONE : BatchEnding.WON);
         } else {
             fail(port, result);
         }
     }
 
     /** The others' writes are in totals with the losers', so they must come again. */
-    private void refused(BatcherPort port, IntSet lost, IntSet barred, byte[] again) {
+    private void refused(BatcherPort port, IntSet lost, long[] barred, byte @Nullable [] again) {
         List<WorkerCall> others =
                 members.stream().filter(member -> !lost.contains(member.task)).toList();
-        others.forEach(member -> batcher.expectAgain(member, barred.contains(member.task)));
-        WorkerCall.answer(others, again);
-        end(port, members.stream().filter(member -> lost.contains(member.task)).toList(), Ending.BEATEN);
+        if (again == null) {
+            batcher.sendBack(port, others, barred);
+        } else {
+            WorkerCall.answer(others, again);
+        }
+        end(port, members.stream().filter(member -> lost.contains(member.task)).toList(), BatchEnding.BEATEN);
     }
 
     private static IntSet setOf(Object tasks) {
@@ -190,12 +194,12 @@ final class AttemptBatch {
 
     private void fail(BatcherPort port, byte[] result) {
         WorkerCall.fail(members, result);
-        end(port, List.of(), Ending.BEATEN);
+        end(port, List.of(), BatchEnding.BEATEN);
     }
 
-    private void end(BatcherPort port, List<WorkerCall> done, Ending ending) {
-        writes.release();
-        batcher.onEnded(port, done, ending);
+    private void end(BatcherPort port, List<WorkerCall> done, BatchEnding ending) {
+        writes.free();
+        batcher.onCommitEnded(port, done, ending);
     }
 
     private void moveOn() {

@@ -3,11 +3,15 @@ package io.muster.node.tasks;
 import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
 
 import io.muster.objects.values.CommonResults;
+import io.muster.protocol.Status;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers the attempts that a node's workers make at one set's tasks into batches. All the node's relays share it. Its
@@ -15,7 +19,8 @@ import java.util.function.Consumer;
  */
 final class AttemptBatcher {
     private static final int MOST_MEMBERS = 8192;
-    private static final int MOST_PLACES = 16_384;
+    private static final int MOST_STOPS = 16_384;
+    private static final int MOST_BYTES = 256 << 20;
     private static final int WORTH_SENDING_BYTES = 1 << 20;
 
     /** About what staging and applying a byte costs. A batch waits for others in proportion to what that would save. */
@@ -51,10 +56,14 @@ final class AttemptBatcher {
         RIVAL
     }
 
-    private final Map<Kind, AttemptBatch> open = new EnumMap<>(Kind.class);
+    private record Company(Kind kind, boolean joinsWave) {}
+
+    private final Map<Company, AttemptBatch> open = new LinkedHashMap<>();
+
+    private @Nullable WaveDesk desk;
+    private long avoidsWavesUntil;
 
     private int batchesUnderWay;
-    private long firstAttemptsSent;
     private long usedAt;
 
     private int mostMembers = MOST_MEMBERS;
@@ -69,7 +78,7 @@ final class AttemptBatcher {
         this.set = set;
         this.count = count;
         claims = new Claims(this, node);
-        usedAt = node.nanos();
+        usedAt = avoidsWavesUntil = node.nanos();
     }
 
     synchronized void claim(WorkerCall caller) {
@@ -79,12 +88,12 @@ final class AttemptBatcher {
     }
 
     /** Keeps none of the writes' bytes. */
-    void finish(WorkerCall caller, List<AttemptWrite> writes) {
+    void finish(WorkerCall caller, List<AttemptWrite> writes, boolean joinsWave) {
         AttemptBatch batch;
         boolean counts;
         synchronized (this) {
             boolean expected = claims.expects(caller.worker);
-            batch = batchFor(caller, expected);
+            batch = batchFor(caller, expected, joinsWave);
             batch.hasStrangers |= !expected;
             counts = batch.add(caller, usedAt);
             batch.adding++;
@@ -92,7 +101,7 @@ final class AttemptBatcher {
         batch.writes.add(counts ? writes : List.of());
         synchronized (this) {
             if (--batch.adding == 0 && batch.sealed) {
-                caller.port.atEndOfTurn(() -> batch.send(caller.port));
+                caller.port.atEndOfTurn(() -> batch.send(caller.port, node.waves.adders));
             }
             sealThoseDue(caller.port, false);
         }
@@ -102,18 +111,18 @@ final class AttemptBatcher {
     synchronized void finishStaged(WorkerCall caller, long id, long[] receipts) {
         usedAt = node.nanos();
         claims.hasReturned(caller.worker);
-        AttemptBatch batch = new AttemptBatch(this, node.newWrites(), usedAt);
+        AttemptBatch batch = new AttemptBatch(this, node.newPiles(), false, usedAt);
         batch.add(caller, usedAt);
         batchesUnderWay++;
-        batch.commit(caller.port, id, receipts, new long[0], CommonResults.of(false));
+        batch.commit(caller.port, id, receipts, CommonResults.of(false));
     }
 
-    private AttemptBatch batchFor(WorkerCall caller, boolean expected) {
+    private AttemptBatch batchFor(WorkerCall caller, boolean expected, boolean joinsWave) {
         usedAt = node.nanos();
         boolean hasRival = claims.hasReturned(caller.worker) || (caller.isRetry && !expected);
         Kind kind = hasRival ? Kind.RIVAL : caller.isRetry ? Kind.RESENT : Kind.FIRST;
-        return open.computeIfAbsent(kind, _ -> {
-            AttemptBatch opened = new AttemptBatch(this, node.newWrites(), usedAt);
+        return open.computeIfAbsent(new Company(kind, joinsWave), _ -> {
+            AttemptBatch opened = new AttemptBatch(this, node.newPiles(), joinsWave, usedAt);
             caller.port.poll(() -> sealIfDue(caller.port, opened));
             return opened;
         });
@@ -121,9 +130,8 @@ final class AttemptBatcher {
 
     /** The timer is left to the thread that opened a batch, unless there is a reason to look at it now. */
     void sealThoseDue(BatcherPort port, boolean byTimeToo) {
-        for (Kind kind : Kind.values()) {
-            AttemptBatch batch = open.get(kind);
-            if (batch != null && (isComplete(batch) || (byTimeToo && nanosLeft(batch) <= 0))) {
+        for (AttemptBatch batch : List.copyOf(open.values())) {
+            if (isComplete(batch) || (byTimeToo && nanosLeft(batch) <= 0)) {
                 seal(port, batch);
             }
         }
@@ -140,7 +148,8 @@ final class AttemptBatcher {
     private boolean isComplete(AttemptBatch batch) {
         return (!claims.expectsAttempts() && !batch.hasStrangers)
                 || batch.members.size() >= mostMembers
-                || batch.writes.size() >= MOST_PLACES
+                || batch.writes.stopCount() >= MOST_STOPS
+                || batch.writes.bytes() >= MOST_BYTES
                 || (node.isCrowded() && batch.writes.bytes() >= WORTH_SENDING_BYTES);
     }
 
@@ -162,23 +171,71 @@ final class AttemptBatcher {
 
     private void seal(BatcherPort port, AttemptBatch batch) {
         batch.sealed = true;
-        batchesUnderWay++;
-        if (open.get(Kind.FIRST) == batch) {
-            firstAttemptsSent += batch.members.size();
-            batch.progress = endsTheSet(batch) ? new Offer.Progress(firstAttemptsSent, count) : null;
-        }
+        batchesUnderWay += batch.joinsWave ? 0 : 1;
         open.values().remove(batch);
         if (batch.adding == 0) {
-            port.atEndOfTurn(() -> batch.send(port));
+            port.atEndOfTurn(() -> batch.send(port, node.waves.adders));
         }
     }
 
-    /** Whether nearly all of this node's work is in it, and its workers will do nothing but wait for the set. */
-    private boolean endsTheSet(AttemptBatch batch) {
-        return (claims.isExhausted() || !batch.hurried)
-                && !batch.hasStrangers
-                && claims.workers() <= batch.members.size() / 4
-                && batch.members.stream().allMatch(member -> member.claim != null);
+    synchronized boolean usesWaves() {
+        return node.nanos() - avoidsWavesUntil >= 0 && !shortOfRoom && !node.waves.isLeaving();
+    }
+
+    /** For an attempt that is reserved before it is added to anything. */
+    synchronized void finishLent(WorkerCall caller, List<AttemptWrite> writes, Runnable free) {
+        usedAt = node.nanos();
+        claims.hasReturned(caller.worker);
+        enterWave(caller.port, new WaveEntrant.Lent(List.of(caller), writes, free));
+        sealThoseDue(caller.port, false);
+    }
+
+    synchronized void enterWave(BatcherPort port, WaveEntrant entrant) {
+        desk = desk == null || desk.isClosed() ? new WaveDesk(node, this, port) : desk;
+        desk.submit(entrant);
+    }
+
+    /** A wave's sums could not be staged. Batches of this node's own shrink until they fit, or their workers are told why not. */
+    synchronized void sendBackOutsideWaves(List<WorkerCall> members) {
+        avoidsWavesUntil = node.nanos() + WRITING_PATIENCE_NANOS;
+        members.forEach(member -> expectAgain(member, false));
+        WorkerCall.answer(members, WorkerCall.NO_ROOM_YET);
+    }
+
+    /** Their writes are gone. Those whose tasks others have taken first wait to see whether they are still needed. */
+    void sendBack(BatcherPort port, List<WorkerCall> members, long[] taken) {
+        Map<Boolean, List<WorkerCall>> byRival = byTaskIn(taken, members);
+        sendAgain(byRival.getOrDefault(false, List.of()), false);
+        List<WorkerCall> rivals = byRival.getOrDefault(true, List.of());
+        if (rivals.isEmpty()) {
+            return;
+        }
+        awaitRivals(port, AttemptBatch.tasksOf(rivals), () -> WorkerCall.moveOn(rivals), result -> {
+            if (!SetAddress.isOk(result)) {
+                WorkerCall.fail(rivals, result[0] == Status.FULL.code() ? WorkerCall.SEND_AGAIN : result);
+            } else if (SetAddress.valueOf(result) instanceof long[] won) {
+                Map<Boolean, List<WorkerCall>> byDefeat = byTaskIn(won, rivals);
+                sendAgain(byDefeat.getOrDefault(false, List.of()), true);
+                onEnded(port, byDefeat.getOrDefault(true, List.of()), BatchEnding.BEATEN);
+            } else {
+                onEnded(port, rivals, BatchEnding.ALL_DONE);
+            }
+        });
+    }
+
+    /** Waits until none of the tasks is reserved. The result is a vector of those that are won, or null if all are done. */
+    void awaitRivals(BatcherPort port, long[] tasks, Runnable stuck, Consumer<byte[]> result) {
+        port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("await-rivals", count, tasks), stuck, result);
+    }
+
+    private void sendAgain(List<WorkerCall> members, boolean haveRivals) {
+        members.forEach(member -> expectAgain(member, haveRivals));
+        WorkerCall.answer(members, WorkerCall.SEND_AGAIN);
+    }
+
+    private static Map<Boolean, List<WorkerCall>> byTaskIn(long[] tasks, List<WorkerCall> members) {
+        var among = new LongOpenHashSet(tasks);
+        return members.stream().collect(Collectors.partitioningBy(member -> among.contains(member.task)));
     }
 
     synchronized void onStaged() {
@@ -238,17 +295,14 @@ final class AttemptBatcher {
         claims.onGrants(port, callers, result, false);
     }
 
-    /** How a batch ended for the members whose tasks are now done. */
-    enum Ending {
-        WON,
-        /** Others had won their tasks, and perhaps the rest of what these workers hold. */
-        BEATEN,
-        ALL_DONE
+    /** For a batch that this node has staged and committed by itself. */
+    synchronized void onCommitEnded(BatcherPort port, List<WorkerCall> members, BatchEnding ending) {
+        batchesUnderWay--;
+        onEnded(port, members, ending);
     }
 
-    synchronized void onEnded(BatcherPort port, List<WorkerCall> members, Ending ending) {
-        batchesUnderWay--;
-        if (ending == Ending.ALL_DONE) {
+    synchronized void onEnded(BatcherPort port, List<WorkerCall> members, BatchEnding ending) {
+        if (ending == BatchEnding.ALL_DONE) {
             claims.end(port, members);
         } else {
             List<WorkerCall> leaving = new ArrayList<>();
@@ -260,7 +314,7 @@ final class AttemptBatcher {
                     claims.add(port, member);
                 }
             }
-            WorkerCall.answer(leaving, ending == Ending.BEATEN ? CommonResults.of(true) : Claims.NO_TASKS);
+            WorkerCall.answer(leaving, ending == BatchEnding.BEATEN ? CommonResults.of(true) : Claims.NO_TASKS);
         }
         sealThoseDue(port, true);
     }
@@ -272,6 +326,7 @@ final class AttemptBatcher {
     synchronized boolean isUnusedSince(long time) {
         return batchesUnderWay == 0
                 && open.isEmpty()
+                && (desk == null || desk.isClosed())
                 && claims.isEmpty()
                 && (usedAt - time < 0 || !(claims.expectsAttempts() || shortOfRoom));
     }

@@ -1,5 +1,6 @@
 package io.muster.node.tasks;
 
+import io.muster.node.pile.PileMemory;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.Limits;
@@ -24,6 +25,9 @@ public final class AttemptBatchers {
 
     public final TaskSources sources = new TaskSources();
 
+    final WaveExchange waves;
+
+    private final PileMemory memory;
     private final Map<Key, AttemptBatcher> batchers = new ConcurrentHashMap<>();
     private final AtomicLong heldBytes = new AtomicLong();
     private final LongSupplier nanoClock;
@@ -31,10 +35,12 @@ public final class AttemptBatchers {
 
     private record Key(SetAddress set, int count) {}
 
-    /** Writes that have yet to be applied take about {@code maxBytes} at most. */
-    public AttemptBatchers(LongSupplier nanoClock, long maxBytes) {
+    /** Writes that have yet to be applied leave a quarter of the piles' memory to other calls. */
+    public AttemptBatchers(LongSupplier nanoClock, PileMemory memory, WaveExchange waves) {
         this.nanoClock = nanoClock;
-        this.maxBytes = maxBytes;
+        this.memory = memory;
+        this.waves = waves;
+        maxBytes = memory.limitBytes() / 4 * 3;
     }
 
     /**
@@ -60,15 +66,18 @@ public final class AttemptBatchers {
     /** They are counted until their batch counts them, or every relay could let in an attempt that takes all the room. */
     private boolean tryAdd(
             AttemptBatcher batcher, WorkerCall caller, List<AttemptWrite> writes, @Nullable Runnable free) {
-        long expected = (long) writes.size() * BatchWrites.BYTES_PER_PLACE;
+        long expected = (long) writes.size() * PiledWrites.BYTES_PER_STOP;
         boolean fits = heldBytes.getAndAdd(expected) <= maxBytes;
-        if (fits) {
-            batcher.finish(caller, writes);
+        boolean joinsWave = fits && AttemptWrite.suitWaves(writes) && batcher.usesWaves();
+        if (joinsWave && free != null) {
+            batcher.finishLent(caller, writes, free);
+        } else if (fits) {
+            batcher.finish(caller, writes, joinsWave);
+            if (free != null) {
+                free.run();
+            }
         }
         heldBytes.addAndGet(-expected);
-        if (fits && free != null) {
-            free.run();
-        }
         return fits;
     }
 
@@ -86,12 +95,21 @@ public final class AttemptBatchers {
     }
 
     BatchWrites newWrites() {
-        return new BatchWrites(heldBytes, maxBytes);
+        return new BatchWrites(newPiles(), waves.adders);
+    }
+
+    PiledWrites newPiles() {
+        return new PiledWrites(memory, heldBytes);
     }
 
     /** Whether batches must be sent on at once, for lack of memory. */
     boolean isCrowded() {
         return heldBytes.get() > maxBytes / 2;
+    }
+
+    /** Whether waves must close, since further attempts or merges would have to wait for them. */
+    boolean isShortOfRoom() {
+        return heldBytes.get() > maxBytes || memory.isShort();
     }
 
     long nanos() {

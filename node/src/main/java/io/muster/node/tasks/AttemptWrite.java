@@ -44,6 +44,12 @@ record AttemptWrite(
     /** Parsed keys take many times their bytes, so past this much an attempt's writes are staged as they are. */
     private static final long MOST_UNPACKED_BYTES = 4 << 20;
 
+    /** Less costs the logs too little to be worth a wave's further steps. */
+    private static final int LEAST_WAVE_BYTES = 16 << 10;
+
+    /** A wave lists these for the whole fleet. */
+    private static final int MOST_UNADDED_WAVE_BYTES = 1 << 10;
+
     private static final Set<String> METHODS_OF_SETS = Set.of("abort", "delete");
     private static final byte[] TASKS = TaskCalls.TYPE.getBytes(UTF_8);
     private static final byte[] COUNTER = "counter".getBytes(UTF_8);
@@ -100,14 +106,28 @@ record AttemptWrite(
         return writes;
     }
 
+    /** Whether an attempt has only sums, which are large and nearly all of a kind that can be added up. */
+    static boolean suitWaves(List<AttemptWrite> writes) {
+        long added = 0;
+        long unadded = 0;
+        for (AttemptWrite write : writes) {
+            if (write.partial != null && write.partial.isSum()) {
+                added += write.length;
+            } else {
+                unadded += write.length;
+            }
+        }
+        return added >= LEAST_WAVE_BYTES && unadded <= MOST_UNADDED_WAVE_BYTES && writes.getLast().step == 0;
+    }
+
     static void requireFewEnough(int count) {
         if (count > TaskCalls.MAX_WRITES) {
             throw new Refusal(Status.TOO_LARGE, "a task makes " + TaskCalls.MAX_WRITES + " writes at most");
         }
     }
 
-    /** Reads what {@link SlotWrites.Entry#writeTo} wrote. */
-    static AttemptWrite readStaged(ByteReader in, int slot) {
+    /** Reads what {@link PiledWrites#encode} wrote, as a write of the first step and slot. */
+    static AttemptWrite readStaged(ByteReader in) {
         boolean isTotal = in.bool();
         boolean leads = in.bool();
         int length = in.i32();
@@ -117,7 +137,7 @@ record AttemptWrite(
         Partial total =
                 combiner == null ? null : combiner.read(in.array(), call.argumentsOffset(), call.argumentsLength());
         int namesLength = call.argumentsOffset() - offset;
-        return new AttemptWrite(0, slot, objectOf(call, offset), in.array(), offset, namesLength, length, total, leads);
+        return new AttemptWrite(0, 0, objectOf(call, offset), in.array(), offset, namesLength, length, total, leads);
     }
 
     private static String objectOf(CallView call, int offset) {

@@ -255,7 +255,8 @@ final class Claims {
         } else if (SetAddress.isOk(result)) {
             end(port, List.of());
         } else if (result[0] != Status.WAIT_LIMIT.code()) {
-            fail(idle, result);
+            // Staged writes may be holding the room. If it stays short, the workers hear that from their next claims.
+            fail(idle, result[0] == Status.FULL.code() ? WorkerCall.NO_ROOM_YET : result);
             idle.clear();
         }
         sendSoon(port);

@@ -18,9 +18,6 @@ import java.util.function.Supplier;
  * has been applied, or can no longer matter. It runs on its port's thread.
  */
 final class StagedBatch {
-    /** Of one batch. A call takes far more memory than a small piece, and a task may have 65,536 pieces. */
-    static final int MOST_CALLS_AT_ONCE = 2048;
-
     private final BatcherPort port;
     private final SetAddress set;
     private final long batch;
@@ -84,8 +81,7 @@ final class StagedBatch {
 
     private int endOfTurn(int first) {
         int end = first;
-        while (end < receipts.size()
-                && receipts.get(end).turn() == receipts.get(first).turn()) {
+        while (end < receipts.size() && receipts.get(end).goesBeside(receipts.get(first))) {
             end++;
         }
         return end;
@@ -102,43 +98,16 @@ final class StagedBatch {
     /** Goes on, once all have been answered, with the results that are not null. */
     private void callEach(
             List<StagedPiece> pieces, Function<StagedPiece, ByteWriter> call, Consumer<List<byte[]>> then) {
-        if (pieces.isEmpty()) {
-            then.accept(List.of());
-        }
-        Sweep sweep = new Sweep(pieces, call, then);
-        for (int i = 0; i < Math.min(pieces.size(), MOST_CALLS_AT_ONCE); i++) {
-            sweep.callNext();
-        }
-    }
-
-    /** One call for each of some pieces. Each answer lets the next begin. */
-    private final class Sweep {
-        private final List<StagedPiece> pieces;
-        private final Function<StagedPiece, ByteWriter> call;
-        private final Consumer<List<byte[]>> then;
-        private final List<byte[]> problems = new ArrayList<>();
-        private int begun;
-        private int ended;
-
-        Sweep(List<StagedPiece> pieces, Function<StagedPiece, ByteWriter> call, Consumer<List<byte[]>> then) {
-            this.pieces = pieces;
-            this.call = call;
-            this.then = then;
-        }
-
-        void callNext() {
-            StagedPiece piece = pieces.get(begun++);
-            callUntilEnded(() -> call.apply(piece), result -> {
-                if (!SetAddress.isOk(result) || SetAddress.valueOf(result) != null) {
-                    problems.add(result);
-                }
-                if (++ended == pieces.size()) {
-                    then.accept(problems);
-                } else if (begun < pieces.size()) {
-                    callNext();
-                }
-            });
-        }
+        List<byte[]> problems = new ArrayList<>();
+        CallSweep.over(
+                pieces,
+                (piece, ended) -> callUntilEnded(() -> call.apply(piece), result -> {
+                    if (!SetAddress.isOk(result) || SetAddress.valueOf(result) != null) {
+                        problems.add(result);
+                    }
+                    ended.run();
+                }),
+                () -> then.accept(problems));
     }
 
     /** A piece of deployed calls takes many calls, and one that is only sent again waits ever longer. */

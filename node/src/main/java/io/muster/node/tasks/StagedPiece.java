@@ -9,6 +9,15 @@ import java.util.stream.IntStream;
 record StagedPiece(long turn, long slot, long ticket) {
     static final int LONGS = 3;
 
+    /** A negative turn only names a piece. All such pieces are applied side by side. */
+    static long unorderedTurn(long random) {
+        return random | Long.MIN_VALUE;
+    }
+
+    boolean goesBeside(StagedPiece other) {
+        return turn == other.turn || (turn < 0 && other.turn < 0);
+    }
+
     void addTo(LongList receipts) {
         receipts.add(turn);
         receipts.add(slot);

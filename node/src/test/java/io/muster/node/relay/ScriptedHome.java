@@ -1,6 +1,7 @@
 package io.muster.node.relay;
 
 import io.muster.node.combine.HomeCombiner;
+import io.muster.node.pile.PileMemory;
 import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.wire.CallSection;
@@ -35,7 +36,7 @@ final class ScriptedHome implements RelayNode {
                 new int[] {0},
                 new RelayBudget(budgetBytes),
                 combiner,
-                new AttemptBatchers(() -> 0, 0),
+                new AttemptBatchers(() -> 0, new PileMemory(0), null),
                 new PathCounters(),
                 1000,
                 new SplittableRandom(1),

@@ -2,6 +2,8 @@ package io.muster.node.tasks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.pile.Adders;
+import io.muster.node.pile.PileMemory;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
@@ -9,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -40,12 +43,14 @@ class ManyPiecesTest {
         assertThat(port.calls).isLessThan(PIECES / 4);
     }
 
-    private Upload.Staged stage(byte[] answer) {
-        List<Upload.Piece> pieces = IntStream.range(0, PIECES)
-                .mapToObj(slot -> new Upload.Piece(0, slot, List.of(), 0))
-                .toList();
-        List<Upload.Staged> staged = new ArrayList<>();
-        new Upload(port, new Upload.Label(SET, 1, 1), pieces, null, () -> {}, staged::add).start();
+    private Stager stage(byte[] answer) {
+        PiledWrites writes = new PiledWrites(new PileMemory(0), new AtomicLong());
+        writes.add(IntStream.range(0, PIECES)
+                .mapToObj(slot -> new AttemptWrite(0, slot, "", new byte[0], 0, 0, 0, null, true))
+                .toList());
+        List<Stager> staged = new ArrayList<>();
+        Stager stager = new Stager(port, SET, 1, 1, () -> {});
+        stager.stageAll(writes, 0, new Adders(port::execute, port::execute, 0), () -> staged.add(stager));
         port.answerAll(answer);
         assertThat(staged).hasSize(1);
         return staged.getFirst();

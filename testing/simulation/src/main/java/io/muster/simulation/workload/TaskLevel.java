@@ -23,16 +23,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one level's tasks write, and what must hold once they are done. No two attempts are alike: each writes its own
- * number, in its own order, and under its own key. In some levels each also picks its own object.
+ * number, in its own order, and under its own key. In some levels each also picks its own object. In most, some or
+ * all attempts make only sums, and long ones, so that they join waves.
  */
 final class TaskLevel {
     private static final List<String> KEYS = List.of("left", "right");
+
+    private static final int WAVE_LENGTH = 1030;
+
+    /** No packing shortens it. */
+    private static final long PADDING = 1L << 40;
 
     private final String name;
     private final int count;
     private final World world;
     private final Dice dice;
     private final boolean objectsDiffer;
+    private final double waveChance;
     private final int length;
     private final Map<Long, Integer> taskOfAttempt = new HashMap<>();
     private final Map<Long, String> workerOfAttempt = new HashMap<>();
@@ -44,7 +51,8 @@ final class TaskLevel {
         this.world = world;
         this.dice = dice;
         objectsDiffer = dice.chance(0.25);
-        length = dice.oneOf(2 * count, Math.max(2 * count, Stampedes.LENGTH));
+        waveChance = dice.oneOf(0, 0, 70, 100, 100) / 100.0;
+        length = waveChance > 0 ? WAVE_LENGTH : dice.oneOf(2 * count, Math.max(2 * count, Stampedes.LENGTH));
     }
 
     Tasks tasks(Muster muster) {
@@ -57,6 +65,7 @@ final class TaskLevel {
         taskOfAttempt.put(attempt, task.index());
         workerOfAttempt.put(attempt, worker);
         long[] mark = new long[length];
+        Arrays.fill(mark, 2 * count, length, waveChance > 0 ? PADDING : 0);
         mark[2 * task.index()] = 1;
         mark[2 * task.index() + 1] = attempt;
         List<Runnable> writes = new ArrayList<>();
@@ -70,6 +79,9 @@ final class TaskLevel {
             task.map(name + "/earlier").merge(key, attempt);
             task.map(name + "/later").merge(key, attempt, Merge.MAX);
         });
+        if (dice.chance(waveChance)) {
+            writes.removeLast();
+        }
         Collections.shuffle(writes, dice);
         writes.forEach(Runnable::run);
     }
@@ -130,6 +142,7 @@ final class TaskLevel {
         for (String key : KEYS) {
             require(stats.containsKey(key), "has no merge into " + key);
             long[] marks = ((Vector) requireNonNull(stats.get(key))).elements();
+            require(waveChance == 0 || marks[length - 1] == count * PADDING, "has a wrong end in " + key);
             for (int task = 0; task < count; task++) {
                 boolean once = marks[2 * task] == 1 && taskOfAttempt.getOrDefault(marks[2 * task + 1], -1) == task;
                 require(

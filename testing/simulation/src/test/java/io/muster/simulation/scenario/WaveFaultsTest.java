@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Three nodes end a set with large totals for the same maps, which their primaries add up. */
-class SharedPiecesTest extends CombiningStory {
+class WaveFaultsTest extends CombiningStory {
     private static final int TASKS = 6;
     private static final int MAPS = 16;
     private static final int LENGTH = 10_000;
@@ -88,7 +88,7 @@ class SharedPiecesTest extends CombiningStory {
     }
 
     static Stream<Arguments> faults() {
-        return Stream.of(Moment.WRITES_STAGED, Moment.BATCH_DECIDED, Moment.WRITES_APPLIED)
+        return Stream.of(Moment.TASKS_RESERVED, Moment.WRITES_STAGED, Moment.BATCH_DECIDED, Moment.WRITES_APPLIED)
                 .flatMap(moment -> IntStream.range(0, 6).mapToObj(i -> Arguments.of(moment, i % 3, i < 3)));
     }
 

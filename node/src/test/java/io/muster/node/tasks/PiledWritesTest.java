@@ -2,6 +2,7 @@ package io.muster.node.tasks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.pile.PileMemory;
 import io.muster.objects.core.Arguments;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -10,10 +11,11 @@ import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.Values;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class BatchWritesTest {
+class PiledWritesTest {
     private final Random random = new Random(1);
 
     private byte[] sparseMerge(int key) {
@@ -35,7 +37,7 @@ class BatchWritesTest {
         Values.write(
                 attempt,
                 IntStream.range(0, 200).mapToObj(i -> sparseMerge(i / 2)).toList());
-        BatchWrites writes = new AttemptBatchers(() -> 0, 1 << 20).newWrites();
+        PiledWrites writes = new PiledWrites(new PileMemory(1 << 20), new AtomicLong());
         writes.add(AttemptWrite.readAll(List.of(new Arguments("finish", new ByteReader(attempt.toArray()))), 4 << 20));
         assertThat(writes.bytes()).isLessThan(2L * attempt.size());
     }

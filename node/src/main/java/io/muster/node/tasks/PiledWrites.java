@@ -1,0 +1,198 @@
+package io.muster.node.tasks;
+
+import io.muster.node.pile.Pile;
+import io.muster.node.pile.PileMemory;
+import io.muster.objects.core.Partial;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
+import io.muster.state.apply.Staging;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes of some attempts, by step and slot, with their merges added up in piles. Any threads may add to it at once,
+ * and afterwards encode it at once.
+ */
+final class PiledWrites {
+    /** Mostly for the calls that it becomes. */
+    static final int BYTES_PER_STOP = 768;
+
+    private static final int BYTES_PER_ENTRY = 128;
+
+    private final Map<Stop, Run> runs = new ConcurrentHashMap<>();
+    private final AtomicLong bytes = new AtomicLong();
+    private final AtomicLong nodeBytes;
+    private final PileMemory memory;
+
+    /** Where some writes go, and when. */
+    record Stop(int step, int slot) implements Comparable<Stop> {
+        @Override
+        public int compareTo(Stop other) {
+            return step != other.step ? Integer.compare(step, other.step) : Integer.compare(slot, other.slot);
+        }
+    }
+
+    private record Target(String object, Object withinObject) {}
+
+    /** A whole operation, or the names of one and its total. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Entry(
+            byte[] head,
+            boolean leads,
+            @Nullable Target target,
+            @Nullable Pile total) {
+        long bytes() {
+            return BYTES_PER_ENTRY + head.length + (total == null ? 0 : total.bytes());
+        }
+    }
+
+    /** @param nodeBytes what all the node's tasks hold */
+    PiledWrites(PileMemory memory, AtomicLong nodeBytes) {
+        this.memory = memory;
+        this.nodeBytes = nodeBytes;
+    }
+
+    /** Keeps none of the writes' bytes. */
+    void add(List<AttemptWrite> writes) {
+        long gained = 0;
+        for (AttemptWrite write : writes) {
+            gained += runAt(new Stop(write.step(), write.slot())).add(write);
+        }
+        count(gained);
+    }
+
+    /** Adds the sums of another, which nobody else is using, and frees that. */
+    void takeOver(PiledWrites other) {
+        other.runs.forEach((stop, run) -> count(runAt(stop).takeOver(run.entries)));
+        other.runs.clear();
+        other.free();
+    }
+
+    long bytes() {
+        return bytes.get();
+    }
+
+    int stopCount() {
+        return runs.size();
+    }
+
+    List<Stop> stops() {
+        return runs.keySet().stream().sorted().toList();
+    }
+
+    long mostEncodedBytes(Stop stop) {
+        Run run = runs.get(stop);
+        return run == null ? 0 : run.mostEncodedBytes();
+    }
+
+    /** The writes as {@code stage} takes them, or null if they have been freed. */
+    @Nullable
+    Payload encode(Stop stop) {
+        Run run = runs.get(stop);
+        return run == null ? null : run.encode();
+    }
+
+    /** Nothing may be added during or after this. */
+    void free() {
+        runs.values().forEach(Run::free);
+        runs.clear();
+        count(-bytes());
+    }
+
+    private Run runAt(Stop stop) {
+        Run run = runs.get(stop);
+        return run != null ? run : runs.computeIfAbsent(stop, _ -> new Run());
+    }
+
+    private void count(long gained) {
+        bytes.addAndGet(gained);
+        nodeBytes.addAndGet(gained);
+    }
+
+    /** The writes of one stop, in their order. */
+    private final class Run {
+        private final List<Entry> entries = new ArrayList<>(1);
+        private final Map<Target, Pile> totals = new HashMap<>(2);
+
+        synchronized long add(AttemptWrite write) {
+            Partial more = write.partial();
+            if (more == null) {
+                return append(new Entry(copyOf(write, write.length()), write.leads(), null, null));
+            }
+            Target target = new Target(write.object(), more.target());
+            Pile open = totals.get(target);
+            long before = open == null ? 0 : open.bytes();
+            if (open != null && mayAdd(open, more) && open.add(more)) {
+                return open.bytes() - before;
+            }
+            Pile fresh = new Pile(memory);
+            fresh.add(more);
+            return append(new Entry(copyOf(write, write.namesLength()), write.leads(), target, fresh));
+        }
+
+        /** Sparse sums become dense only if there is room. */
+        private boolean mayAdd(Pile open, Partial more) {
+            long growth = open.growthOnAdding(more);
+            return growth <= open.bytes() + 2 * more.bytes() || memory.hasRoomFor(growth);
+        }
+
+        synchronized long takeOver(List<Entry> others) {
+            long gained = 0;
+            for (Entry other : others) {
+                Pile open = totals.get(other.target);
+                long before = open == null ? 0 : open.bytes();
+                boolean added = open != null && other.total != null && open.takeOver(other.total);
+                gained += open != null && added ? open.bytes() - before : append(other);
+            }
+            return gained;
+        }
+
+        private long append(Entry entry) {
+            entries.add(entry);
+            if (entry.target != null && entry.total != null) {
+                totals.put(entry.target, entry.total);
+            }
+            return entry.bytes() + (entries.size() == 1 ? BYTES_PER_STOP : 0);
+        }
+
+        synchronized long mostEncodedBytes() {
+            long most = 0;
+            for (Entry entry : entries) {
+                most += 8L + entry.head.length + (entry.total == null ? 0 : entry.total.mostEncodedBytes());
+            }
+            return most;
+        }
+
+        synchronized @Nullable Payload encode() {
+            ByteWriter out = new ByteWriter(Math.toIntExact(mostEncodedBytes()));
+            for (Entry entry : entries) {
+                int begun = Staging.beginWrite(out, entry.total != null, entry.leads);
+                out.raw(entry.head);
+                if (entry.total != null) {
+                    entry.total.writeTo(out);
+                }
+                out.endSection(begun);
+            }
+            return entries.isEmpty() ? null : Payload.of(out.array(), 0, out.size());
+        }
+
+        synchronized void free() {
+            for (Entry entry : entries) {
+                if (entry.total != null) {
+                    entry.total.free();
+                }
+            }
+            entries.clear();
+        }
+    }
+
+    private static byte[] copyOf(AttemptWrite write, int length) {
+        return Arrays.copyOfRange(write.bytes(), write.offset(), write.offset() + length);
+    }
+}

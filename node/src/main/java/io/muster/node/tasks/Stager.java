@@ -1,0 +1,103 @@
+package io.muster.node.tasks;
+
+import io.muster.node.pile.Adders;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
+import io.muster.state.apply.Staging;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts a batch's encoded writes into pieces, stages them and collects their tickets. It runs on its port's thread. */
+final class Stager {
+    /** A piece is applied in one go, so it is kept to what takes about a millisecond. */
+    private static final int PIECE_BYTES = 1 << 20;
+
+    private static final int PIECE_WRITES = 1024;
+
+    /** A turn is a step, and below it a piece's position in its slot. */
+    private static final int POSITION_BITS = 20;
+
+    private final BatcherPort port;
+    private final SetAddress set;
+    private final long batch;
+    private final long worker;
+    private final Runnable stuck;
+    private final LongArrayList receipts = new LongArrayList();
+    private byte @Nullable [] failure;
+
+    /** @param worker whose lease keeps the pieces of a batch that is no wave */
+    Stager(BatcherPort port, SetAddress set, long batch, long worker, Runnable stuck) {
+        this.port = port;
+        this.set = set;
+        this.batch = batch;
+        this.worker = worker;
+        this.stuck = stuck;
+    }
+
+    /** Stages all of them in their order. Large ones are encoded on other threads. */
+    void stageAll(PiledWrites writes, long firstTurn, Adders threads, Runnable then) {
+        CallSweep.over(
+                writes.stops(),
+                (stop, ended) -> threads.execute(writes.mostEncodedBytes(stop), () -> {
+                    Payload encoded = Objects.requireNonNull(writes.encode(stop));
+                    long turn = firstTurn + ((long) stop.step() << POSITION_BITS);
+                    port.execute(() -> stage(stop.slot(), encoded, position -> turn + position, ended));
+                }),
+                then);
+    }
+
+    /** @param turnOf gives each piece its turn, by its position */
+    void stage(int slot, Payload writes, IntToLongFunction turnOf, Runnable then) {
+        List<Payload> pieces = failure == null ? cut(writes.reader()) : List.of();
+        CallSweep.over(
+                IntStream.range(0, pieces.size()).boxed().toList(),
+                (i, ended) -> stagePiece(slot, turnOf.applyAsLong(i), pieces.set(i, Payload.EMPTY), ended),
+                then);
+    }
+
+    private void stagePiece(int slot, long turn, Payload piece, Runnable then) {
+        ByteWriter call = set.stagingCall(
+                slot, Staging.STAGE, piece.length() + set.name().length(), batch, turn, set.nameBytes(), worker);
+        piece.writeTo(call);
+        port.call(call, stuck, result -> {
+            if (SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof Long ticket) {
+                new StagedPiece(turn, slot, ticket).addTo(receipts);
+            } else {
+                failure = result;
+            }
+            then.run();
+        });
+    }
+
+    private static List<Payload> cut(ByteReader in) {
+        List<Payload> pieces = new ArrayList<>(1);
+        int from = in.position();
+        for (int writes = 0; in.hasMore(); writes++) {
+            int start = in.position();
+            in.skip(2); // The flags of Staging.beginWrite.
+            in.skip(in.i32());
+            if (writes == PIECE_WRITES || (writes > 0 && in.position() - from > PIECE_BYTES)) {
+                pieces.add(Payload.of(in.array(), from, start - from));
+                from = start;
+                writes = 0;
+            }
+        }
+        pieces.add(Payload.of(in.array(), from, in.position() - from));
+        return pieces;
+    }
+
+    long[] receipts() {
+        return receipts.toLongArray();
+    }
+
+    /** The result of a call that failed, after which nothing more is staged. */
+    byte @Nullable [] failure() {
+        return failure;
+    }
+}

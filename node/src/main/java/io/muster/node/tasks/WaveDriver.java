@@ -1,0 +1,165 @@
+package io.muster.node.tasks;
+
+import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
+
+import io.muster.node.pile.Pulls;
+import io.muster.node.pile.Pulls.Service;
+import io.muster.node.tasks.SlotGatherer.Order;
+import io.muster.node.tasks.SlotGatherer.Report;
+import io.muster.objects.tasks.Setback;
+import io.muster.objects.values.CommonResults;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
+import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try at a wave. It asks each home for its slots, has each slot gathered and staged, and then commits and applies the
+ * whole as one batch. It runs on its port's thread.
+ */
+final class WaveDriver {
+    private final BatcherPort port;
+    private final Pulls pulls;
+    private final SetAddress set;
+    private final long id;
+    private final Runnable stuck;
+    private final List<ReservedSums> homes = new ArrayList<>();
+    private final Map<Integer, Order> bySlot = new TreeMap<>();
+    private final LongArrayList receipts = new LongArrayList();
+    private final LongSet lost = new LongRBTreeSet();
+    private @Nullable Setback setback;
+
+    /** @param stuck is run if this node may be unable to end the try, so that it lets its lease lapse */
+    WaveDriver(BatcherPort port, Pulls pulls, SetAddress set, long[] order, Runnable stuck) {
+        this.port = port;
+        this.pulls = pulls;
+        this.set = set;
+        this.stuck = stuck;
+        id = order[0];
+        for (int at = 1; at < order.length; at += ReservedSums.LONGS) {
+            homes.add(ReservedSums.at(order, at));
+        }
+    }
+
+    void start() {
+        CallSweep.over(homes, this::askForSlots, () -> CallSweep.over(bySlot.values(), this::gather, this::decide));
+    }
+
+    private void askForSlots(ReservedSums home, Runnable then) {
+        ask(home.node(), Service.WAVE_SLOTS, home.writeTo(new ByteWriter()).toArray(), answer -> {
+            if (answer == null) {
+                lost.add(home.number());
+                setback = Setback.LOST_SUMS;
+            } else {
+                addSlots(home, answer.reader());
+            }
+            then.run();
+        });
+    }
+
+    private void addSlots(ReservedSums home, ByteReader in) {
+        while (in.hasMore() && setback == null) {
+            Order order = bySlot.computeIfAbsent(in.natural(), slot -> new Order(set, id, slot, new LinkedHashMap<>()));
+            long bytes = in.varint();
+            order.parts().put(home, bytes);
+            if (bytes > Pulls.MOST_ANSWER_BYTES || bySlot.size() > TaskCalls.MAX_WRITES) {
+                setback = Setback.REFUSED;
+            }
+        }
+    }
+
+    /** If the primary fails, this node gathers the slot itself, so that a primary's bad link costs no home its sums. */
+    private void gather(Order order, Runnable then) {
+        if (setback != null) {
+            then.run();
+            return;
+        }
+        byte[] request = order.encode();
+        Consumer<@Nullable Payload> onAnswer = answer -> port.execute(() -> {
+            Report report = reportOf(answer);
+            if ((report != null && report.lost().length == 0) || setback != null) {
+                note(report, then);
+            } else {
+                ask(pulls.self(), Service.WAVE_GATHERING, request, own -> note(reportOf(own), then));
+            }
+        });
+        pulls.askPrimary(
+                order.slot(),
+                Service.WAVE_GATHERING,
+                request,
+                answer -> onAnswer.accept(answer),
+                () -> onAnswer.accept(null));
+    }
+
+    private static @Nullable Report reportOf(@Nullable Payload answer) {
+        return answer == null ? null : Report.read(answer.reader());
+    }
+
+    private void note(@Nullable Report report, Runnable then) {
+        if (report == null) {
+            setback = setback == null ? Setback.REFUSED : setback;
+        } else {
+            receipts.addAll(LongList.of(report.receipts()));
+            lost.addAll(LongList.of(report.lost()));
+            setback = lost.isEmpty() ? setbackOf(report.status()) : Setback.LOST_SUMS;
+        }
+        then.run();
+    }
+
+    private @Nullable Setback setbackOf(Status status) {
+        return status == Status.OK ? setback : status == Status.FULL ? Setback.NO_ROOM : Setback.REFUSED;
+    }
+
+    private void decide() {
+        StagedBatch staged = new StagedBatch(port, set, id, receipts.toLongArray(), stuck);
+        Setback cause = setback;
+        if (cause != null) {
+            staged.discard(() -> giveUp(cause));
+            return;
+        }
+        var decide = set.operation("decide-wave", id, receipts.toLongArray());
+        port.callOnce(set.namespace(), NO_WAIT_LIMIT, decide, stuck, result -> {
+            if (Arrays.equals(result, CommonResults.of(true))) {
+                staged.apply(_ -> {});
+            } else if (SetAddress.isOk(result)) {
+                staged.discard();
+            } else {
+                // It may be committed. The groups ask the set about the pieces, and the set's primary applies them if
+                // so.
+                giveUp(result[0] == Status.FULL.code() ? Setback.NO_ROOM : Setback.REFUSED);
+            }
+        });
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private void giveUp(Setback cause) {
+        var giveUp = set.operation("give-up", id, cause.ordinal(), lost.toLongArray());
+        port.callOnce(set.namespace(), NO_WAIT_LIMIT, giveUp, stuck, result -> {
+            if (!SetAddress.isOk(result)) {
+                stuck.run();
+            }
+        });
+    }
+
+    private void ask(int node, Service service, byte[] request, Consumer<@Nullable Payload> then) {
+        pulls.ask(
+                node,
+                service,
+                request,
+                answer -> port.execute(() -> then.accept(answer)),
+                () -> port.execute(() -> then.accept(null)));
+    }
+}

@@ -1,0 +1,90 @@
+package io.muster.node.tasks;
+
+import io.muster.node.pile.Adders;
+import io.muster.node.pile.Pulls;
+import io.muster.node.pile.Pulls.Service;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Gives other nodes the sums that this home holds for waves: their slots to a driver, and each slot's part to its gatherer. Thread-safe. */
+public final class WaveExchange {
+    final Pulls pulls;
+    final Adders adders;
+
+    private final Map<Long, Holder> byDesk = new ConcurrentHashMap<>();
+    private volatile boolean leaving;
+
+    /** Any thread may call it. */
+    interface Holder {
+        /** Gives the sums, on a thread that frees none meanwhile, once they hold exactly those batches. Null if they never will. */
+        void whenComplete(ReservedSums name, Consumer<@Nullable PiledWrites> then);
+
+        void leave();
+    }
+
+    public WaveExchange(Pulls pulls, Adders adders) {
+        this.pulls = pulls;
+        this.adders = adders;
+        pulls.serve(
+                Service.WAVE_SLOTS,
+                (_, request, answer) -> find(
+                        ReservedSums.read(new ByteReader(request)),
+                        sums -> answer.accept(sums == null ? null : slotsOf(sums))));
+        pulls.serve(Service.WAVE_PARTS, (_, request, answer) -> givePart(new ByteReader(request), answer));
+    }
+
+    /** A node that sends its clients elsewhere frees their tasks first, or they would wait there for this node. */
+    public void setLeaving(boolean value) {
+        leaving = value;
+        if (value) {
+            byDesk.values().forEach(Holder::leave);
+        }
+    }
+
+    boolean isLeaving() {
+        return leaving;
+    }
+
+    void open(long desk, Holder holder) {
+        byDesk.put(desk, holder);
+    }
+
+    void close(long desk) {
+        byDesk.remove(desk);
+    }
+
+    private void find(ReservedSums name, Consumer<@Nullable PiledWrites> then) {
+        Holder holder = byDesk.get(name.desk());
+        if (holder == null) {
+            then.accept(null);
+        } else {
+            holder.whenComplete(name, then);
+        }
+    }
+
+    private static Payload slotsOf(PiledWrites sums) {
+        ByteWriter out = new ByteWriter();
+        sums.stops().forEach(stop -> out.varint(stop.slot()).varint(sums.mostEncodedBytes(stop)));
+        return out.takePayload();
+    }
+
+    static byte[] requestForPart(ReservedSums name, int slot) {
+        return name.writeTo(new ByteWriter().varint(slot)).toArray();
+    }
+
+    private void givePart(ByteReader request, Consumer<@Nullable Payload> answer) {
+        PiledWrites.Stop stop = new PiledWrites.Stop(0, request.natural());
+        find(ReservedSums.read(request), sums -> {
+            if (sums == null) {
+                answer.accept(null);
+            } else {
+                adders.execute(sums.mostEncodedBytes(stop), () -> answer.accept(sums.encode(stop)));
+            }
+        });
+    }
+}
