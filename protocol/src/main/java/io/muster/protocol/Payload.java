@@ -118,6 +118,15 @@ public final class Payload {
         return ofChunks(within, to - from);
     }
 
+    /** Slices of the given length, but for the last. There is at least one. */
+    public List<Payload> cut(int sliceBytes) {
+        List<Payload> slices = new ArrayList<>();
+        for (int from = 0; from < length || slices.isEmpty(); from += Math.min(sliceBytes, length - from)) {
+            slices.add(slice(from, from + Math.min(sliceBytes, length - from)));
+        }
+        return slices;
+    }
+
     public int chunkCount() {
         return chunks.isEmpty() ? Math.min(length, 1) : chunks.size();
     }

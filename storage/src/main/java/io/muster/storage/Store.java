@@ -78,6 +78,11 @@ public interface Store {
     /** Bytes of log that a restart would read. */
     long logBytes();
 
+    /** Those of them that are in bulk entries. */
+    default long bulkLogBytes() {
+        return 0;
+    }
+
     /** The size of the group's adopted snapshot, or 0. */
     long snapshotBytes(int group);
 

@@ -6,11 +6,13 @@ import io.muster.state.api.GroupState;
 import io.muster.state.api.StateView;
 import io.muster.state.core.Replies;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,26 +42,19 @@ public final class LazyState {
 
     private long gatheredBytes;
     private volatile Size lastSize;
+    private final AtomicLong replayNanos = new AtomicLong();
 
     /** The slow entry that has been handed over, until its answers have been sent. */
     private @Nullable Owed aside;
+
+    private @Nullable LateReplies asideReplies;
 
     private final AtomicLong callsServed = new AtomicLong();
 
     /** The other thread, which a node's groups share, and the way back from it. */
     public record Worker(Executor thread, CallRuns runs, long worthWakingBytes, Executor nodeThread) {}
 
-    private record Owed(
-            List<Entry> entries,
-            @Nullable ByteReader reads,
-            long bytes,
-            Replies replies,
-            boolean isSlow,
-            Executor around) {
-        Owed(List<Entry> entries, long bytes, Replies replies) {
-            this(entries, null, bytes, replies, false, Runnable::run);
-        }
-    }
+    private record Owed(Consumer<CallRuns> work, long bytes, boolean wakesNode) {}
 
     public record Size(long bytes, long objects, long waiters, StateView.Charges charges, boolean restoring) {
         public static final Size NONE = new Size(0, 0, 0, new StateView.Charges(0, 0), false);
@@ -87,14 +82,14 @@ public final class LazyState {
         while (owedBytes.get() > 0) {
             applyNext(nodeRuns);
         }
-        if (aside != null) {
-            if (aside.replies instanceof LateReplies late) {
-                late.release();
-            }
-            aside = null;
+        aside = null;
+        if (asideReplies != null) {
+            LateReplies late = asideReplies;
+            asideReplies = null;
+            late.release();
         }
         if (!gathered.isEmpty()) {
-            apply(nodeRuns, takeGathered());
+            takeGathered().work.accept(nodeRuns);
         }
         return state;
     }
@@ -125,8 +120,12 @@ public final class LazyState {
     /** Has the other thread run reads, as {@link #applyAside} has it apply an entry. Their bytes must not change. */
     public void readAside(ByteReader run, Replies replies) {
         get();
+        LateReplies late = new LateReplies(replies, cost.nanoClock);
+        asideReplies = late;
         aside = new Owed(
-                List.of(), run, run.remaining(), new LateReplies(replies, cost.nanoClock), true, Runnable::run);
+                runs -> callsServed.addAndGet(runs.run(state, run.array(), run.position(), run.remaining(), late)),
+                run.remaining(),
+                true);
         owe(aside);
     }
 
@@ -138,28 +137,47 @@ public final class LazyState {
     /** Applies an entry on this thread. */
     public void applyNow(Entry calls, Replies replies) {
         get();
-        apply(nodeRuns, new Owed(List.of(calls), calls.length(), replies));
+        apply(nodeRuns, List.of(calls), calls.length(), replies);
     }
 
     /**
-     * Has the other thread apply a slow entry, or one in {@link Pieces}, and then wake the node thread.
+     * Has the other thread apply a slow entry, and then wake the node thread.
      *
      * @param around is given the work when its turn has come, and must run it at once
      */
-    public void applyAside(List<Entry> entries, Replies replies, Executor around) {
+    public void applyAside(Entry calls, Replies replies, Executor around) {
         if (aside != null) {
             get();
         }
         handOver();
-        long bytes = entries.stream().mapToLong(entry -> entry.length()).sum();
+        asideReplies = replies == Replies.NONE ? null : new LateReplies(replies, cost.nanoClock);
+        Replies late = asideReplies == null ? replies : asideReplies;
+        List<Entry> entries = Arrays.asList(calls);
+        int bytes = calls.length();
         aside = new Owed(
-                new ArrayList<>(entries),
-                null,
+                runs -> around.execute(() -> {
+                    entries.replaceAll(Pieces::inOneArray); // So that nothing here keeps the pieces alive.
+                    apply(runs, entries, bytes, late);
+                }),
                 bytes,
-                replies == Replies.NONE ? replies : new LateReplies(replies, cost.nanoClock),
-                true,
-                around);
+                true);
         owe(aside);
+    }
+
+    /** Has the other thread work on the state, after the calls that are owed, and then wake the node thread. */
+    public void lend(Runnable work) {
+        handOver();
+        owe(new Owed(_ -> work.run(), 1, true));
+    }
+
+    /** Takes what {@link #replayNanos} was when the snapshot was begun. */
+    public void onSaved(long nanos) {
+        replayNanos.addAndGet(-nanos);
+    }
+
+    /** What the entries since the last save took to apply, and so about what they would add to a restart. */
+    public long replayNanos() {
+        return replayNanos.get();
     }
 
     public boolean owesCalls() {
@@ -212,10 +230,11 @@ public final class LazyState {
     }
 
     private Owed takeGathered() {
-        Owed taken = new Owed(gathered, gatheredBytes, Replies.NONE);
+        List<Entry> entries = gathered;
+        long bytes = gatheredBytes;
         gathered = new ArrayList<>();
         gatheredBytes = 0;
-        return taken;
+        return new Owed(runs -> apply(runs, entries, bytes, Replies.NONE), bytes, false);
     }
 
     /** A few entries at a time, so that groups take turns. */
@@ -231,28 +250,20 @@ public final class LazyState {
         if (next == null) {
             return owedBytes.get() > 0;
         }
-        next.around.execute(() -> apply(runs, next));
+        next.work.accept(runs);
         lastSize = Size.of(state);
         boolean more = owedBytes.addAndGet(-next.bytes) > 0;
-        if (next.isSlow) {
+        if (next.wakesNode) {
             worker.nodeThread().execute(() -> {}); // Every task is followed by a turn.
         }
         return more;
     }
 
-    private void apply(CallRuns runs, Owed next) {
-        ByteReader reads = next.reads;
-        if (reads != null) {
-            callsServed.addAndGet(runs.run(state, reads.array(), reads.position(), reads.remaining(), next.replies));
-            return;
-        }
-        List<Entry> entries = next.entries;
-        if (entries.getLast().kind() == Commands.LAST_PIECE) {
-            entries = List.of(Pieces.join(entries));
-            next.entries.clear(); // They may be the last thing to keep the pieces alive.
-        }
-        int calls = cost.apply(runs, state, entries, next.bytes, next.replies);
-        if (next.replies != Replies.NONE) {
+    private void apply(CallRuns runs, List<Entry> entries, long bytes, Replies replies) {
+        long start = cost.nanoClock.getAsLong();
+        int calls = cost.apply(runs, state, entries, bytes, replies);
+        replayNanos.addAndGet(cost.nanoClock.getAsLong() - start);
+        if (replies != Replies.NONE) {
             callsServed.addAndGet(calls);
         }
     }

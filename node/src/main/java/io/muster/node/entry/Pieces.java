@@ -60,6 +60,14 @@ public final class Pieces {
         return new Entry(last.term(), Payload.join(Payload.of(head), Payload.join(run)));
     }
 
+    /** A {@link Commands#CALLS} entry whose envelopes are one chunk. On a follower, that takes a copy of the pieces. */
+    static Entry inOneArray(Entry calls) {
+        Payload run = Commands.Calls.read(calls).run();
+        return new Entry(
+                calls.term(),
+                Payload.join(calls.bytes().slice(0, calls.length() - run.length()), Payload.of(run.reader())));
+    }
+
     private void clear() {
         entries.clear();
         bytes = 0;

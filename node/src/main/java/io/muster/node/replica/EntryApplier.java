@@ -162,9 +162,10 @@ final class EntryApplier {
         LazyState lazy = group.lazyState();
         boolean isSlow = lazy.cost.isSlow(entry.length())
                 || group.offer.wantedBytes(view.now()) >= SLOW_GROWTH_BYTES
+                || (Payload.isBulk(entry.length()) && !lazy.hasRoom())
                 || lazy.readsLong(run.reader());
         if (isSlow && !groups.isLoading()) {
-            applyAside(List.of(entry));
+            applyAside(entry);
         } else if (!group.isPrimary() && !groups.isLoading() && lazy.hasRoom()) {
             lazy.defer(entry);
         } else {
@@ -181,15 +182,15 @@ final class EntryApplier {
         if (groups.isLoading()) {
             group.lazyState().applyNow(Pieces.join(all), Replies.NONE);
         } else {
-            applyAside(all);
+            applyAside(Pieces.join(all));
         }
     }
 
     /** A death while the entry waits for the other thread is not its doing, so it is noted only while it runs. */
-    private void applyAside(List<Entry> entries) {
+    private void applyAside(Entry entry) {
         long place = index;
         Executor around = isWatched ? work -> starts.take(group.id, place, work) : Runnable::run;
-        group.lazyState().applyAside(entries, replies(), around);
+        group.lazyState().applyAside(entry, replies(), around);
         wentAside = true;
     }
 

@@ -21,6 +21,15 @@ final class SavePolicy {
     /** Saves have gathered their full speed by then, so that the {@link Throttle} seldom has to slow anybody. */
     private static final double HURRIED_FULLNESS = 0.75;
 
+    /** Bulk that is quick to replay weighs so much less than its bytes, since a snapshot would cost more than it saves. */
+    private static final int BULK_PER_WEIGHT = 8;
+
+    /** A log that took this long to apply is as heavy as one at the usual limit. */
+    private static final double LONGEST_REPLAY_NANOS = 10e9;
+
+    /** Bulk that is not weighed may take one part in so many of the free disk. */
+    private static final int FREE_DISK_PER_UNWEIGHED = 16;
+
     private final NodeView view;
     private final Store store;
     private final NodeBudget budget;
@@ -35,6 +44,7 @@ final class SavePolicy {
     private double fullness;
     private long snapshotBytes;
     private long limitBytes;
+    private long unweighedBytes;
 
     SavePolicy(NodeView view, Store store, NodeBudget budget, ReplicaKeeper groups) {
         this.view = view;
@@ -48,11 +58,13 @@ final class SavePolicy {
     void review() {
         snapshotBytes = 0;
         long applied = 0;
+        long replayNanos = 0;
         boolean anyDue = false;
         for (GroupReplica group : groups.all()) {
             snapshotBytes += store.snapshotBytes(group.id);
             applied += group.appliedIndex() - group.applier.clockEntries;
             anyDue |= isDue(group);
+            replayNanos += group.hasState() ? group.lazyState().replayNanos() : 0;
         }
         long now = view.now();
         if (applied != lastApplied) {
@@ -68,9 +80,28 @@ final class SavePolicy {
         }
         long limit = tidy ? Math.min(limitBytes / 2, Math.max(usualLimit / 64, snapshotBytes / 2)) : limitBytes;
         startAtBytes = Math.min(limit, Math.max(usualLimit / 8, snapshotBytes));
+
+        unweighedBytes = tidy ? 0 : cheapBytes(replayNanos);
         boolean lull = now - changedAt >= LULL_MILLIS;
-        fullness = lull ? 0 : (double) store.logBytes() / Math.max(1, limit);
+        fullness = lull ? 0 : (double) logWeight() / Math.max(1, limit);
         leisure = anyDue || lull ? 0 : Math.clamp(2 - 2 * fullness / HURRIED_FULLNESS, 0, 1);
+    }
+
+    private long cheapBytes(long replayNanos) {
+        long bulkBytes = store.bulkLogBytes() - store.bulkLogBytes() / BULK_PER_WEIGHT;
+        long roomBytes = Math.min(
+                view.settings().bulkLogBytes(), budget.condition().bearableDiskBytes() / FREE_DISK_PER_UNWEIGHED);
+        long weightOfReplay = (long) (view.settings().snapshotAfterBytes() * (replayNanos / LONGEST_REPLAY_NANOS));
+        return Math.max(0, Math.min(Math.min(bulkBytes, roomBytes), store.logBytes() - weightOfReplay));
+    }
+
+    /** The log's bytes that do not count towards its limit. */
+    long unweighedBytes() {
+        return Math.min(unweighedBytes, store.logBytes());
+    }
+
+    private long logWeight() {
+        return store.logBytes() - unweighedBytes();
     }
 
     /** How little hurry there is: 1 while the log is short, and 0 near its limit or if nobody is writing. */
@@ -93,7 +124,7 @@ final class SavePolicy {
 
     @Nullable
     GroupReplica next(Predicate<GroupReplica> isFree) {
-        boolean logFirst = store.logBytes() > limitBytes / 2;
+        boolean logFirst = logWeight() > limitBytes / 2;
         GroupReplica first = logFirst ? nextPinningLog(isFree) : nextDue(isFree);
         if (first != null) {
             return first;
@@ -112,7 +143,7 @@ final class SavePolicy {
 
     private @Nullable GroupReplica nextPinningLog(Predicate<GroupReplica> isFree) {
 
-        if (store.logBytes() <= startAtBytes) {
+        if (logWeight() <= startAtBytes) {
             return null;
         }
         long now = view.now();
@@ -120,7 +151,7 @@ final class SavePolicy {
             rolledAt = now;
             store.rollLog();
         }
-        boolean mayMove = store.logBytes() > limitBytes / 2 && changedAt - movedAt >= MOVE_EVERY_MILLIS;
+        boolean mayMove = logWeight() > limitBytes / 2 && changedAt - movedAt >= MOVE_EVERY_MILLIS;
         for (int id : store.groupsPinningLog()) { // A quiet group must not hold the shared log for ever.
             GroupReplica group = groups.find(id);
             if (group != null && canSave(group, isFree)) {

@@ -4,8 +4,8 @@ import io.muster.node.env.Lane;
 import io.muster.node.link.Peers;
 import io.muster.node.link.Topic;
 import io.muster.node.status.Absence;
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
+import io.muster.protocol.PayloadWriter;
 import io.muster.state.api.GroupState;
 import io.muster.storage.Store;
 import java.util.List;
@@ -46,8 +46,8 @@ final class SnapshotDownload {
     private long refusedUntil;
     private long writtenBytes;
 
-    /** The chunk whose slices are arriving. */
-    private @Nullable ByteWriter partial;
+    /** The slices that have arrived of the next chunk. */
+    private PayloadWriter partial = new PayloadWriter();
 
     private long received;
     private long acked;
@@ -137,21 +137,18 @@ final class SnapshotDownload {
         }
     }
 
-    void onSlice(long number, int chunkBytes, ByteReader slice) {
+    void onSlice(long number, int chunkBytes, Payload slice) {
         gapped |= number > received;
         if (number != received || complete || !fits) {
             return;
         }
-        if (partial == null && !hasRoomForCopiesOf(chunkBytes)) {
+        if (partial.size() == 0 && !hasRoomForCopiesOf(chunkBytes)) {
             refuse(Absence.Cause.NO_HEAP_FOR_REFILL);
             return;
         }
         received++;
-        ByteWriter chunk = partial == null ? new ByteWriter(chunkBytes) : partial;
-        chunk.raw(slice.array(), slice.position(), slice.remaining());
-        partial = chunk.size() < chunkBytes ? chunk : null;
-        if (partial == null) {
-            onChunk(chunk.array().length == chunkBytes ? chunk.array() : chunk.toArray());
+        if (partial.attach(slice).size() >= chunkBytes) {
+            onChunk(partial.take().toArray());
         }
     }
 
@@ -231,7 +228,7 @@ final class SnapshotDownload {
     private void refuse(Absence.Cause cause) {
         fits = false;
         reader = null;
-        partial = null;
+        partial = new PayloadWriter();
         refusedUntil = view.now() + ASK_AGAIN_MILLIS;
         group.lackedRoom = cause;
         LOG.warn(

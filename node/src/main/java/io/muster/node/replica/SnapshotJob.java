@@ -1,24 +1,40 @@
 package io.muster.node.replica;
 
 import io.muster.node.entry.LazyState;
+import io.muster.node.env.NodeClock;
 import io.muster.replication.Log;
 import io.muster.state.api.GroupState;
 import io.muster.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Drains a snapshot of one group, a chunk at a time, into the disk, a peer or a digest. */
 abstract class SnapshotJob {
+    /** What the other thread makes at once: enough to be worth waking it for. */
+    private static final int CHUNKS_IN_ORDER = 16;
+
+    private static final int BYTES_IN_ORDER = 1 << 20;
+
     final GroupReplica group;
     final SnapshotHeader header;
 
     private final LazyState state;
     private final GroupState.Snapshot snapshot;
+
+    /** The chunks that the other thread is making, or has made. */
+    private @Nullable CompletableFuture<Encoded> ordered;
+
     private boolean begun;
     private boolean drained;
-    private boolean spoilt;
+    private volatile boolean spoilt;
     private long lastOldValueBytes;
     private long steppedAt;
     private boolean holdsThroughout;
     private boolean missedTurns;
+
+    private record Encoded(List<byte[]> chunks, boolean isLast, long nanos) {}
 
     SnapshotJob(GroupReplica group) {
         this.group = group;
@@ -43,7 +59,7 @@ abstract class SnapshotJob {
     abstract boolean isOver();
 
     boolean canStep() {
-        return !drained && !state.isBusy() && hasRoom() && !spoilt;
+        return !drained && !state.isBusy() && hasRoom() && !spoilt && (ordered == null || ordered.isDone());
     }
 
     /** Whether it has been seen to wait for slow calls since its last step, and need wait no longer. */
@@ -54,7 +70,9 @@ abstract class SnapshotJob {
 
     /** Whether a call has changed more than the snapshot could keep, so that it can never be finished. */
     boolean isSpoilt() {
-        spoilt |= !drained && !state.isBusy() && snapshot().isSpoilt();
+        if (!drained && !state.isBusy() && snapshot().isSpoilt()) {
+            spoilt = true;
+        }
         return spoilt;
     }
 
@@ -106,22 +124,49 @@ abstract class SnapshotJob {
         return lastOldValueBytes;
     }
 
-    void step(long now) {
-        if (isSpoilt()) {
-            return;
-        }
-        steppedAt = now;
+    /**
+     * Writes some more of the snapshot, and returns the nanoseconds that it took to make. Nobody waits for a follower's
+     * state, so unless there is a hurry, its chunks are ordered from the thread that applies its calls.
+     */
+    long step(NodeClock clock, boolean hurried) {
+        steppedAt = clock.now();
         missedTurns = false;
-        byte[] chunk = begun ? snapshot().nextChunk() : header.encode();
-        begun = true;
-        if (chunk == null) {
+        if (!begun) {
+            begun = true;
+            write(header.encode());
+            return 0;
+        } else if (ordered == null && !hurried && !group.isPrimary()) {
+            ordered = CompletableFuture.supplyAsync(() -> encode(CHUNKS_IN_ORDER, clock), state::lend);
+            return 0;
+        } else if (ordered == null && isSpoilt()) {
+            return 0;
+        }
+        Encoded encoded = ordered == null ? encode(1, clock) : ordered.join();
+        ordered = null;
+        encoded.chunks.stream().filter(chunk -> chunk.length > 0).forEach(this::write);
+        if (encoded.isLast) {
             drained = true;
             group.needsHeldSnapshot &= !holdsThroughout;
             releaseGroup();
             end(snapshot.digest());
-        } else if (chunk.length > 0) {
-            write(chunk);
         }
+        return encoded.nanos;
+    }
+
+    /** For whichever thread has the state. */
+    private Encoded encode(int mostChunks, NodeClock clock) {
+        long start = clock.nanos();
+        List<byte[]> chunks = new ArrayList<>();
+        for (long bytes = 0; chunks.size() < mostChunks && bytes < BYTES_IN_ORDER; ) {
+            spoilt = snapshot.isSpoilt();
+            byte[] chunk = spoilt ? null : snapshot.nextChunk();
+            if (chunk == null) {
+                return new Encoded(chunks, !spoilt, clock.nanos() - start);
+            }
+            chunks.add(chunk);
+            bytes += chunk.length;
+        }
+        return new Encoded(chunks, false, clock.nanos() - start);
     }
 
     void cancel() {
@@ -166,6 +211,7 @@ abstract class SnapshotJob {
     /** Makes the snapshot that a restart loads. */
     static final class Save extends ToDisk {
         private final long stateBytes = group.stateBytes();
+        private final long replayNanos = group.lazyState().replayNanos();
 
         Save(GroupReplica group, Store store) {
             super(group, store.beginSnapshot(group.id));
@@ -174,6 +220,7 @@ abstract class SnapshotJob {
         @Override
         void onDurable(Store.SnapshotWriter file) {
             group.adopt(file, header.position().index(), stateBytes);
+            group.lazyState().onSaved(replayNanos);
         }
     }
 

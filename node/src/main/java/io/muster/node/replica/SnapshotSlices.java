@@ -1,6 +1,7 @@
 package io.muster.node.replica;
 
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,12 +13,10 @@ public final class SnapshotSlices {
 
     public static List<byte[]> of(byte[] chunk) {
         List<byte[]> slices = new ArrayList<>();
-        for (int at = 0; at < chunk.length; at += SLICE_BYTES) {
-            int length = Math.min(SLICE_BYTES, chunk.length - at);
-            slices.add(new ByteWriter(1 + length)
-                    .bool(at + length == chunk.length)
-                    .raw(chunk, at, length)
-                    .array());
+        List<Payload> parts = Payload.of(chunk).cut(SLICE_BYTES);
+        for (int i = 0; i < parts.size() && chunk.length > 0; i++) {
+            ByteWriter slice = new ByteWriter(1 + parts.get(i).length()).bool(i == parts.size() - 1);
+            slices.add(parts.get(i).writeTo(slice).array());
         }
         return slices;
     }

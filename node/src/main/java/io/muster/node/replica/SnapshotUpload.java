@@ -2,8 +2,8 @@ package io.muster.node.replica;
 
 import io.muster.node.env.Lane;
 import io.muster.node.link.Topic;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -36,15 +36,12 @@ final class SnapshotUpload extends SnapshotJob {
     private final FollowerLag lag;
     private final long startedAt;
     private final long stateBytes;
-    private final Queue<byte[]> unsent = new ArrayDeque<>();
+    private final Queue<Slice> unsent = new ArrayDeque<>();
 
     /** For each slice that has been sent and not taken, how much had been sent before it. */
     private final LongArrayFIFOQueue untakenStarts = new LongArrayFIFOQueue();
 
     private long unsentBytes;
-
-    /** How much of the first unsent chunk has gone. */
-    private int sliceStart;
 
     private long readAheadBytes;
     private long heardAt;
@@ -54,6 +51,8 @@ final class SnapshotUpload extends SnapshotJob {
     private long taken;
     private boolean ended;
     private boolean hurried;
+
+    private record Slice(Payload bytes, int chunkBytes) {}
 
     SnapshotUpload(GroupReplica group, int node, FollowerLag lag, NodeView view, ReplicaOutbox outbox) {
         super(group);
@@ -65,9 +64,7 @@ final class SnapshotUpload extends SnapshotJob {
         stateBytes = group.stateBytes();
         this.lag = lag;
         lag.onSnapshotBegun(header.position().index(), stateBytes);
-        byte[] announcement = new SnapshotHeader(header.position(), header.membership()).encode();
-        unsent.add(announcement);
-        unsentBytes = announcement.length;
+        enqueue(new SnapshotHeader(header.position(), header.membership()).encode());
     }
 
     /** A peer that wants no more says that it has taken everything. */
@@ -120,9 +117,13 @@ final class SnapshotUpload extends SnapshotJob {
 
     @Override
     void write(byte[] chunk) {
-        unsent.add(chunk);
-        unsentBytes += chunk.length;
+        enqueue(chunk);
         sendWhatFits();
+    }
+
+    private void enqueue(byte[] chunk) {
+        Payload.of(chunk).cut(SLICE_BYTES).forEach(bytes -> unsent.add(new Slice(bytes, chunk.length)));
+        unsentBytes += chunk.length;
     }
 
     @Override
@@ -149,12 +150,11 @@ final class SnapshotUpload extends SnapshotJob {
 
     private void sendWhatFits() {
         while (!unsent.isEmpty() && maySend()) {
-            sendSliceOf(unsent.element());
+            send(unsent.remove());
         }
     }
 
-    private void sendSliceOf(byte[] chunk) {
-        int length = Math.min(SLICE_BYTES, chunk.length - sliceStart);
+    private void send(Slice slice) {
         ByteWriter out = sent == 0
                 ? outbox.peers()
                         .beginWithWatermarks(
@@ -168,16 +168,12 @@ final class SnapshotUpload extends SnapshotJob {
                 .i64(transfer)
                 .varint(stateBytes)
                 .varint(sent++)
-                .varint(chunk.length);
-        outbox.peers().writeBlob(new ByteReader(chunk, sliceStart, length));
+                .varint(slice.chunkBytes);
+        outbox.peers().writeBlob(slice.bytes);
         untakenStarts.enqueue(sentBytes);
-        sentBytes += length;
-        sliceStart += length;
-        if (sliceStart == chunk.length) {
-            sliceStart = 0;
-            unsentBytes -= unsent.remove().length;
-        }
-        if (chunk.length == 0) {
+        sentBytes += slice.bytes.length();
+        unsentBytes -= slice.bytes.length();
+        if (slice.chunkBytes == 0) {
             ended = true;
             long millis = view.now() - startedAt;
             LOG.info("Group {}: sent node {} a snapshot of {} KiB in {} ms", group.id, node, sentBytes >> 10, millis);

@@ -1,6 +1,7 @@
 package io.muster.node.replica;
 
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Payload;
 import io.muster.storage.Store;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -141,7 +142,7 @@ final class Snapshots {
         long number = in.varint();
         int chunkBytes = in.natural();
         int length = in.natural();
-        ByteReader slice = new ByteReader(in.array(), in.skip(length), length);
+        Payload slice = Payload.of(in.array(), in.skip(length), length);
         GroupReplica group = groups.find(id);
         if (group == null) {
             SnapshotDownload.acknowledge(outbox.peers(), from, id, transfer, SnapshotDownload.ALL_TAKEN);
@@ -152,7 +153,7 @@ final class Snapshots {
         SnapshotDownload download = downloadOf(group);
         if (number == 0 && (download == null || (download.transfer != transfer && !download.isComplete()))) {
             var announcement = new SnapshotDownload.Announcement(
-                    from, transfer, SnapshotHeader.decode(slice.raw(length)), stateBytes);
+                    from, transfer, SnapshotHeader.decode(slice.toArray()), stateBytes);
             cancelDownload(group);
             downloads.add(new SnapshotDownload(group, announcement, downloads, view, store, outbox, budget));
         } else if (number > 0 && download != null && download.transfer == transfer) {
@@ -238,10 +239,10 @@ final class Snapshots {
         double leisure = isAnyJobAwaited() || callsMaySoonWait ? 0 : policy.leisure();
         long end = start;
         if ((idle && leisure == 0) || start - restUntilNanos >= 0) {
-            step(job);
+            long nanos = step(job, false);
             end = view.clock().nanos();
             long factor = Math.round(1 / (SHARE - leisure * (SHARE - LEISURELY_SHARE))) - 1;
-            restUntilNanos = end + factor * Math.clamp(end - start, 0, LONGEST_COUNTED_STEP_NANOS);
+            restUntilNanos = end + factor * Math.clamp(nanos, 0, LONGEST_COUNTED_STEP_NANOS);
         }
         return leisure == 0 || end - restUntilNanos >= 0; // Otherwise the next call or tick is soon enough.
     }
@@ -253,16 +254,16 @@ final class Snapshots {
             if (job == null) {
                 return false;
             }
-            step(job);
+            step(job, true);
         }
         return true;
     }
 
-    private void step(SnapshotJob job) {
-        job.step(view.now());
+    private long step(SnapshotJob job, boolean hurried) {
         if (!(job instanceof SnapshotJob.Digest)) {
             advancingUntil = view.now() + FollowerLag.STALL_MILLIS;
         }
+        return job.step(view.clock(), hurried);
     }
 
     /** A snapshot keeps the old values of what calls change before it is written. At the bound, its group's changes wait for it, unless it is not getting on: a second try would only meet the same. */

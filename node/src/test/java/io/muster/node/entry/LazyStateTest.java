@@ -70,7 +70,7 @@ class LazyStateTest {
         for (int step = 0; step < STEPS; step++) {
             switch (random.nextInt(6)) {
                 case 0 -> state.applyNow(answeredIncrement(), replies);
-                case 1 -> state.applyAside(List.of(answeredIncrement()), replies, Runnable::run);
+                case 1 -> state.applyAside(answeredIncrement(), replies, Runnable::run);
                 case 2 -> state.handOver();
                 default -> state.defer(increment());
             }
@@ -87,7 +87,7 @@ class LazyStateTest {
             for (int deferred = random.nextInt(8); deferred > 0; deferred--) {
                 state.defer(increment());
             }
-            state.applyAside(List.of(answeredIncrement()), replies, Runnable::run);
+            state.applyAside(answeredIncrement(), replies, Runnable::run);
             wakeUps.acquire();
             assertThat(state.isBusy()).isFalse();
         }

@@ -2,6 +2,7 @@ package io.muster.storage.log;
 
 import static io.muster.protocol.Invariants.invariant;
 
+import io.muster.protocol.Payload;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FilePosition;
 import java.util.ArrayDeque;
@@ -23,6 +24,8 @@ final class LogIndex {
     private final NavigableMap<Integer, Whereabouts> groups = new TreeMap<>();
     private final NavigableMap<Integer, Shelf> shelves = new TreeMap<>();
     private final NavigableMap<Long, Long> endedSegmentBytes = new TreeMap<>();
+    private final NavigableMap<Long, Long> bulkBySegment = new TreeMap<>();
+    private long bulkBytes;
     private long endedBytes;
     private long segment;
     private long firstSegment;
@@ -37,6 +40,10 @@ final class LogIndex {
             case Change.Append append -> {
                 narrowShelf(append.group(), 0, append.index() - 1);
                 groups.computeIfAbsent(append.group(), _ -> new Whereabouts()).add(append.index(), segment);
+                if (Payload.isBulk(append.entry().length())) {
+                    bulkBySegment.merge(segment, append.size(), Long::sum);
+                    bulkBytes += append.size();
+                }
             }
             case Change.Save save -> records.put(save.key(), save.record());
             case Change.Adopt adopt -> {
@@ -85,9 +92,15 @@ final class LogIndex {
 
     private void trimTo(long first) {
         firstSegment = first;
-        var freed = endedSegmentBytes.headMap(first);
-        freed.values().forEach(bytes -> endedBytes -= bytes);
+        endedBytes -= dropBefore(first, endedSegmentBytes);
+        bulkBytes -= dropBefore(first, bulkBySegment);
+    }
+
+    private static long dropBefore(long first, NavigableMap<Long, Long> bytesBySegment) {
+        var freed = bytesBySegment.headMap(first);
+        long bytes = freed.values().stream().mapToLong(Long::longValue).sum();
         freed.clear();
+        return bytes;
     }
 
     /** The oldest segment that holds a live entry. */
@@ -182,6 +195,10 @@ final class LogIndex {
     /** What the current segment holds beyond its checkpoint. */
     long changeBytes() {
         return changeBytes;
+    }
+
+    long bulkBytes() {
+        return bulkBytes;
     }
 
     long logBytes() {

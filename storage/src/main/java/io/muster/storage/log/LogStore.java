@@ -233,6 +233,11 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public long bulkLogBytes() {
+        return logIndex.bulkBytes();
+    }
+
+    @Override
     public long logBytes() {
         return logIndex.logBytes();
     }

@@ -59,6 +59,7 @@ public final class Setup {
     NodeSettings node = NodeSettings.defaults(MEMORY_BYTES);
     StoreSettings store = StoreSettings.defaults();
     private JunctionSettings junctions = node.junctions();
+    private long bulkLogBytes;
     private IntUnaryOperator heapFactors = _ -> 1;
     private int groups;
     private int replicas = ClusterMap.REPLICAS;
@@ -82,6 +83,7 @@ public final class Setup {
         setup.clockDrift = dice.oneOf(0, 0, 1, 20) / 100.0;
         setup.store = new StoreSettings(dice.spread(2 << 10, 1 << 20), dice.oneOf(0, 2), dice.spread(256, 1 << 20));
         setup.junctions = JUNCTIONS.get(dice.oneOf(0, 1, 2));
+        setup.bulkLogBytes = 1 << 20;
         setup.thresholds(
                 dice.spread(256, 1 << 20),
                 dice.chance(0.4) ? dice.spread(512, 64 << 10) : setup.node.queuedBytes(),
@@ -119,6 +121,11 @@ public final class Setup {
     public Setup logBytes(long bytes) {
         store = store.withSegmentBytes(bytes);
         return thresholds(bytes, node.queuedBytes(), bytes, node.auditMillis(), node.forgetAfterMillis());
+    }
+
+    public Setup logBytes(long bytes, long moreForBulk) {
+        bulkLogBytes = moreForBulk;
+        return logBytes(bytes);
     }
 
     public Setup wakeDelay(long mostNanos) {
@@ -165,6 +172,7 @@ public final class Setup {
                 node.queuedBytes(),
                 node.deferredEntryBytes(),
                 node.snapshotAfterBytes(),
+                node.bulkLogBytes(),
                 bytes,
                 node.auditMillis(),
                 node.forgetAfterMillis(),
@@ -195,6 +203,7 @@ public final class Setup {
                 queuedBytes,
                 DEFERRED_ENTRY_BYTES,
                 snapshotAfterBytes,
+                bulkLogBytes,
                 node.diskReserveBytes(),
                 auditMillis,
                 forgetAfterMillis,
@@ -228,6 +237,7 @@ public final class Setup {
                 factor * least.queuedBytes(),
                 least.deferredEntryBytes(),
                 factor * least.snapshotAfterBytes(),
+                factor * least.bulkLogBytes(),
                 least.diskReserveBytes(),
                 least.auditMillis(),
                 least.forgetAfterMillis(),

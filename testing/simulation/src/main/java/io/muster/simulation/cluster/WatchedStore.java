@@ -156,6 +156,11 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public long bulkLogBytes() {
+        return store.bulkLogBytes();
+    }
+
+    @Override
     public long logBytes() {
         return store.logBytes();
     }
