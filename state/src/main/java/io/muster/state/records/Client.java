@@ -81,6 +81,9 @@ public abstract class Client extends Item {
     /** Frees the records whose numbers are below the new floor, if it is higher. */
     public abstract void raiseFloor(long newFloor);
 
+    /** Gives back the room that it has kept for records to come. */
+    public void trim() {}
+
     /** The cells of all the records. */
     public abstract long[] copyRecords();
 

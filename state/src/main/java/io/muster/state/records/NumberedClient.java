@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 sealed class NumberedClient extends Client permits NamedWorker {
     private static final int PAGE_CELLS = 128 * CELLS;
+ private static final int KEPT_CELLS = PAGE_CELLS / 2;
 
     private long[] newest = new long[CELLS];
 
@@ -106,10 +107,19 @@ sealed class NumberedClient extends Client permits NamedWorker {
         }
         if (dropFrom(newest)) {
             dropped = end = 0;
-            // A generated client frees its records all the time, and needs their page again at once.
-            if (!isGenerated() && newest.length > CELLS) {
+            // The next calls will need as much again, and a new page costs the collector more than they do.
+            if (!isGenerated() && newest.length > KEPT_CELLS) {
                 newest = new long[CELLS];
             }
+        }
+    }
+
+    @Override
+    public void trim() {
+        if (!isGenerated() && older == null && newest.length > 2 * Math.max(end - dropped, CELLS)) {
+            newest = Arrays.copyOfRange(newest, dropped, Math.max(end, dropped + CELLS));
+            end -= dropped;
+            dropped = 0;
         }
     }
 
