@@ -17,6 +17,9 @@ import java.util.List;
 final class CallBatches {
     private static final int KINDS = 4;
 
+    /** Calls that run side by side go into different runs, so that each follows the same call of the chain before. */
+    private static final int SIDES = 4;
+
     /** Calls this large travel alone, so that the node can keep them out of the way of small ones. */
     private static final int LARGE_CALL_BYTES = 128 << 10;
 
@@ -55,7 +58,7 @@ final class CallBatches {
                     call.group, kind, alone.bytes().array(), 0, alone.bytes().size()));
             return;
         }
-        EnvelopeWriter run = runOf(call.group, kind);
+        EnvelopeWriter run = runOf(call.group, kind, Math.max(0, call.partIndex) % SIDES);
         if (call.isMember()) {
             counters.count(PathEvent.MEMBERS_PROBED);
             addProbe(run, call);
@@ -72,8 +75,7 @@ final class CallBatches {
         Envelopes.writeProbe(run.bytes(), origin, call.tag, member.bytes());
     }
 
-    private EnvelopeWriter runOf(int group, Envelopes.Kind kind) {
-        int key = group * KINDS + kind.code();
+    private EnvelopeWriter runOf(int group, Envelopes.Kind kind, int side) { int key = (group * SIDES + side) * KINDS + kind.code();
         EnvelopeWriter run = open.get(key);
         if (run == null) {
             run = spare.isEmpty() ? new EnvelopeWriter(0) : spare.pop();
@@ -89,7 +91,7 @@ final class CallBatches {
             int key = openKeys.getInt(i);
             EnvelopeWriter run = open.remove(key);
             byte[] bytes = run.take();
-            sections.add(new CallSection(key / KINDS, Envelopes.Kind.ofCode(key % KINDS), bytes, 0, bytes.length));
+            sections.add(new CallSection(key / KINDS / SIDES, Envelopes.Kind.ofCode(key % KINDS), bytes, 0, bytes.length));
             spare.push(run);
         }
         openKeys.clear();

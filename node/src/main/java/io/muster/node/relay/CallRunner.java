@@ -94,13 +94,9 @@ final class CallRunner {
             budget.countHeldBack();
             session.turnBack(requestId, Admission.BUSY);
         } else if (chained) {
-            ClientChain chain = pending.addChain(share);
-            chain.receive(session, requestId, bytes, offset, length, owned);
-            chains.goOn(chain);
+            chains.goOn(pending.add(new ClientChain(session, requestId, bytes, offset, length, owned), share));
         } else {
-            ClientCall call = pending.addCall(share);
-            call.receive(session, requestId, bytes, offset, length, owned);
-            begin(call);
+            begin(pending.add(new ClientCall(session, requestId, bytes, offset, length, owned), share));
         }
     }
 
@@ -199,7 +195,7 @@ final class CallRunner {
         if (call.isPart()) {
             chains.endPart(call, result, offset, length);
         } else {
-            call.session().reply(call, result, offset, length);
+            relay.replyWriter.reply(call, result, offset, length);
             forget(call);
         }
     }
@@ -292,7 +288,7 @@ final class CallRunner {
             byte[] unknown = GoneBackSweep.isRefusal(bytes, offset, length) ? GoneBackSweep.MAY_HAVE_RUN : DROPPED;
             end(call, unknown, 0, unknown.length);
         } else if (status == Status.OK && call instanceof ClientChain chain && chain.goesOn()) {
-            session.holdReply(chain, bytes, offset, length);
+            relay.replyWriter.holdReply(chain, bytes, offset, length);
             chains.goOn(chain);
         } else {
             end(call, bytes, offset, length);

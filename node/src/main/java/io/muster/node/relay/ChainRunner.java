@@ -11,6 +11,7 @@ final class ChainRunner {
     private final RelayNode home;
     private final PendingCalls pending;
     private final RelayShares shares;
+ private final ReplyWriter replies;
     private final CohortTracker cohortTracker;
 
     ChainRunner(CallRunner runner, Relay relay) {
@@ -18,6 +19,7 @@ final class ChainRunner {
         home = relay.home;
         pending = relay.pending;
         shares = relay.shares;
+ replies = relay.replyWriter;
         cohortTracker = relay.cohortTracker;
     }
 
@@ -38,9 +40,11 @@ final class ChainRunner {
         ClientChain chain = pending.chainOf(part);
         int index = part.partIndex;
         pending.remove(part);
-        if (chain != null) {
-            chain.partFailed |= result[offset] != Status.OK.code();
-            chain.session().holdPart(chain, index, result, offset, length);
+        if (chain != null && chain.partsLeft == 1 && !chain.goesOn()) { replies.endWithPart(chain, index, result, offset, length); runner.forget(chain); } else if (chain != null) { chain.partFailed |= result[offset] != Status.OK.code();
+            replies.holdPart(chain, index, result, offset, length);
+            if (chain.held.paysForLongResult) {
+                pending.charge(chain, chain.share);
+            }
             onPartEnded(chain);
         }
     }
@@ -67,10 +71,8 @@ final class ChainRunner {
             if (index == first) {
                 chain.heldFor = cohortTracker.cohortAhead(chain);
             }
-            ClientCall part = pending.addCall(share);
-            part.becomePart(chain, index);
             chain.partsLeft++;
-            runner.begin(part);
+ runner.begin(pending.add(new ClientCall(chain, index), share));
         }
         if (chain.heldFor != null) {
             cohortTracker.countBack(chain);
@@ -89,7 +91,7 @@ final class ChainRunner {
         } else if (chain.nextPart > 0 || (chain.goesOn() && !chain.partFailed)) {
             goOn(chain);
         } else {
-            chain.session().endWithHeldReplies(chain);
+            replies.endWithHeld(chain);
             runner.forget(chain);
         }
     }

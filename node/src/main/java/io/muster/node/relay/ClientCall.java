@@ -8,13 +8,16 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One call of a session, by itself or as a part of a {@link ClientChain}. Instances are reused, to make no garbage. */
+/**
+ * One call of a session, by itself or as a part of a {@link ClientChain}. Instances are not reused: a new one lies in the cache
+ * beside its bytes, and every pointer stored in an old one costs the collector more than the rest of the call.
+ */
 sealed class ClientCall extends PendingCall permits ClientChain {
-    /** An array of up to this length is written over by a later call. */
-    static final int REUSED_BYTES = 256;
+    /** A call keeps an array that is so much longer than it needs. */
+    static final int SLACK_BYTES = 256;
 
-    private @Nullable Session session;
-    long requestId;
+    private final Session session;
+    final long requestId;
 
     /** Whether the bytes are still the caller's, who will use them again. */
     private boolean borrowed;
@@ -40,13 +43,13 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     /** The combined call that has its arguments, which its own bytes then lack. */
     private @Nullable OpenCall memberOf;
 
-    /** For one of a chain's calls that run side by side: its place among them, and the chain's tag. Otherwise -1. */
-    int partIndex = -1;
+    /** For one of a chain's calls that run side by side, its place among them. Otherwise -1. */
+ int partIndex = -1;
 
     /** For a call of tasks, which the node answers from several groups: the slots that it touches, in rising order. */
     int @Nullable [] taskSlots;
 
-    long chainTag;
+    @Nullable ClientChain partOf;
     private boolean chainHoldsMuch;
 
     /** The cohort that its total is held for. */
@@ -60,35 +63,29 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     @Nullable
     Cohort waitsWith;
 
-    final Session session() {
-        return Objects.requireNonNull(session);
+    
+
+    /** An array that is {@code owned} is kept as it is. Another is read in place until {@link #keep}. */
+    ClientCall(Session session, long requestId, byte[] bytes, int offset, int length, boolean owned) {
+        this.session = session;
+        this.requestId = requestId;
+        this.bytes = bytes;
+        this.offset = offset;
+        this.length = length;
+        borrowed = !owned;
     }
 
-    /** An array that is {@code owned} is kept as it is. Another large one is read in place until {@link #keep}. */
-    void receive(Session from, long id, byte[] source, int start, int count, boolean owned) {
-        session = from;
-        requestId = id;
-        length = count;
-        borrowed = !owned && count > REUSED_BYTES;
-        if (owned || borrowed) {
-            bytes = source;
-            offset = start;
-        } else {
-            if (bytes.length < count) {
-                bytes = new byte[Math.min(count + 16, REUSED_BYTES)];
-            }
-            System.arraycopy(source, start, bytes, 0, count);
-            offset = 0;
-        }
-    }
-
-    /** Takes the call that the chain is at. */
-    final void becomePart(ClientChain chain, int index) {
-        receive(chain.session(), chain.requestId, chain.bytes, chain.offset, chain.length, false);
+    /** The call that the chain is at. */
+    ClientCall(ClientChain chain, int index) {
+        this(chain.session(), chain.requestId, chain.bytes, chain.offset, chain.length, false);
         partIndex = index;
+        partOf = chain;
         heldFor = chain.heldFor;
-        chainTag = chain.tag;
         chainHoldsMuch = chain.holdsUpMuch() && !chain.runsBesideNext();
+    }
+
+    final Session session() {
+        return session;
     }
 
     final void becomeMember(OpenCall of, int lengthWithoutArguments) {
@@ -112,6 +109,14 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     final EnvelopeWriter.Call from(int origin, int keptLength) {
         return new EnvelopeWriter.Call(
                 origin, tag, fingerprint, bytes, offset, offset + headerLength, offset + keptLength);
+    }
+
+    @Override
+    long touch(int depth) {
+        if (depth == 0) {
+            return tag + fingerprint + (partOf == null ? 0 : 1);
+        }
+        return partOf == null ? session.touch(depth - 1) : partOf.touch(depth - 1);
     }
 
     final boolean isPart() {
@@ -160,7 +165,7 @@ sealed class ClientCall extends PendingCall permits ClientChain {
 
     /** Lets go of a much larger array than it needs. */
     final void trim() {
-        if (bytes.length - unfinishedBytes() > REUSED_BYTES) {
+        if (bytes.length - unfinishedBytes() > SLACK_BYTES) {
             keepOnly(length);
         }
     }
@@ -196,15 +201,5 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     }
 
     @Override
-    void release() {
-        taskSlots = null;
-        forgetSending();
-        session = null;
-
-        heldFor = null;
-        partIndex = -1;
-        if (borrowed || bytes.length > REUSED_BYTES) {
-            bytes = NO_BYTES;
-        }
-    }
+    void release() {}
 }

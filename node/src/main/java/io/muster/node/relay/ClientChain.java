@@ -7,11 +7,7 @@ import io.muster.protocol.LittleEndian;
 
 /** Calls that came in one frame. It stands for each in turn, and the later ones follow that one in its bytes. */
 final class ClientChain extends ClientCall {
-    /** The replies to its earlier calls, so that all go out in one write. */
-    final ByteWriter heldReplies = new ByteWriter(0);
-
-    /** What those replies rest on. */
-    final Sources sources = new Sources();
+    final HeldReplies held = new HeldReplies();
 
     /** How many calls that run side by side have yet to end. */
     int partsLeft;
@@ -26,11 +22,9 @@ final class ClientChain extends ClientCall {
     private boolean cutShort;
 
     /** It is before its first call. */
-    @Override
-    void receive(Session from, long id, byte[] source, int start, int count, boolean owned) {
-        super.receive(from, id, source, start, count, owned);
-        length = 0;
-        laterBytes = count;
+    ClientChain(Session session, long requestId, byte[] bytes, int offset, int length, boolean owned) {
+        super(session, requestId, bytes, offset, 0, owned);
+        laterBytes = length;
     }
 
     /** Moves to the next call. {@link Admission#chainRefusal} has checked the lengths. */
@@ -41,6 +35,11 @@ final class ClientChain extends ClientCall {
         offset += length + Integer.BYTES;
         length = nextLength;
         laterBytes -= Integer.BYTES + length;
+    }
+
+    @Override
+    long touch(int depth) {
+        return super.touch(depth) + (depth == 1 ? held.touch() + bytes.length : 0);
     }
 
     boolean hasNext() {
@@ -90,7 +89,7 @@ final class ClientChain extends ClientCall {
 
     @Override
     int weight() {
-        return super.weight() + heldReplies.array().length;
+        return super.weight() + held.weight();
     }
 
     @Override
@@ -103,12 +102,5 @@ final class ClientChain extends ClientCall {
         return laterBytes >= SMALL_BYTES;
     }
 
-    @Override
-    void release() {
-        super.release();
-        partsLeft = nextPart = 0;
-        partFailed = cutShort = false;
-        heldReplies.clear();
-        sources.clear();
-    }
+    
 }

@@ -1,5 +1,7 @@
 package io.muster.node.relay;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import io.muster.node.combine.ArrivalCalls;
 import io.muster.node.combine.Cohort;
 import io.muster.node.combine.Cohorts;
@@ -22,11 +24,12 @@ final class CohortTracker {
     private final ByteReader rest = new ByteReader(new byte[0]);
     private final CallView ahead = new CallView();
 
-    /** A connection's places in the cohort that it was last released from. It has one for each worker that shares it. */
-    static final class Places {
-        private @Nullable Cohort cohort;
-        int count;
-    }
+    // By a session's seat: the cohort that it was last released from, and how many of the workers that share it are still away.
+    // They are not in the sessions, where each new cohort would leave the collector thousands of old objects to look at.
+    private @Nullable Cohort[] lastCohorts = new Cohort[1];
+    private int[] away = new int[1];
+    private final IntArrayList freeSeats = new IntArrayList();
+    private int highestSeat;
 
     CohortTracker(Cohorts cohorts) {
         this.cohorts = cohorts;
@@ -35,32 +38,24 @@ final class CohortTracker {
     /** The cohort to hold the totals of the chain's next step for, if it is the last step with totals before an arrival. */
     @Nullable
     Cohort cohortAhead(ClientChain chain) {
-        Places places = chain.session().places;
-        return chain.hasNext() && places.count > 0 && !chain.countedBack && leadsToArrival(chain)
-                ? places.cohort
-                : null;
-    }
+        int seat = chain.session().seat;
+ return chain.hasNext() && away[seat] > 0 && !chain.countedBack && leadsToArrival(chain) ? lastCohorts[seat] : null; }
 
     /** The same for a call that is itself an arrival. */
     @Nullable
     Cohort cohortOf(ClientCall call, CallView arrival) {
-        Places places = call.session().places;
-        return places.count > 0 && !call.countedBack && ArrivalCalls.isPatient(arrival) ? places.cohort : null;
-    }
+        int seat = call.countedBack ? 0 : call.session().seat;
+ return away[seat] > 0 && ArrivalCalls.isPatient(arrival) ? lastCohorts[seat] : null; }
 
     /** The worker has added all that it will before it waits. */
     void countBack(ClientCall call) {
-        Places places = call.session().places;
-        if (!call.countedBack && places.cohort != null && places.count > 0) {
-            places.count--;
-            cohorts.countBack(places.cohort, 1);
-        }
+        if (!call.countedBack) { countBack(call.session().seat, 1); }
         call.countedBack = true;
     }
 
     void onArrival(ClientCall call, CallView arrival) {
         countBack(call);
-        call.waitsWith = cohorts.join(arrival, call.slot, call.session().places.cohort);
+        call.waitsWith = cohorts.join(arrival, call.slot, lastCohorts[call.session().seat]);
     }
 
     void onReleased(ClientCall call, Cohort cohort) {
@@ -68,11 +63,14 @@ final class CohortTracker {
         call.waitsWith = null;
         call.countedBack = false;
         cohorts.onReleased(cohort);
-        if (session.places.cohort != cohort) {
-            vacate(session);
-            session.places.cohort = cohort;
+        if (session.seat == 0) {
+            session.seat = freeSeats.isEmpty() ? addSeat() : freeSeats.popInt();
         }
-        session.places.count++;
+        if (lastCohorts[session.seat] != cohort) {
+            countBack(session.seat, away[session.seat]);
+            lastCohorts[session.seat] = cohort;
+        }
+        away[session.seat]++;
         if (session.isClosed()) {
             vacate(session);
         }
@@ -88,11 +86,28 @@ final class CohortTracker {
     }
 
     void vacate(Session session) {
-        Places places = session.places;
-        if (places.cohort != null && places.count > 0) {
-            cohorts.countBack(places.cohort, places.count);
-            places.count = 0;
+        if (session.seat != 0) {
+            countBack(session.seat, away[session.seat]);
+            lastCohorts[session.seat] = null;
+            freeSeats.add(session.seat);
+            session.seat = 0;
         }
+    }
+
+    private void countBack(int seat, int workers) {
+        Cohort cohort = lastCohorts[seat];
+        if (cohort != null && away[seat] > 0) {
+            away[seat] -= workers;
+            cohorts.countBack(cohort, workers);
+        }
+    }
+
+    private int addSeat() {
+        if (++highestSeat == away.length) {
+            away = Arrays.copyOf(away, 2 * highestSeat);
+            lastCohorts = Arrays.copyOf(lastCohorts, 2 * highestSeat);
+        }
+        return highestSeat;
     }
 
     private boolean leadsToArrival(ClientChain chain) {

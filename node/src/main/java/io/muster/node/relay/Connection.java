@@ -45,6 +45,11 @@ public interface Connection {
         return null;
     }
 
+    /** Loads what lies so many pointers away, of all that a write will use. The result means nothing. */
+    default long touch(int depth) {
+        return 0;
+    }
+
     /** Closes once what was sent has been written. */
     void close();
 

@@ -1,21 +1,28 @@
 package io.muster.node.relay;
 
-import io.muster.protocol.ByteWriter;
-import io.muster.protocol.Frames;
-import io.muster.protocol.eras.EraRange;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.muster.protocol.eras.EraRange;
+import io.muster.protocol.ByteWriter;
+import java.util.Arrays;
+import io.muster.protocol.Frames;
+import java.util.function.ToIntFunction;
 
 /** Tells one client what its results rest on. It names each era once, and says nothing while results come from one entry. */
 final class EraTeller {
-    private final RelayEras eras;
+    private final ToIntFunction<EraRange> labels;
     private @Nullable EraRange[] byLabel = {};
     private int lastCount;
-    private @Nullable EraRange lastRange;
+    private int lastLabel;
     private long lastIndex;
 
-    EraTeller(RelayEras eras) {
-        this.eras = eras;
+    EraTeller(ToIntFunction<EraRange> labels) {
+        this.labels = labels;
+    }
+
+    /** As {@link Connection#touch}. */
+    long touch(int depth) {
+        return depth == 0 ? lastIndex : byLabel.length;
     }
 
     void tell(Sources sources, ByteWriter out) {
@@ -25,31 +32,31 @@ final class EraTeller {
         lastCount = sources.size();
         int begun = Frames.begin(out, Frames.REACHED);
         for (int i = 0; i < lastCount; i++) {
-            lastRange = sources.rangeAt(i);
+            lastLabel = labels.applyAsInt(sources.rangeAt(i));
             lastIndex = sources.indexAt(i);
-            name(lastRange, out).varint(lastIndex);
+            name(lastLabel, sources.rangeAt(i), out).varint(lastIndex);
         }
         out.endSection(begun);
     }
 
     private boolean hasJustTold(Sources sources) {
         return sources.size() == lastCount
-                && (lastCount == 0
-                        || (lastCount == 1
-                                && sources.indexAt(0) == lastIndex
-                                && sources.rangeAt(0).equals(lastRange)));
+                && (lastCount == 0 || (lastCount == 1 && sources.indexAt(0) == lastIndex && standsFor(lastLabel, sources.rangeAt(0))));
     }
 
     /** A chain's results can be from two eras of one group, so a label may change its meaning within a frame. */
-    private ByteWriter name(EraRange range, ByteWriter out) {
-        int label = eras.labelOf(range);
+    private ByteWriter name(int label, EraRange range, ByteWriter out) {
         if (label >= byLabel.length) {
             byLabel = Arrays.copyOf(byLabel, label + 1);
         }
-        if (range.equals(byLabel[label])) {
+        if (standsFor(label, range)) {
             return out.varint(2L * label);
         }
         byLabel[label] = range;
         return range.write(out.varint(2L * label + 1));
+    }
+
+    private boolean standsFor(int label, EraRange range) {
+        return Objects.equals(range, byLabel[label]);
     }
 }

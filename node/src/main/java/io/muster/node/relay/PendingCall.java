@@ -13,6 +13,9 @@ abstract sealed class PendingCall permits ClientCall, PendingTotal {
     static final byte[] NO_BYTES = {};
 
     long tag;
+
+/** Whether it is no longer pending. */
+boolean hasLeft;
     Share share = Share.COMMON;
     int chargedBytes;
 
@@ -49,6 +52,11 @@ abstract sealed class PendingCall permits ClientCall, PendingTotal {
 
     final boolean isSmall() {
         return unfinishedBytes() < SMALL_BYTES;
+    }
+
+    /** Loads what lies so many pointers away, of all that its answer will use. The result means nothing. */
+    long touch(int depth) {
+        return tag;
     }
 
     /** Whether a total is being sent for it. */

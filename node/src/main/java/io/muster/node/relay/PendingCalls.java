@@ -17,15 +17,12 @@ final class PendingCalls {
     private static final int PLACE_BITS = Long.numberOfTrailingZeros(Envelopes.ASKS_IF_PARKED);
     private static final int MAX_CALLS = 1 << PLACE_BITS;
 
-    /** Of each kind. No budget counts them. */
-    private static final int SPARE_CALLS = 8192;
+    private static final int PREFETCH_DEPTH = 4;
+ private static final int KEPT_PLACES = 1 << 15;
 
     private final ArrayList<@Nullable PendingCall> places = new ArrayList<>();
 
-    /** A free place keeps its object for the next call of that kind, so the table itself is rarely written to. */
-    private final IntArrayList spareCalls = new IntArrayList();
-
-    private final IntArrayList spareChains = new IntArrayList();
+    
     private final IntArrayList empty = new IntArrayList();
 
     /** So that a walk does not visit the many places that one burst left empty. */
@@ -37,6 +34,10 @@ final class PendingCalls {
     private long serial;
     private int size;
     private int waitingCount;
+
+    /** Keeps the compiler from dropping the loads of a prefetch. */
+    @SuppressWarnings("UnusedVariable")
+    private long sink;
 
     PendingCalls(RelayShares shares, RandomGenerator random, Consumer<ClientCall> onRemoved) {
         this.onRemoved = onRemoved;
@@ -56,18 +57,8 @@ final class PendingCalls {
         return waitingCount;
     }
 
-    /** Give it its bytes, and then {@link #charge} it. */
-    ClientCall addCall(Share share) {
-        return spareCalls.isEmpty() ? add(new ClientCall(), share) : (ClientCall) occupy(spareCalls.popInt(), share);
-    }
-
-    ClientChain addChain(Share share) {
-        return spareChains.isEmpty()
-                ? add(new ClientChain(), share)
-                : (ClientChain) occupy(spareChains.popInt(), share);
-    }
-
-    <T extends PendingCall> T add(T call, Share share) {
+    /** Nothing is charged for it yet. */
+ <T extends PendingCall> T add(T call, Share share) {
         if (empty.isEmpty()) {
             if (places.size() == MAX_CALLS) {
                 throw new IllegalStateException("credits let " + size + " calls into one relay");
@@ -77,17 +68,11 @@ final class PendingCalls {
         }
         int place = empty.popInt();
         places.set(place, call);
-        occupy(place, share);
-        return call;
-    }
-
-    private PendingCall occupy(int place, Share share) {
-        PendingCall call = Objects.requireNonNull(places.get(place));
+        
         size++;
         underWay.set(place);
         call.tag = place;
-        call.share = Share.COMMON;
-        call.chargedBytes = 0;
+        
         move(call, share);
         return call;
     }
@@ -116,7 +101,7 @@ final class PendingCalls {
 
     /** Each call of a chain has its own tag, so that a second answer to one is not taken for the next one's. */
     void tag(PendingCall call, boolean asksIfParked) {
-        call.tag = ++serial << (PLACE_BITS + 2) | (asksIfParked ? Envelopes.ASKS_IF_PARKED : 0) | placeOf(call.tag);
+        call.tag = ++serial << Envelopes.LOWER_TAG_BITS | (asksIfParked ? Envelopes.ASKS_IF_PARKED : 0) | placeOf(call.tag);
     }
 
     @Nullable
@@ -126,10 +111,24 @@ final class PendingCalls {
         return call != null && call.tag == tag ? call : null;
     }
 
+    /** Fetches what these calls' answers will use. Following the same pointer of every call before the next lets the misses overlap. */
+    void prefetch(long[] tags, int count) {
+        long sum = 0;
+        for (int depth = 0; depth < PREFETCH_DEPTH; depth++) {
+            for (int i = 0; i < count; i++) {
+                int place = placeOf(tags[i]);
+                PendingCall call = place < places.size() ? places.get(place) : null;
+                sum += call == null ? 0 : call.touch(depth);
+            }
+        }
+        sink = sum;
+    }
+
     /** The chain of which the call is a part, unless that has ended. */
     @Nullable
     ClientChain chainOf(ClientCall call) {
-        return call.isPart() && find(call.chainTag) instanceof ClientChain chain ? chain : null;
+        ClientChain chain = call.partOf;
+ return chain == null || chain.hasLeft ? null : chain;
     }
 
     boolean isAbandoned(PendingCall found) {
@@ -147,18 +146,14 @@ final class PendingCalls {
             underWay.clear(place);
         }
         size--;
-        call.tag = ~place; // No tag that leads to this place matches it.
+        call.hasLeft = true;
+ places.set(place, null);
+ empty.add(place);
         if (call instanceof ClientCall own) {
             onRemoved.accept(own);
         }
         call.release();
-        IntArrayList spare = call instanceof ClientChain ? spareChains : spareCalls;
-        if (call instanceof PendingTotal || spare.size() >= SPARE_CALLS) {
-            places.set(place, null);
-            empty.add(place);
-        } else {
-            spare.add(place);
-        }
+        
     }
 
     /** The action may remove the call that it is given, or make it wait. */
@@ -179,11 +174,10 @@ final class PendingCalls {
 
     /** Gives back what a burst took. */
     void shrinkIfIdle() {
-        if (isEmpty() && places.size() > 3 * SPARE_CALLS) {
+        if (isEmpty() && places.size() > KEPT_PLACES) {
             places.clear();
             places.trimToSize();
-            spareCalls.clear();
-            spareChains.clear();
+            
             empty.clear();
             empty.trim();
         }

@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import java.util.function.ToIntFunction;
 import io.muster.node.combine.HomeCombiner;
 import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
@@ -43,8 +44,9 @@ public final class Relay {
     final Admission admission;
     final CallRunner runner;
     final RelayEras eras;
+ final ToIntFunction<EraRange> eraLabels;
     final EraJudge eraJudge;
-    final EraWitness eraWitness;
+    final ReplyWriter replyWriter;
 
     private final ReplyQueue replies;
     private final LoneCaller loneCaller = new LoneCaller();
@@ -72,16 +74,19 @@ public final class Relay {
         intake = new Intake(this, thread);
         handedBack = new HandedBack(budget, home);
         sender = new CallSender(this, groupIds);
-        resender = new Resender(this);
+        
         combiner = new RelayCombiner(this, homeCombiner.newPort(() -> thread.execute(() -> {})));
         tasks = new TaskPort(this, batchers, thread);
         turns = new TurnDesk(tasks, sender::groupIds);
         admission = new Admission(home, tasks, staleStampMillis);
-        runner = new CallRunner(this, admission);
+        
         eras = new RelayEras(batchers.sources);
+ eraLabels = eras::labelOf;
         eraJudge = new EraJudge(tasks, counters);
-        eraWitness = new EraWitness(eraJudge);
-        replies = new ReplyQueue(runner, eras);
+        replyWriter = new ReplyWriter(eras, new EraWitness(eraJudge));
+ resender = new Resender(this);
+ runner = new CallRunner(this, admission);
+        replies = new ReplyQueue(runner, eras, pending);
     }
 
     /** A connection that starts with a hello, whose token gives its role, or null to refuse it. */

@@ -43,6 +43,11 @@ final class RelayEras {
         return last;
     }
 
+    /** The object that {@link #read} gives for an equal range, so that ranges can be told apart by their identity. */
+    EraRange intern(EraRange equal) {
+        return lastByGroup.merge(equal.start(), equal, (last, next) -> last.equals(next) ? last : next);
+    }
+
     /** Says where the next results come from. Those with no range are the relay's own. */
     void setSource(@Nullable EraRange newRange, long newIndex) {
         range = newRange;
@@ -52,7 +57,7 @@ final class RelayEras {
     /** What the call's result rests on, with that of the results which its chain has held. */
     Sources gather(ClientCall call) {
         ofLoneCall.clear();
-        Sources sources = call instanceof ClientChain chain ? chain.sources : ofLoneCall;
+        Sources sources = call instanceof ClientChain chain ? chain.held.sources : ofLoneCall;
         if (range != null) {
             sources.add(range, index);
         }

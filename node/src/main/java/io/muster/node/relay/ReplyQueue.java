@@ -26,6 +26,8 @@ final class ReplyQueue {
     private final Deque<Batch> bulk = new ArrayDeque<>();
     private final CallRunner runner;
     private final RelayEras eras;
+ private final PendingCalls pending;
+ private final NextTags nextTags = new NextTags();
     private int sharedReplies;
 
     /** With a shared result, the batch is only tags. */
@@ -58,7 +60,24 @@ final class ReplyQueue {
         }
     }
 
-    ReplyQueue(CallRunner runner, RelayEras eras) {
+    /** Looks ahead in a batch. */
+    private static final class NextTags implements ReplyBatch.Reader {
+        final long[] tags = new long[REPLIES_PER_GO];
+        int count;
+
+        @Override
+        public void onReply(long tag, byte[] bytes, int offset, int length) {
+            tags[count++] = tag;
+        }
+
+        @Override
+        public void onSource(ByteReader range, long index) {
+            EraRange.read(range);
+        }
+    }
+
+    ReplyQueue(CallRunner runner, RelayEras eras, PendingCalls pending) {
+        this.pending = pending;
         this.runner = runner;
         this.eras = eras;
     }
@@ -84,7 +103,7 @@ final class ReplyQueue {
 
     void addShared(ByteReader tags, ByteReader result, @Nullable EraRange range, long index, Runnable taken) {
         Batch batch = new Batch(tags, result, taken);
-        batch.range = range;
+        batch.range = range == null ? null : eras.intern(range);
         batch.index = index;
         boolean isBulk = result.remaining() >= Frames.BULK_BYTES;
         (isBulk ? bulk : batches).add(batch);
@@ -99,19 +118,28 @@ final class ReplyQueue {
         take(bulk, 1);
     }
 
+    private static void read(ByteReader in, @Nullable ByteReader shared, int count, ReplyBatch.Reader reader) {
+        for (int i = 0; i < count && in.hasMore(); i++) {
+            if (shared == null) {
+                ReplyBatch.readNext(in, reader);
+            } else {
+                reader.onReply(in.i64(), shared.array(), shared.position(), shared.remaining());
+            }
+        }
+    }
+
     private void take(Deque<Batch> line, int count) {
         Batch batch = line.remove();
         ByteReader in = batch.in;
         ByteReader shared = batch.shared;
         eras.setSource(batch.range, batch.index);
         try {
-            for (int i = 0; i < count && in.hasMore(); i++) {
-                if (shared == null) {
-                    ReplyBatch.readNext(in, batch);
-                } else {
-                    runner.onReply(in.i64(), shared.array(), shared.position(), shared.remaining());
-                }
+            nextTags.count = 0;
+            read(new ByteReader(in.array(), in.position(), in.remaining()), shared, count, nextTags);
+            if (nextTags.count > 1) {
+                pending.prefetch(nextTags.tags, nextTags.count);
             }
+            read(in, shared, count, batch);
         } catch (MalformedException e) {
             LOG.error("A peer sent malformed replies, so their calls will be sent again: {}", e.getMessage());
             in.skip(in.remaining());

@@ -40,7 +40,7 @@ final class Resender {
         pending = relay.pending;
         handedBack = relay.handedBack;
         sender = relay.sender;
-        waiting = new WaitingCalls(pending, relay.shares, handedBack, this::resendIfDue);
+        waiting = new WaitingCalls(pending, relay.shares, handedBack, relay.replyWriter, this::resendIfDue);
     }
 
     void onParked(PendingCall call) {

@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.protocol.eras.EraRange;
 import io.muster.node.flow.Loans.Loan;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -18,7 +19,7 @@ public final class Session {
     public static final long REASSURE_EVERY_MILLIS = 200;
 
     private static final int FLUSH_BYTES = 64 << 10;
-    private static final int HELD_BYTES = 256;
+    
     private static final int MODEST_CALLS = 1024;
 
     /** The size of the latest large result since the client last had nothing under way, or 0. */
@@ -33,7 +34,8 @@ public final class Session {
 
     final int number;
     final CombiningBackoff combining = new CombiningBackoff();
-    final CohortTracker.Places places = new CohortTracker.Places();
+    /** Its place in the arrays of the {@link CohortTracker}, or 0 if it has none. */
+    int seat;
 
     private final Relay relay;
     private final Connection connection;
@@ -76,7 +78,7 @@ public final class Session {
 
     /** Like {@link #receive}, for an array that the caller goes on reading, on this thread, and never changes. */
     public void share(byte[] frame, int length) {
-        receive(frame, 0, length, frame.length > ClientCall.REUSED_BYTES);
+        receive(frame, 0, length, frame.length > ClientCall.SLACK_BYTES);
     }
 
     /** Answers a call that is too large for this node's heap, of which only the start has been kept. */
@@ -129,7 +131,7 @@ public final class Session {
             } else if (type == Frames.SHORTCUT) {
                 becomeShortcut();
             } else if (type == Frames.ERAS_WANTED) {
-                eras = new EraTeller(relay.eras);
+                eras = new EraTeller(relay.eraLabels);
             } else if (type == Frames.ERA_QUESTION) {
                 ClientQuestion.receive(relay, this, in);
             } else if (type == Frames.ADDRESSES && !hasAskedOfAddresses) {
@@ -199,6 +201,15 @@ public final class Session {
         relay.forget(this);
     }
 
+    /** Loads what lies so many pointers away, of all that a call or a reply will use. The result means nothing. */
+    public long touch(int depth) {
+        return switch (depth) {
+            case 0 -> unanswered + (gathered == null ? 0 : 1);
+            case 1 -> connection.touch(0) + (eras == null ? 0 : eras.touch(0));
+            default -> connection.touch(1) + (eras == null ? 0 : eras.touch(1));
+        };
+    }
+
     boolean hasOneCall() {
         return unanswered == 1;
     }
@@ -228,28 +239,20 @@ public final class Session {
     }
 
     void turnBack(long requestId, byte[] result) {
-        answered();
-        send(writeReply(buffer(), requestId, result, 0, result.length));
+        sendLast(writeReply(buffer(), requestId, result, 0, result.length));
     }
 
-    void reply(ClientCall call, byte[] bytes, int offset, int length) {
-        Sources sources = relay.eras.gather(call);
-        if (trusted && role().isNode() && sources.size() > 0) {
-            connection.onSource(sources.rangeAt(0), sources.indexAt(0));
-        } else if (trusted && sources.size() > 0 && relay.eraWitness.holds(call, sources, bytes, offset, length)) {
-            return;
-        }
-        answered();
-        ByteWriter out = call instanceof ClientChain chain ? withHeldReplies(chain) : bufferForResults(sources);
+    /** For a connection of the node's own. */
+    void tellSource(EraRange range, long index) {
+        connection.onSource(range, index);
+    }
+
+    /** With a reply, it costs no packet. */
+    ByteWriter withNewOffer(ByteWriter out) {
         if (offered != null && offered != relay.home.offer()) {
-            writeFrame(out, Frames.OFFER, this::writeOffer); // With a reply, it costs no packet.
+            writeFrame(out, Frames.OFFER, this::writeOffer);
         }
-        send(writeReply(out, call.requestId, bytes, offset, length));
-    }
-
-    /** The call's answer is still to come. */
-    void tellMeanwhile(ClientCall call, byte[] news) {
-        send(writeReply(buffer(), call.requestId, news, 0, news.length));
+        return out;
     }
 
     private void becomeShortcut() {
@@ -265,47 +268,7 @@ public final class Session {
         out.raw(offered);
     }
 
-    /** For a call of a chain that goes on. Small replies wait, to share a write with the last. */
-    void holdReply(ClientChain chain, byte[] bytes, int offset, int length) {
-        relay.eras.gather(chain);
-        if (chain.heldReplies.size() + length <= HELD_BYTES) {
-            writeReply(chain.heldReplies, chain.requestId, bytes, offset, length);
-        } else {
-            send(writeReply(withHeldReplies(chain), chain.requestId, bytes, offset, length));
-        }
-    }
-
-    /** The same for one of the calls that a chain runs side by side. */
-    void holdPart(ClientChain chain, int index, byte[] bytes, int offset, int length) {
-        relay.eras.gather(chain);
-        boolean held = chain.heldReplies.size() + length <= HELD_BYTES;
-        ByteWriter out = held ? chain.heldReplies : withHeldReplies(chain);
-        int begun = Frames.begin(out, Frames.PART);
-        out.varint(chain.requestId).varint(index).raw(bytes, offset, length).endSection(begun);
-        if (!held) {
-            send(out);
-        }
-    }
-
-    void endWithHeldReplies(ClientChain chain) {
-        answered();
-        sendHeldReplies(chain);
-    }
-
-    void sendHeldReplies(ClientChain chain) {
-        if (!chain.heldReplies.isEmpty()) {
-            send(withHeldReplies(chain));
-        }
-    }
-
-    private ByteWriter withHeldReplies(ClientChain chain) {
-        ByteWriter out = bufferForResults(chain.sources).raw(chain.heldReplies.array(), 0, chain.heldReplies.size());
-        chain.heldReplies.clear();
-        chain.sources.clear();
-        return out;
-    }
-
-    private ByteWriter writeReply(ByteWriter out, long requestId, byte[] bytes, int offset, int length) {
+    ByteWriter writeReply(ByteWriter out, long requestId, byte[] bytes, int offset, int length) {
         int begun = Frames.begin(out, Frames.REPLY);
         out.varint(requestId)
                 .varint(relay.home.announcedTime())
@@ -314,17 +277,18 @@ public final class Session {
         return out;
     }
 
-    private void answered() {
-        if (--unanswered == 0) {
-            largeResultBytes = 0;
-        }
+    /** These frames end one of its requests. */
+    void sendLast(ByteWriter out) {
+        if (--unanswered == 0) { largeResultBytes = 0; }
+        send(out);
     }
 
-    private ByteWriter buffer() {
+    /** Frames that are written there must then be sent. */
+ ByteWriter buffer() {
         return gathered == null ? relay.writes.borrowBuffer() : gathered;
     }
 
-    private ByteWriter bufferForResults(Sources sources) {
+    ByteWriter beginResults(Sources sources) {
         ByteWriter out = buffer();
         if (eras != null) {
             eras.tell(sources, out);
@@ -333,7 +297,7 @@ public final class Session {
     }
 
     /** A connection's last reply goes out at once; others wait for the end of the turn, to share a write. */
-    private void send(ByteWriter out) {
+    void send(ByteWriter out) {
         if (unanswered == 0 || closed || out.size() >= FLUSH_BYTES) {
             write(out);
         } else if (gathered == null) {
@@ -343,8 +307,7 @@ public final class Session {
     }
 
     private void write(ByteWriter out) {
-        gathered = null;
-        if (!closed) {
+        gathered = null; if (!closed && !out.isEmpty()) {
             connection.send(out.array(), out.size());
             relay.writes.countWrite();
             if (out.size() >= Frames.BULK_BYTES) {

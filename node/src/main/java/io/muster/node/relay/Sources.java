@@ -1,39 +1,44 @@
 package io.muster.node.relay;
 
 import io.muster.protocol.eras.EraRange;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.List;
-
-/** The entries that some results rest on: an era and an index for each of their groups. It is reused, to make no garbage. */
+import java.util.Arrays;
+/** The entries that some results rest on: an era and an index for each of their groups. */
 final class Sources {
-    private final List<EraRange> ranges = new ArrayList<>(0);
-    private final LongArrayList indexes = new LongArrayList(0);
+    private static final int USUAL_GROUPS = 4;
 
+    private EraRange[] ranges = new EraRange[USUAL_GROUPS];
+    private long[] indexes = new long[USUAL_GROUPS];
+    private int size;
+
+    @SuppressWarnings("ReferenceEquality") // An equal range in another object is merely listed twice.
     void add(EraRange range, long index) {
-        int at = ranges.indexOf(range);
-        if (at < 0) {
-            ranges.add(range);
-            indexes.add(index);
-        } else {
-            indexes.set(at, Math.max(index, indexAt(at)));
+        for (int at = 0; at < size; at++) {
+            if (ranges[at] == range) {
+                indexes[at] = Math.max(index, indexes[at]);
+                return;
+            }
         }
+        if (size == ranges.length) {
+            ranges = Arrays.copyOf(ranges, 2 * size);
+            indexes = Arrays.copyOf(indexes, 2 * size);
+        }
+        ranges[size] = range;
+        indexes[size++] = index;
     }
 
     int size() {
-        return ranges.size();
+        return size;
     }
 
     EraRange rangeAt(int at) {
-        return ranges.get(at);
+        return ranges[at];
     }
 
     long indexAt(int at) {
-        return indexes.getLong(at);
+        return indexes[at];
     }
 
     void clear() {
-        ranges.clear();
-        indexes.clear();
+        size = 0;
     }
 }

@@ -22,17 +22,19 @@ final class WaitingCalls {
     private final RelayShares shares;
     private final Credits credits;
     private final HandedBack handedBack;
+ private final ReplyWriter replies;
     private final Predicate<PendingCall> resendIfDue;
     private IntSet groupsOfLastSweep = new IntOpenHashSet();
     private IntSet groupsOfThisSweep = new IntOpenHashSet();
     private int nextPlace;
     private long nextSliceAt;
 
-    WaitingCalls(PendingCalls pending, RelayShares shares, HandedBack handedBack, Predicate<PendingCall> resendIfDue) {
+    WaitingCalls(PendingCalls pending, RelayShares shares, HandedBack handedBack, ReplyWriter replies, Predicate<PendingCall> resendIfDue) {
         this.pending = pending;
         this.shares = shares;
         credits = shares.of(Share.WAITING);
         this.handedBack = handedBack;
+ this.replies = replies;
         this.resendIfDue = resendIfDue;
     }
 
@@ -65,7 +67,7 @@ final class WaitingCalls {
         if (call instanceof ClientCall own) {
             ClientChain chain = own instanceof ClientChain itself ? itself : pending.chainOf(own);
             if (chain != null) {
-                own.session().sendHeldReplies(chain);
+                replies.sendHeld(chain);
             }
             if (chain != null || !own.isPart()) {
                 handedBack.add(own.session(), own.requestId);

@@ -26,14 +26,14 @@ class CallBatchesTest {
     }
 
     private static ClientCall add(int worker) {
-        ClientCall call = new ClientCall();
+        
         ByteWriter out = new ByteWriter();
         CallHeader.generated(out, 0, worker % 3, worker % 5 - 1, worker, 0, worker + 1, 1, 0);
-        call.headerLength = out.size();
+        int headerLength = out.size();
         Values.write(out.text("counter").text("indices").text("add"), 1);
-        call.tag = worker;
-        call.bytes = out.array();
-        call.length = out.size();
+        ClientCall call = ScriptedHome.callOf(out.toArray());
+ call.headerLength = headerLength;
+ call.tag = worker;
         return call;
     }
 }

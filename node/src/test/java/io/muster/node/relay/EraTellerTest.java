@@ -12,7 +12,7 @@ class EraTellerTest {
     private static final EraRange INHERITED = new EraRange(50, 100, new Era(0, 7, 11));
     private static final EraRange OWN = new EraRange(50, 100, new Era(50, 2, 22));
 
-    private final EraTeller teller = new EraTeller(new RelayEras(new TaskSources()));
+    private final EraTeller teller = new EraTeller(new RelayEras(new TaskSources())::labelOf);
     private final Sources sources = new Sources();
 
     /** A child's era that was given its parent's index would later seem to have ended too soon. */

@@ -19,7 +19,8 @@ final class ScriptedHome implements RelayNode {
     /** The tags of the calls that have been passed on, to a group or to the node itself. */
     final List<Long> forwarded = new ArrayList<>();
 
-    final List<Runnable> tasks = new ArrayList<>();
+    final List<CallSection> sections = new ArrayList<>();
+ final List<Runnable> tasks = new ArrayList<>();
     long now;
     long largestCallBytes = Long.MAX_VALUE;
     int routeChecks;
@@ -43,17 +44,31 @@ final class ScriptedHome implements RelayNode {
                 tasks::add);
     }
 
+    /** A call of a client that reads nothing. */
+    static ClientCall callOf(byte[] bytes) {
+        Connection deaf = new Connection() {
+            @Override
+            public void send(byte[] frames, int length) {}
+
+            @Override
+            public void close() {}
+        };
+        return new ClientCall(new ScriptedHome(1 << 20).relay.openTrusted(deaf, Role.CLIENT), 0, bytes, 0, bytes.length, true);
+    }
+
     void answerAll(byte[] result) {
         ReplyBatch batch = new ReplyBatch();
         forwarded.forEach(tag -> batch.add(tag, result));
         forwarded.clear();
+ sections.clear();
         byte[] replies = batch.bytes().toArray();
         relay.onReplies(replies, 0, replies.length, () -> {});
     }
 
     @Override
-    public void forward(List<CallSection> sections) {
-        for (CallSection section : sections) {
+    public void forward(List<CallSection> more) {
+ sections.addAll(more);
+ for (CallSection section : more) {
             largestSection = Math.max(largestSection, section.length());
             Envelopes calls = new Envelopes().wrap(section.bytes(), section.offset(), section.length());
             while (calls.next()) {
