@@ -1,5 +1,7 @@
 package io.muster.server.client;
 
+import io.netty.buffer.ByteBuf;
+import io.muster.server.net.DirectReads;
 import io.muster.node.env.Inflow;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Connection;
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * one that holds memory without making progress is closed; it loses nothing, as it can send its calls again. Owned by
  * the relay's thread.
  */
-final class ClientConnection extends FrameReader implements Connection {
+final class ClientConnection extends FrameReader implements Connection, DirectReads.Reader {
     /** A half-received frame up to this size is not worth counting. */
     private static final int SMALL_FRAME_BYTES = 16 << 10;
 
@@ -64,7 +66,8 @@ final class ClientConnection extends FrameReader implements Connection {
     private final boolean affordable;
     private final @Nullable SocketAddress localAddress;
     private final FrameCredit arriving;
-    private boolean channelHasQueue;
+    private @Nullable ChannelHandlerContext context;
+ private boolean channelHasQueue;
     private boolean paused;
     private @Nullable Future<?> reassurance;
     private long backlogBytes;
@@ -103,6 +106,46 @@ final class ClientConnection extends FrameReader implements Connection {
             return new byte[SMALL_FRAME_BYTES];
         }
         return length <= SMALL_FRAME_BYTES || arriving.isHeld() || reserve(length) ? new byte[length] : null;
+    }
+
+    /** Call it once the connection is in its pipeline. */
+    void readDirectly() {
+        context = channel().pipeline().context(this);
+        if (bareSocket != null) {
+            DirectReads.enable(channel(), this);
+        }
+    }
+
+    @Override
+    public long touch(int depth) {
+        return switch (depth) {
+            case 0 -> heardAt + (bareSocket == null ? 0 : 1);
+            case 1 -> session.touch(0) + (bareSocket == null ? 0 : bareSocket.intValue()) + (arriving.isInLine() ? 1 : 0) + (context == null || context.isRemoved() ? 1 : 0);
+            default -> session.touch(1);
+        };
+    }
+
+    @Override
+    public boolean readSocket() {
+        Socket socket = Objects.requireNonNull(bareSocket);
+        ChannelHandlerContext own = Objects.requireNonNull(context);
+        try {
+            for (int reads = 0; reads < SharedReadBuffer.READS_AT_ONCE; reads++) {
+                // A closed socket's number may be another's by now.
+                ByteBuf in = takesInput() && socket.isOpen() ? SharedReadBuffer.read(socket, this) : null;
+                if (in == null) {
+                    return reads > 0;
+                }
+                boolean isDrained = in.isWritable();
+                channelRead(own, in);
+                if (isDrained) {
+                    break;
+                }
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            exceptionCaught(own, e);
+        }
+        return true;
     }
 
     @Override
@@ -283,7 +326,11 @@ final class ClientConnection extends FrameReader implements Connection {
     }
 
     private void readIfAble() {
-        channel().config().setAutoRead(isEnding() || (!paused && !arriving.isInLine() && backlogBytes == 0));
+        channel().config().setAutoRead(takesInput());
+    }
+
+    private boolean takesInput() {
+        return isEnding() || (!paused && !arriving.isInLine() && backlogBytes == 0);
     }
 
     /** Whether it is up to the client to move on. */

@@ -58,7 +58,8 @@ public final class RelayHost {
         ClientConnection connection =
                 new ClientConnection(channel, this, memory, affordable, socket -> relay.open(socket, authenticate));
         channel.pipeline().replace(greeter, null, connection);
-        connection.onFrame(hello, length);
+        connection.readDirectly();
+ connection.onFrame(hello, length);
     }
 
     /** Returns whether the relay has work left. */

@@ -1,5 +1,7 @@
 package io.muster.server.net;
 
+import java.io.IOException;
+import io.netty.channel.unix.Socket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class SharedReadBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
     public static final int BYTES = 256 << 10;
 
-    private static final int READS_AT_ONCE = 4;
+    public static final int READS_AT_ONCE = 4;
     private static final int TLS_READS_AT_ONCE = 16;
     private static final FastThreadLocal<ByteBuf> BUFFER = new FastThreadLocal<>() {
         @Override
@@ -35,6 +37,14 @@ public final class SharedReadBuffer extends DefaultMaxMessagesRecvByteBufAllocat
                         channel.pipeline().first() instanceof FrameReader
                                 ? new SharedReadBuffer()
                                 : new FixedRecvByteBufAllocator(tlsReadBytes).maxMessagesPerRead(TLS_READS_AT_ONCE));
+    }
+
+    /** Reads as the reader's channel would. The buffer is empty if nothing has come, and null once the other side has hung up. */
+    public static @Nullable ByteBuf read(Socket socket, FrameReader reader) throws IOException {
+        ByteBuf buffer = BUFFER.get();
+        int start = BYTES - Math.min(BYTES, reader.mostToRead());
+        int count = socket.recv(buffer.internalNioBuffer(0, BYTES), start, BYTES);
+        return count < 0 ? null : buffer.setIndex(start, start + count);
     }
 
     private SharedReadBuffer() {

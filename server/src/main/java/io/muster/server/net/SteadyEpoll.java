@@ -1,5 +1,6 @@
 package io.muster.server.net;
 
+import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
@@ -45,7 +46,7 @@ record SteadyEpoll(IoHandler epoll) implements IoHandler {
 
     @Override
     public IoRegistration register(IoHandle handle) throws Exception {
-        return new Steady(epoll.register(handle));
+        return new Steady(DirectReads.ofThread().register((EpollIoHandle) handle, epoll));
     }
 
     @Override
@@ -55,7 +56,9 @@ record SteadyEpoll(IoHandler epoll) implements IoHandler {
 
     @Override
     public int run(IoHandlerContext context) {
-        return epoll.run(context);
+        int events = epoll.run(context);
+ DirectReads.ofThread().readAll();
+ return events;
     }
 
     @Override
