@@ -75,7 +75,8 @@ final class CallBatches {
         Envelopes.writeProbe(run.bytes(), origin, call.tag, member.bytes());
     }
 
-    private EnvelopeWriter runOf(int group, Envelopes.Kind kind, int side) { int key = (group * SIDES + side) * KINDS + kind.code();
+    private EnvelopeWriter runOf(int group, Envelopes.Kind kind, int side) {
+        int key = (group * SIDES + side) * KINDS + kind.code();
         EnvelopeWriter run = open.get(key);
         if (run == null) {
             run = spare.isEmpty() ? new EnvelopeWriter(0) : spare.pop();
@@ -91,7 +92,8 @@ final class CallBatches {
             int key = openKeys.getInt(i);
             EnvelopeWriter run = open.remove(key);
             byte[] bytes = run.take();
-            sections.add(new CallSection(key / KINDS / SIDES, Envelopes.Kind.ofCode(key % KINDS), bytes, 0, bytes.length));
+            sections.add(
+                    new CallSection(key / KINDS / SIDES, Envelopes.Kind.ofCode(key % KINDS), bytes, 0, bytes.length));
             spare.push(run);
         }
         openKeys.clear();

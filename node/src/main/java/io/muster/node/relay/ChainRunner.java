@@ -11,7 +11,7 @@ final class ChainRunner {
     private final RelayNode home;
     private final PendingCalls pending;
     private final RelayShares shares;
- private final ReplyWriter replies;
+    private final ReplyWriter replies;
     private final CohortTracker cohortTracker;
 
     ChainRunner(CallRunner runner, Relay relay) {
@@ -19,7 +19,7 @@ final class ChainRunner {
         home = relay.home;
         pending = relay.pending;
         shares = relay.shares;
- replies = relay.replyWriter;
+        replies = relay.replyWriter;
         cohortTracker = relay.cohortTracker;
     }
 
@@ -40,7 +40,11 @@ final class ChainRunner {
         ClientChain chain = pending.chainOf(part);
         int index = part.partIndex;
         pending.remove(part);
-        if (chain != null && chain.partsLeft == 1 && !chain.goesOn()) { replies.endWithPart(chain, index, result, offset, length); runner.forget(chain); } else if (chain != null) { chain.partFailed |= result[offset] != Status.OK.code();
+        if (chain != null && chain.partsLeft == 1 && !chain.goesOn()) {
+            replies.endWithPart(chain, index, result, offset, length);
+            runner.forget(chain);
+        } else if (chain != null) {
+            chain.partFailed |= result[offset] != Status.OK.code();
             replies.holdPart(chain, index, result, offset, length);
             if (chain.held.paysForLongResult) {
                 pending.charge(chain, chain.share);
@@ -72,7 +76,7 @@ final class ChainRunner {
                 chain.heldFor = cohortTracker.cohortAhead(chain);
             }
             chain.partsLeft++;
- runner.begin(pending.add(new ClientCall(chain, index), share));
+            runner.begin(pending.add(new ClientCall(chain, index), share));
         }
         if (chain.heldFor != null) {
             cohortTracker.countBack(chain);

@@ -5,7 +5,6 @@ import io.muster.node.combine.OpenCall;
 import io.muster.node.wire.EnvelopeWriter;
 import io.muster.protocol.CallHeader;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,12 +43,14 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     private @Nullable OpenCall memberOf;
 
     /** For one of a chain's calls that run side by side, its place among them. Otherwise -1. */
- int partIndex = -1;
+    int partIndex = -1;
 
     /** For a call of tasks, which the node answers from several groups: the slots that it touches, in rising order. */
     int @Nullable [] taskSlots;
 
-    @Nullable ClientChain partOf;
+    @Nullable
+    ClientChain partOf;
+
     private boolean chainHoldsMuch;
 
     /** The cohort that its total is held for. */
@@ -62,8 +63,6 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     /** For an arrival, the cohort that it will be released with. */
     @Nullable
     Cohort waitsWith;
-
-    
 
     /** An array that is {@code owned} is kept as it is. Another is read in place until {@link #keep}. */
     ClientCall(Session session, long requestId, byte[] bytes, int offset, int length, boolean owned) {

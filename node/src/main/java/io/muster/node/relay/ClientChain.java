@@ -1,7 +1,6 @@
 package io.muster.node.relay;
 
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.LittleEndian;
 
@@ -101,6 +100,4 @@ final class ClientChain extends ClientCall {
     boolean holdsUpMuch() {
         return laterBytes >= SMALL_BYTES;
     }
-
-    
 }

@@ -1,7 +1,5 @@
 package io.muster.node.relay;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import io.muster.node.combine.ArrivalCalls;
 import io.muster.node.combine.Cohort;
 import io.muster.node.combine.Cohorts;
@@ -10,6 +8,8 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
 import io.muster.protocol.MalformedException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +24,10 @@ final class CohortTracker {
     private final ByteReader rest = new ByteReader(new byte[0]);
     private final CallView ahead = new CallView();
 
-    // By a session's seat: the cohort that it was last released from, and how many of the workers that share it are still away.
-    // They are not in the sessions, where each new cohort would leave the collector thousands of old objects to look at.
+    // By a session's seat: the cohort that it was last released from, and how many of the workers that share it are
+    // still away.
+    // They are not in the sessions, where each new cohort would leave the collector thousands of old objects to look
+    // at.
     private @Nullable Cohort[] lastCohorts = new Cohort[1];
     private int[] away = new int[1];
     private final IntArrayList freeSeats = new IntArrayList();
@@ -39,17 +41,23 @@ final class CohortTracker {
     @Nullable
     Cohort cohortAhead(ClientChain chain) {
         int seat = chain.session().seat;
- return chain.hasNext() && away[seat] > 0 && !chain.countedBack && leadsToArrival(chain) ? lastCohorts[seat] : null; }
+        return chain.hasNext() && away[seat] > 0 && !chain.countedBack && leadsToArrival(chain)
+                ? lastCohorts[seat]
+                : null;
+    }
 
     /** The same for a call that is itself an arrival. */
     @Nullable
     Cohort cohortOf(ClientCall call, CallView arrival) {
         int seat = call.countedBack ? 0 : call.session().seat;
- return away[seat] > 0 && ArrivalCalls.isPatient(arrival) ? lastCohorts[seat] : null; }
+        return away[seat] > 0 && ArrivalCalls.isPatient(arrival) ? lastCohorts[seat] : null;
+    }
 
     /** The worker has added all that it will before it waits. */
     void countBack(ClientCall call) {
-        if (!call.countedBack) { countBack(call.session().seat, 1); }
+        if (!call.countedBack) {
+            countBack(call.session().seat, 1);
+        }
         call.countedBack = true;
     }
 

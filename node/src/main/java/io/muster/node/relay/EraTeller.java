@@ -1,12 +1,12 @@
 package io.muster.node.relay;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.muster.protocol.eras.EraRange;
 import io.muster.protocol.ByteWriter;
-import java.util.Arrays;
 import io.muster.protocol.Frames;
+import io.muster.protocol.eras.EraRange;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Tells one client what its results rest on. It names each era once, and says nothing while results come from one entry. */
 final class EraTeller {
@@ -41,7 +41,10 @@ final class EraTeller {
 
     private boolean hasJustTold(Sources sources) {
         return sources.size() == lastCount
-                && (lastCount == 0 || (lastCount == 1 && sources.indexAt(0) == lastIndex && standsFor(lastLabel, sources.rangeAt(0))));
+                && (lastCount == 0
+                        || (lastCount == 1
+                                && sources.indexAt(0) == lastIndex
+                                && standsFor(lastLabel, sources.rangeAt(0))));
     }
 
     /** A chain's results can be from two eras of one group, so a label may change its meaning within a frame. */

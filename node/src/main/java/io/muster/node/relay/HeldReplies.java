@@ -1,7 +1,8 @@
 package io.muster.node.relay;
 
-import org.jspecify.annotations.Nullable;
 import io.muster.protocol.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
 /** The replies to a chain's earlier calls, which wait so that all go out in one write. */
 final class HeldReplies {
     private static final int FIRST_BYTES = 48;

@@ -14,8 +14,9 @@ abstract sealed class PendingCall permits ClientCall, PendingTotal {
 
     long tag;
 
-/** Whether it is no longer pending. */
-boolean hasLeft;
+    /** Whether it is no longer pending. */
+    boolean hasLeft;
+
     Share share = Share.COMMON;
     int chargedBytes;
 

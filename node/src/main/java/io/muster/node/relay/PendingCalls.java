@@ -18,11 +18,10 @@ final class PendingCalls {
     private static final int MAX_CALLS = 1 << PLACE_BITS;
 
     private static final int PREFETCH_DEPTH = 4;
- private static final int KEPT_PLACES = 1 << 15;
+    private static final int KEPT_PLACES = 1 << 15;
 
     private final ArrayList<@Nullable PendingCall> places = new ArrayList<>();
 
-    
     private final IntArrayList empty = new IntArrayList();
 
     /** So that a walk does not visit the many places that one burst left empty. */
@@ -58,7 +57,7 @@ final class PendingCalls {
     }
 
     /** Nothing is charged for it yet. */
- <T extends PendingCall> T add(T call, Share share) {
+    <T extends PendingCall> T add(T call, Share share) {
         if (empty.isEmpty()) {
             if (places.size() == MAX_CALLS) {
                 throw new IllegalStateException("credits let " + size + " calls into one relay");
@@ -68,11 +67,11 @@ final class PendingCalls {
         }
         int place = empty.popInt();
         places.set(place, call);
-        
+
         size++;
         underWay.set(place);
         call.tag = place;
-        
+
         move(call, share);
         return call;
     }
@@ -101,7 +100,9 @@ final class PendingCalls {
 
     /** Each call of a chain has its own tag, so that a second answer to one is not taken for the next one's. */
     void tag(PendingCall call, boolean asksIfParked) {
-        call.tag = ++serial << Envelopes.LOWER_TAG_BITS | (asksIfParked ? Envelopes.ASKS_IF_PARKED : 0) | placeOf(call.tag);
+        call.tag = ++serial << Envelopes.LOWER_TAG_BITS
+                | (asksIfParked ? Envelopes.ASKS_IF_PARKED : 0)
+                | placeOf(call.tag);
     }
 
     @Nullable
@@ -128,7 +129,7 @@ final class PendingCalls {
     @Nullable
     ClientChain chainOf(ClientCall call) {
         ClientChain chain = call.partOf;
- return chain == null || chain.hasLeft ? null : chain;
+        return chain == null || chain.hasLeft ? null : chain;
     }
 
     boolean isAbandoned(PendingCall found) {
@@ -147,13 +148,12 @@ final class PendingCalls {
         }
         size--;
         call.hasLeft = true;
- places.set(place, null);
- empty.add(place);
+        places.set(place, null);
+        empty.add(place);
         if (call instanceof ClientCall own) {
             onRemoved.accept(own);
         }
         call.release();
-        
     }
 
     /** The action may remove the call that it is given, or make it wait. */
@@ -177,7 +177,7 @@ final class PendingCalls {
         if (isEmpty() && places.size() > KEPT_PLACES) {
             places.clear();
             places.trimToSize();
-            
+
             empty.clear();
             empty.trim();
         }

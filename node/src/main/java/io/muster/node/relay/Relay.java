@@ -1,6 +1,5 @@
 package io.muster.node.relay;
 
-import java.util.function.ToIntFunction;
 import io.muster.node.combine.HomeCombiner;
 import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
@@ -11,6 +10,7 @@ import io.muster.protocol.eras.EraRange;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ public final class Relay {
     final Admission admission;
     final CallRunner runner;
     final RelayEras eras;
- final ToIntFunction<EraRange> eraLabels;
+    final ToIntFunction<EraRange> eraLabels;
     final EraJudge eraJudge;
     final ReplyWriter replyWriter;
 
@@ -74,18 +74,18 @@ public final class Relay {
         intake = new Intake(this, thread);
         handedBack = new HandedBack(budget, home);
         sender = new CallSender(this, groupIds);
-        
+
         combiner = new RelayCombiner(this, homeCombiner.newPort(() -> thread.execute(() -> {})));
         tasks = new TaskPort(this, batchers, thread);
         turns = new TurnDesk(tasks, sender::groupIds);
         admission = new Admission(home, tasks, staleStampMillis);
-        
+
         eras = new RelayEras(batchers.sources);
- eraLabels = eras::labelOf;
+        eraLabels = eras::labelOf;
         eraJudge = new EraJudge(tasks, counters);
         replyWriter = new ReplyWriter(eras, new EraWitness(eraJudge));
- resender = new Resender(this);
- runner = new CallRunner(this, admission);
+        resender = new Resender(this);
+        runner = new CallRunner(this, admission);
         replies = new ReplyQueue(runner, eras, pending);
     }
 

@@ -26,8 +26,8 @@ final class ReplyQueue {
     private final Deque<Batch> bulk = new ArrayDeque<>();
     private final CallRunner runner;
     private final RelayEras eras;
- private final PendingCalls pending;
- private final NextTags nextTags = new NextTags();
+    private final PendingCalls pending;
+    private final NextTags nextTags = new NextTags();
     private int sharedReplies;
 
     /** With a shared result, the batch is only tags. */

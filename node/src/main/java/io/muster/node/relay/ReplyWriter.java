@@ -1,9 +1,10 @@
 package io.muster.node.relay;
 
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Frames;
 import io.muster.protocol.Payload;
 import java.util.Arrays;
-import io.muster.protocol.Frames;
+
 /** Turns the results of a relay's calls into frames, and decides which of a chain's wait for the rest. */
 final class ReplyWriter {
     private static final int HELD_BYTES = 256;
@@ -49,7 +50,7 @@ final class ReplyWriter {
     void holdPart(ClientChain chain, int place, byte[] bytes, int offset, int length) {
         HeldReplies held = chain.held;
         eras.gather(chain);
-        
+
         if (held.frames.size() + length <= HELD_BYTES) {
             writePart(held.frames, chain, place, bytes, offset, length);
         } else if (chain.goesOn() || held.longResult != null || Payload.isBulk(length)) {
@@ -93,7 +94,8 @@ final class ReplyWriter {
         return out;
     }
 
-    private static ByteWriter writePart(ByteWriter out, ClientChain chain, int place, byte[] bytes, int offset, int length) {
+    private static ByteWriter writePart(
+            ByteWriter out, ClientChain chain, int place, byte[] bytes, int offset, int length) {
         int begun = Frames.begin(out, Frames.PART);
         out.varint(chain.requestId).varint(place).raw(bytes, offset, length).endSection(begun);
         return out;

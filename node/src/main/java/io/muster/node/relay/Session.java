@@ -1,6 +1,5 @@
 package io.muster.node.relay;
 
-import io.muster.protocol.eras.EraRange;
 import io.muster.node.flow.Loans.Loan;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -8,6 +7,7 @@ import io.muster.protocol.Frames;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Versions;
+import io.muster.protocol.eras.EraRange;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,7 +19,7 @@ public final class Session {
     public static final long REASSURE_EVERY_MILLIS = 200;
 
     private static final int FLUSH_BYTES = 64 << 10;
-    
+
     private static final int MODEST_CALLS = 1024;
 
     /** The size of the latest large result since the client last had nothing under way, or 0. */
@@ -279,12 +279,14 @@ public final class Session {
 
     /** These frames end one of its requests. */
     void sendLast(ByteWriter out) {
-        if (--unanswered == 0) { largeResultBytes = 0; }
+        if (--unanswered == 0) {
+            largeResultBytes = 0;
+        }
         send(out);
     }
 
     /** Frames that are written there must then be sent. */
- ByteWriter buffer() {
+    ByteWriter buffer() {
         return gathered == null ? relay.writes.borrowBuffer() : gathered;
     }
 
@@ -307,7 +309,8 @@ public final class Session {
     }
 
     private void write(ByteWriter out) {
-        gathered = null; if (!closed && !out.isEmpty()) {
+        gathered = null;
+        if (!closed && !out.isEmpty()) {
             connection.send(out.array(), out.size());
             relay.writes.countWrite();
             if (out.size() >= Frames.BULK_BYTES) {

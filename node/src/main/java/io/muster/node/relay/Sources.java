@@ -2,6 +2,7 @@ package io.muster.node.relay;
 
 import io.muster.protocol.eras.EraRange;
 import java.util.Arrays;
+
 /** The entries that some results rest on: an era and an index for each of their groups. */
 final class Sources {
     private static final int USUAL_GROUPS = 4;

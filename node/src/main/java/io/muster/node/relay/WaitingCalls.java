@@ -22,19 +22,24 @@ final class WaitingCalls {
     private final RelayShares shares;
     private final Credits credits;
     private final HandedBack handedBack;
- private final ReplyWriter replies;
+    private final ReplyWriter replies;
     private final Predicate<PendingCall> resendIfDue;
     private IntSet groupsOfLastSweep = new IntOpenHashSet();
     private IntSet groupsOfThisSweep = new IntOpenHashSet();
     private int nextPlace;
     private long nextSliceAt;
 
-    WaitingCalls(PendingCalls pending, RelayShares shares, HandedBack handedBack, ReplyWriter replies, Predicate<PendingCall> resendIfDue) {
+    WaitingCalls(
+            PendingCalls pending,
+            RelayShares shares,
+            HandedBack handedBack,
+            ReplyWriter replies,
+            Predicate<PendingCall> resendIfDue) {
         this.pending = pending;
         this.shares = shares;
         credits = shares.of(Share.WAITING);
         this.handedBack = handedBack;
- this.replies = replies;
+        this.replies = replies;
         this.resendIfDue = resendIfDue;
     }
 

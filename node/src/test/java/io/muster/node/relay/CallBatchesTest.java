@@ -26,14 +26,14 @@ class CallBatchesTest {
     }
 
     private static ClientCall add(int worker) {
-        
+
         ByteWriter out = new ByteWriter();
         CallHeader.generated(out, 0, worker % 3, worker % 5 - 1, worker, 0, worker + 1, 1, 0);
         int headerLength = out.size();
         Values.write(out.text("counter").text("indices").text("add"), 1);
         ClientCall call = ScriptedHome.callOf(out.toArray());
- call.headerLength = headerLength;
- call.tag = worker;
+        call.headerLength = headerLength;
+        call.tag = worker;
         return call;
     }
 }

@@ -1,28 +1,29 @@
 package io.muster.node.relay;
 
-import io.muster.protocol.ByteWriter;
-import io.muster.node.entry.CallRuns;
-import io.muster.protocol.CallNumber;
-import io.muster.state.core.Slots;
-import io.muster.protocol.CallView;
-import io.muster.protocol.CallHeader;
-import io.muster.protocol.Values;
-import java.util.stream.IntStream;
-import io.muster.protocol.Operation;
-import io.muster.objects.BuiltInTypes;
-import io.muster.state.GroupStates;
-import io.muster.state.api.GroupState;
-import java.util.ArrayList;
-import java.util.List;
-import io.muster.state.core.Replies;
-import org.junit.jupiter.api.Test;
-import io.muster.node.wire.ReplyBatch;
-import io.muster.protocol.Frames;
-import io.muster.state.records.Envelope;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.sun.management.ThreadMXBean;
+import io.muster.node.entry.CallRuns;
+import io.muster.node.wire.ReplyBatch;
+import io.muster.objects.BuiltInTypes;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallNumber;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Frames;
+import io.muster.protocol.Operation;
+import io.muster.protocol.Values;
+import io.muster.state.GroupStates;
+import io.muster.state.api.GroupState;
+import io.muster.state.core.Replies;
+import io.muster.state.core.Slots;
+import io.muster.state.records.Envelope;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** One relay and one group serve named workers' rounds on this thread, whose allocations are counted. */
 class RoundAllocationTest {
@@ -79,11 +80,15 @@ class RoundAllocationTest {
 
         assertThat(writes).isEqualTo(2L * ROUNDS_PER_CHECKPOINT * WORKERS);
         assertThat(bytesWritten / writes).isBetween((long) model.length, model.length + 50L);
-        assertThat(allocated / ROUNDS_PER_CHECKPOINT / WORKERS).as("bytes for each worker").isLessThan(2100);
+        assertThat(allocated / ROUNDS_PER_CHECKPOINT / WORKERS)
+                .as("bytes for each worker")
+                .isLessThan(2100);
     }
 
     private long bytesAllocatedBy(int round) {
-        List<byte[]> frames = IntStream.range(0, WORKERS).mapToObj(worker -> chain("worker-" + worker, round)).toList();
+        List<byte[]> frames = IntStream.range(0, WORKERS)
+                .mapToObj(worker -> chain("worker-" + worker, round))
+                .toList();
         long before = THREADS.getCurrentThreadAllocatedBytes();
         for (int worker = 0; worker < WORKERS; worker++) {
             sessions.get(worker).receive(frames.get(worker), 0, frames.get(worker).length);
@@ -112,10 +117,23 @@ class RoundAllocationTest {
         chain.i32(call.size() | flag).raw(call.toArray());
     }
 
-    private static ByteWriter call(String client, long number, boolean besideNext, String type, String name, String method, Object... arguments) {
+    private static ByteWriter call(
+            String client,
+            long number,
+            boolean besideNext,
+            String type,
+            String name,
+            String method,
+            Object... arguments) {
         ByteWriter out = new ByteWriter();
         long floor = number - (number - 1) % (CALLS_PER_ROUND * ROUNDS_PER_CHECKPOINT);
-        CallHeader.numbered(out, 0, 0, CallHeader.NO_WAIT_LIMIT, client.getBytes(UTF_8), new CallNumber(number, floor, 1, besideNext, 0));
+        CallHeader.numbered(
+                out,
+                0,
+                0,
+                CallHeader.NO_WAIT_LIMIT,
+                client.getBytes(UTF_8),
+                new CallNumber(number, floor, 1, besideNext, 0));
         Operation.begin(out, type, name, method);
         for (Object argument : arguments) {
             Values.write(out, argument);

@@ -20,7 +20,7 @@ final class ScriptedHome implements RelayNode {
     final List<Long> forwarded = new ArrayList<>();
 
     final List<CallSection> sections = new ArrayList<>();
- final List<Runnable> tasks = new ArrayList<>();
+    final List<Runnable> tasks = new ArrayList<>();
     long now;
     long largestCallBytes = Long.MAX_VALUE;
     int routeChecks;
@@ -53,22 +53,23 @@ final class ScriptedHome implements RelayNode {
             @Override
             public void close() {}
         };
-        return new ClientCall(new ScriptedHome(1 << 20).relay.openTrusted(deaf, Role.CLIENT), 0, bytes, 0, bytes.length, true);
+        return new ClientCall(
+                new ScriptedHome(1 << 20).relay.openTrusted(deaf, Role.CLIENT), 0, bytes, 0, bytes.length, true);
     }
 
     void answerAll(byte[] result) {
         ReplyBatch batch = new ReplyBatch();
         forwarded.forEach(tag -> batch.add(tag, result));
         forwarded.clear();
- sections.clear();
+        sections.clear();
         byte[] replies = batch.bytes().toArray();
         relay.onReplies(replies, 0, replies.length, () -> {});
     }
 
     @Override
     public void forward(List<CallSection> more) {
- sections.addAll(more);
- for (CallSection section : more) {
+        sections.addAll(more);
+        for (CallSection section : more) {
             largestSection = Math.max(largestSection, section.length());
             Envelopes calls = new Envelopes().wrap(section.bytes(), section.offset(), section.length());
             while (calls.next()) {

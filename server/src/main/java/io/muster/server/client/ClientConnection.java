@@ -1,7 +1,5 @@
 package io.muster.server.client;
 
-import io.netty.buffer.ByteBuf;
-import io.muster.server.net.DirectReads;
 import io.muster.node.env.Inflow;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Connection;
@@ -10,12 +8,14 @@ import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import io.muster.server.net.DirectMemory;
 import io.muster.server.net.DirectMemory.Use;
+import io.muster.server.net.DirectReads;
 import io.muster.server.net.FrameCredit;
 import io.muster.server.net.FrameReader;
 import io.muster.server.net.HeapMemory;
 import io.muster.server.net.SendBuffer;
 import io.muster.server.net.SharedReadBuffer;
 import io.muster.server.net.SocketWriter;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
@@ -67,7 +67,7 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     private final @Nullable SocketAddress localAddress;
     private final FrameCredit arriving;
     private @Nullable ChannelHandlerContext context;
- private boolean channelHasQueue;
+    private boolean channelHasQueue;
     private boolean paused;
     private @Nullable Future<?> reassurance;
     private long backlogBytes;
@@ -120,7 +120,11 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     public long touch(int depth) {
         return switch (depth) {
             case 0 -> heardAt + (bareSocket == null ? 0 : 1);
-            case 1 -> session.touch(0) + (bareSocket == null ? 0 : bareSocket.intValue()) + (arriving.isInLine() ? 1 : 0) + (context == null || context.isRemoved() ? 1 : 0);
+            case 1 ->
+                session.touch(0)
+                        + (bareSocket == null ? 0 : bareSocket.intValue())
+                        + (arriving.isInLine() ? 1 : 0)
+                        + (context == null || context.isRemoved() ? 1 : 0);
             default -> session.touch(1);
         };
     }

@@ -59,7 +59,7 @@ public final class RelayHost {
                 new ClientConnection(channel, this, memory, affordable, socket -> relay.open(socket, authenticate));
         channel.pipeline().replace(greeter, null, connection);
         connection.readDirectly();
- connection.onFrame(hello, length);
+        connection.onFrame(hello, length);
     }
 
     /** Returns whether the relay has work left. */

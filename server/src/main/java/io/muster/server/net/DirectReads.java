@@ -1,7 +1,5 @@
 package io.muster.server.net;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.netty.channel.Channel;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandler;
@@ -12,6 +10,8 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.IdentityHashMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one thread's connections read their sockets past their channels, as a {@link SocketWriter} writes to them. When thousands
@@ -65,7 +65,8 @@ public final class DirectReads {
         }
 
         void read() {
-            if (!Objects.requireNonNull(reader).readSocket() && Objects.requireNonNull(registration).isValid()) {
+            if (!Objects.requireNonNull(reader).readSocket()
+                    && Objects.requireNonNull(registration).isValid()) {
                 channel.handle(registration, READABLE);
             }
         }

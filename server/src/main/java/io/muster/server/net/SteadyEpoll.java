@@ -1,12 +1,12 @@
 package io.muster.server.net;
 
-import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollIoOps;
 
@@ -57,8 +57,8 @@ record SteadyEpoll(IoHandler epoll) implements IoHandler {
     @Override
     public int run(IoHandlerContext context) {
         int events = epoll.run(context);
- DirectReads.ofThread().readAll();
- return events;
+        DirectReads.ofThread().readAll();
+        return events;
     }
 
     @Override

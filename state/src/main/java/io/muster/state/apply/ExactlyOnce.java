@@ -136,7 +136,9 @@ final class ExactlyOnce {
                 dispatcher.reportRefusal(space, call, envelope.objectKey(), full, NEVER_FITS, replies);
             }
             if (Status.of(refusal[0]) != Status.FULL) {
-                envelope.answer(refusal, replies); if (client != null) { client.trim();
+                envelope.answer(refusal, replies);
+                if (client != null) {
+                    client.trim();
                     clients.table.reweigh(client.key, client);
                 }
                 return;

@@ -113,7 +113,7 @@ public final class Clients {
     public void heardOfCheckpoint(Client client, long floor) {
         touch(client);
         client.takeFloor(floor);
- client.trim();
+        client.trim();
         table.reweigh(client.key, client);
     }
 

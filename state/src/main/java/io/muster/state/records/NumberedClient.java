@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 sealed class NumberedClient extends Client permits NamedWorker {
     private static final int PAGE_CELLS = 128 * CELLS;
- private static final int KEPT_CELLS = PAGE_CELLS / 2;
+    private static final int KEPT_CELLS = PAGE_CELLS / 2;
 
     private long[] newest = new long[CELLS];
 

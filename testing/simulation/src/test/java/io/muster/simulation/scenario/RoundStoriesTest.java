@@ -1,0 +1,185 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.client.Muster;
+import io.muster.client.MusterException;
+import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Moment;
+import io.muster.simulation.cluster.SimulatedClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Faults in the middle of a round whose calls travel in totals and lists. Each story begins when a first round has ended. */
+class RoundStoriesTest extends RoundStory {
+    private static final int WORKERS = 12;
+
+    /** A node logs no fewer entries in a round. */
+    private static final int ENTRIES = 12;
+
+    private final List<SimulatedClient> workers = new ArrayList<>();
+    private List<Release> first = List.of();
+
+    @BeforeEach
+    void makeAFirstRound() {
+        for (int worker = 0; worker < WORKERS; worker++) {
+            workers.add(clientNamed("worker-" + worker, homeOf(worker)));
+        }
+        first = assertExact(1, begin(workers));
+        world.runFor(400 * MILLISECOND); // The workers compute.
+    }
+
+    static Stream<Arguments> nodesAndEntries() {
+        return IntStream.range(0, 3)
+                .boxed()
+                .flatMap(node -> IntStream.rangeClosed(1, ENTRIES).mapToObj(entry -> Arguments.of(node, entry)));
+    }
+
+    /** Each node is the home of some workers, and the primary of one group. */
+    @ParameterizedTest
+    @MethodSource("nodesAndEntries")
+    void aNodeDiesWithTheRoundHalfLogged(int node, int entries) {
+        Machine victim = cluster.machineOf(node);
+        int[] logged = {0};
+        cluster.onMoment((where, what) -> logged[0] += where.equals(victim) && what == Moment.ENTRY_LOGGED ? 1 : 0);
+        List<CompletableFuture<Release>> rounds = begin(workers);
+        assertThat(world.runUntil(() -> logged[0] >= entries, 200 * MILLISECOND))
+                .isTrue();
+        assertThat(rounds).anyMatch(round -> !round.isDone());
+
+        victim.cutPower();
+        List<Release> second = assertExact(2, rounds);
+        victim.start();
+        untilHealthy();
+
+        List<SimulatedClient> reruns =
+                IntStream.range(0, WORKERS).mapToObj(this::runAgain).toList();
+        assertThat(assertExact(2, begin(reruns))).isEqualTo(second);
+        assertExact(3, begin(reruns));
+    }
+
+    @Test
+    void aWorkerThatDiesBetweenItsMergesHasOnlyTheSecondMadeByItsRerun() {
+        Machine slow = primaryOf(SECOND_MAP);
+        int worker = primaryOf(BARRIER).id();
+        slow.pause();
+        round(workers.get(worker).muster(), WORKERS, ONES);
+        until(primaryOf(FIRST_MAP), Moment.ENTRY_LOGGED);
+        world.runFor(60 * MILLISECOND);
+
+        workers.get(worker).kill();
+        restart(homeOf(worker));
+        restart(slow);
+        untilHealthy();
+        assertThat(List.of(totalOf(FIRST_MAP), totalOf(SECOND_MAP))).containsExactly(WORKERS + 1L, (long) WORKERS);
+
+        workers.set(worker, runAgain(worker));
+        assertExact(2, begin(workers));
+    }
+
+    /** Whichever run's merges count, the others in their totals count once, and the other run is told that it differs. */
+    @Test
+    void aRerunThatSendsOtherSumsIsNotTakenForTheMemberOfAHeldTotal() {
+        SimulatedClient rerun = runAgain(0);
+        List<CompletableFuture<Release>> rounds = begin(workers.subList(0, WORKERS - 3));
+        world.runFor(MILLISECOND);
+        CompletableFuture<Release> other = round(
+                rerun.muster(), WORKERS, LongStream.of(ONES).map(one -> 100).toArray());
+        assertThat(totalOf(FIRST_MAP)).as("the totals are held").isEqualTo(WORKERS);
+        world.runFor(200 * MILLISECOND);
+
+        rounds.addAll(begin(workers.subList(WORKERS - 3, WORKERS)));
+        within(5000 * MILLISECOND, () -> other.isDone() && rounds.getFirst().isDone());
+        boolean rerunCounts = !other.isCompletedExceptionally();
+        assertRefused(rerunCounts ? rounds.set(0, other) : other, Status.DIVERGED);
+        long total = 2 * WORKERS + (rerunCounts ? 99L : 0);
+        assertThat(rounds).allMatch(round -> valueOf(round).total() == total);
+        assertThat(totalOf(SECOND_MAP)).isEqualTo(total);
+    }
+
+    @Test
+    void aTwinInAnotherNodesListIsNotCountedAsAParty() {
+        SimulatedClient twin = runAgain(0);
+        List<CompletableFuture<Release>> rounds = begin(workers.subList(0, 1));
+        world.runFor(200 * MILLISECOND);
+
+        CompletableFuture<Release> ofTwin = round(twin.muster(), WORKERS, ONES);
+        rounds.addAll(begin(workers.subList(1, WORKERS - 1)));
+        world.runFor(200 * MILLISECOND);
+        assertThat(rounds).noneMatch(CompletableFuture::isDone);
+
+        rounds.addAll(begin(List.of(workers.getLast())));
+        assertThat(assertExact(2, rounds).getFirst()).isEqualTo(valueOf(ofTwin));
+    }
+
+    @Test
+    void oneMembersLimitWithdrawsOnlyThatMember() {
+        List<CompletableFuture<?>> waits = new ArrayList<>();
+        long lists = world.tally().of("list applied");
+        together(() -> {
+            for (int worker = 0; worker < WORKERS; worker++) {
+                Muster limited =
+                        workers.get(worker).muster().withWaitLimit(Duration.ofMillis(worker == 4 ? 50 : 60_000));
+                waits.add(limited.barrier(BARRIER, WORKERS + 1).awaitAsync());
+            }
+            return List.of();
+        });
+        world.runFor(200 * MILLISECOND);
+        assertThat(world.tally().of("list applied")).isGreaterThan(lists);
+        assertRefused(waits.remove(4), Status.WAIT_LIMIT);
+
+        for (int late = 0; late < 2; late++) {
+            assertThat(waits).noneMatch(CompletableFuture::isDone);
+            waits.add(clientOf(a).muster().barrier(BARRIER, WORKERS + 1).awaitAsync());
+            world.runFor(100 * MILLISECOND);
+        }
+        waits.forEach(this::valueOf);
+    }
+
+    private Machine homeOf(int worker) {
+        return cluster.machineOf(worker % 3);
+    }
+
+    /** Another run of the worker, on another node, which has repeated the first round. */
+    private SimulatedClient runAgain(int worker) {
+        SimulatedClient rerun = clientNamed("worker-" + worker, homeOf(worker + 1));
+        assertThat(valueOf(round(rerun.muster(), WORKERS, ONES))).isEqualTo(first.get(worker));
+        return rerun;
+    }
+
+    private static List<CompletableFuture<Release>> begin(List<SimulatedClient> some) {
+        return new ArrayList<>(some.stream()
+                .map(worker -> round(worker.muster(), WORKERS, ONES))
+                .toList());
+    }
+
+    private List<Release> assertExact(long round, List<CompletableFuture<Release>> rounds) {
+        List<Release> releases = rounds.stream().map(this::valueOf).toList();
+        assertThat(releases).extracting(Release::total).containsOnly(round * WORKERS);
+        assertThat(releases)
+                .extracting(Release::index)
+                .containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed((round - 1) * WORKERS + 1, round * WORKERS)
+                        .boxed()
+                        .toList());
+        assertThat(totalOf(SECOND_MAP)).isEqualTo(round * WORKERS);
+        return releases;
+    }
+
+    private static void assertRefused(CompletableFuture<?> call, Status status) {
+        assertThat(call.exceptionNow())
+                .isInstanceOfSatisfying(
+                        MusterException.class, e -> assertThat(e.status()).isEqualTo(status));
+    }
+}
