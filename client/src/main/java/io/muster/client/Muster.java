@@ -11,6 +11,7 @@ import io.muster.client.engine.Settings;
 import io.muster.client.net.SocketEnvironment;
 import io.muster.protocol.net.Tls;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -171,6 +172,13 @@ public final class Muster implements AutoCloseable {
             throw new IllegalStateException("calls run side by side only in a chain: use the view that it gives");
         }
         chain.addSideBySide(calls);
+    }
+
+    /** As {@link #sideBySide(Runnable)}, and returns the future that {@code calls} does. */
+    public <T> CompletableFuture<T> sideBySideAndGet(Supplier<CompletableFuture<T>> calls) {
+        List<CompletableFuture<T>> made = new ArrayList<>(1);
+        sideBySide(() -> made.add(calls.get()));
+        return made.get(0);
     }
 
     /**

@@ -48,6 +48,21 @@ class SideBySideTest {
     }
 
     @Test
+    void aReleaseCarriesTheNextClaimBesideTheRead() {
+        CompletableFuture<List<Long>> round = ada.chainAsync(next -> {
+            next.barrier("step", 2).awaitAsync();
+            return next.sideBySideAndGet(() -> next.counter("trees")
+                    .getAndIncrementAsync()
+                    .thenCombine(next.counter("total").getAsync(), List::of));
+        });
+        assertSent("step", "trees+", "total");
+        node.answer(0);
+        answer(1, 99);
+        answer(0, 7);
+        assertThat(round).isCompletedWithValue(List.of(7L, 99L));
+    }
+
+    @Test
     void answersComeInAnyOrderAndEachCallGetsItsOwn() {
         var chain = addThreeThenWait();
         assertSent("a+", "b+", "c", "step");

@@ -287,7 +287,7 @@ final class FakeStore implements Site, AutoCloseable {
         public void close() {}
     }
 
-    /** The store's one thread keeps calls in order, so only a read after a wait has to be held back. */
+    /** The store's one thread keeps calls in order, so only a read or a claim after a wait has to be held back. */
     private final class FakeChain extends FakeCaller {
         private CompletableFuture<Long> released = CompletableFuture.completedFuture(0L);
 
@@ -295,6 +295,11 @@ final class FakeStore implements Site, AutoCloseable {
         public CompletableFuture<Long> await(String barrier, int parties, Duration deadline) {
             released = super.await(barrier, parties, deadline);
             return released;
+        }
+
+        @Override
+        public CompletableFuture<Long> claim(String counter) {
+            return released.thenCompose(_ -> super.claim(counter));
         }
 
         @Override

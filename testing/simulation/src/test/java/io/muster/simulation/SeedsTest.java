@@ -97,6 +97,7 @@ class SeedsTest {
                 "worker resumed on the same client",
                 "answer NO_NAMESPACE (unknown)",
                 "round made by allreduce",
+                "tree claimed beside a read",
                 "task's worker died for good",
                 "task's worker thawed",
                 "task attempted again",

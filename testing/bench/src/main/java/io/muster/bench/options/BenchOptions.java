@@ -122,9 +122,13 @@ public final class BenchOptions {
 
     @Option(
             names = "--one-by-one",
-            description =
-                    "For round: send each call when the last is answered, instead of those after the claim as a chain.")
+            description = "For round: send each call when the last is answered, instead of all as a chain.")
     private boolean oneByOne;
+
+    @Option(
+            names = "--claim-apart",
+            description = "For round: claim in a round trip of its own, instead of beside the last round's read.")
+    private boolean claimApart;
 
     @Option(
             names = "--seconds",
@@ -217,6 +221,7 @@ public final class BenchOptions {
         requireRange("--spread", spread, 0, MAX_SPREAD_MILLIS);
         requireOnlyFor("--spread", spread > 0, Kind.ROUND, Kind.TASKS, Kind.LEVELS, Kind.ALLREDUCE);
         requireOnlyFor("--one-by-one", oneByOne, Kind.ROUND);
+        requireOnlyFor("--claim-apart", claimApart, Kind.ROUND);
         requireOnlyFor("--parked", parked > 0, Kind.MIX, Kind.HOT, Kind.SPREAD);
         requireOnlyFor("--even", even, Kind.SPREAD);
         requireOnlyFor("--record", record, Kind.MIX, Kind.HOT, Kind.SPREAD);
@@ -289,6 +294,10 @@ public final class BenchOptions {
 
     public Duration spread() {
         return Duration.ofMillis(spread);
+    }
+
+    public boolean claimApart() {
+        return claimApart;
     }
 
     public boolean oneByOne() {

@@ -17,8 +17,8 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 
 /**
- * The main job. Each worker claims, merges twice, waits and reads, one call after another, round after round. The calls
- * after the claim go as one chain, unless they are asked for one by one.
+ * The main job. Each worker claims, merges twice, waits and reads, one call after another, round after round. A round is one
+ * chain, which makes the next round's claim beside its read, unless that claim or all calls are asked for apart.
  */
 class RoundWorkload extends NamedWorkers {
     private final BenchOptions options;
@@ -58,13 +58,17 @@ class RoundWorkload extends NamedWorkers {
         return isNamed() && !options.oneByOne();
     }
 
+    private boolean claimsAhead() {
+        return isChained() && !options.claimApart();
+    }
+
     @Override
     public void start() {
         workers.forEach(this::begin);
     }
 
     void begin(Worker worker) {
-        worker.round.whenDue(worker.number, worker::claim);
+        worker.round.whenDue(worker.number, worker::work);
     }
 
     CompletableFuture<?> merge(Merger merger, RoundPlan plan, int worker, int which) {
@@ -87,11 +91,18 @@ class RoundWorkload extends NamedWorkers {
             this.plan = plan;
         }
 
-        void claim() {
+        private void work() {
             plan.next();
-            long from = round.number * options.workers();
-            indices.claim(
-                    caller, 0, from, from + options.workers(), lockstep.then(() -> encoders.execute(this::report)));
+            if (claimsAhead() && round.number > 0) {
+                encoders.execute(this::report);
+            } else {
+                claim(caller, round.number, () -> encoders.execute(this::report));
+            }
+        }
+
+        private void claim(StoreCaller claimer, long forRound, Runnable then) {
+            long from = forRound * options.workers();
+            indices.claim(claimer, 0, from, from + options.workers(), lockstep.then(then));
         }
 
         private void report() {
@@ -109,7 +120,12 @@ class RoundWorkload extends NamedWorkers {
                 merge(next, 1, nothing);
             });
             round.arrive(next, round::countRelease);
-            read(next);
+            next.sideBySide(() -> {
+                if (claimsAhead()) {
+                    claim(next, round.number + 1, nothing);
+                }
+                read(next);
+            });
         }
 
         private void arriveAndRead() {
@@ -179,6 +195,7 @@ class RoundWorkload extends NamedWorkers {
     public void conclude(Summary fleet, Findings verdict, Map<String, Object> figures) {
         Sweep.checkBalance(indices, fleet, verdict);
         figures.put("chained", isChained());
+        figures.put("claims_ahead", claimsAhead());
         report(fleet, figures);
     }
 }

@@ -55,6 +55,7 @@ public final class TrainingLoad implements Load {
                 workers,
                 large ? Stampede.LENGTH : 64,
                 /* mergesTwice= */ large,
+                /* claimsAhead= */ false,
                 TrainingPlan.Meeting.BOTH_BARRIERS_IN_TURN,
                 ROUNDS_PER_CHECKPOINT,
                 chained ? 1 : 0,

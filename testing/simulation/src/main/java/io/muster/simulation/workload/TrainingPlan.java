@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
  *
  * @param prefix of the objects' names, so that several jobs can share a namespace
  * @param mergesTwice whether each histogram also goes to a second map, side by side if the calls are chained
+ * @param claimsAhead whether a chain makes the next round's claim beside its read; every run must then chain
  * @param checkpointEvery in rounds, or 0 for never
  * @param chainedShare the chance that a run makes the calls after a claim as a chain
  * @param optionalShare the chance that a run makes a call that other runs may skip
@@ -21,6 +22,7 @@ public record TrainingPlan(
         int workers,
         int histogramLength,
         boolean mergesTwice,
+        boolean claimsAhead,
         Meeting meeting,
         int checkpointEvery,
         double chainedShare,
@@ -35,6 +37,15 @@ public record TrainingPlan(
 
     ModelRequest claim() {
         return Shape.increment(prefix + "trees");
+    }
+
+    boolean checkpointsBefore(int round) {
+        return checkpointEvery > 0 && round % checkpointEvery == 0;
+    }
+
+    /** A checkpoint holds no tree, so the round after it makes its own claim. */
+    boolean isClaimedAhead(int round) {
+        return claimsAhead && !checkpointsBefore(round);
     }
 
     ModelRequest countClaims() {

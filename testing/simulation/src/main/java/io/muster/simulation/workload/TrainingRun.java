@@ -52,14 +52,20 @@ public final class TrainingRun implements Workload {
         thinkingTime = duration / rounds;
         abreast = dice.chance(0.3);
         Meeting barrier = dice.chance(0.5) ? Meeting.NUMBERED_BARRIER : Meeting.ANONYMOUS_BARRIER;
+        int workers = dice.between(2, 6);
+        Meeting meeting = dice.chance(0.25) ? Meeting.ALLREDUCE : barrier;
+        int checkpointEvery = stepKeys ? 0 : dice.oneOf(0, 1, 3);
+        double chainedShare = stepKeys ? 0 : dice.oneOf(0, 1, 2) / 2.0;
+        boolean isOneChain = chainedShare == 1 && meeting != Meeting.ALLREDUCE;
         plan = new TrainingPlan(
                 "",
-                dice.between(2, 6),
+                workers,
                 abreast ? Stampedes.LENGTH : 3,
-                /* mergesTwice= */ false,
-                dice.chance(0.25) ? Meeting.ALLREDUCE : barrier,
-                stepKeys ? 0 : dice.oneOf(0, 1, 3),
-                stepKeys ? 0 : dice.oneOf(0, 1, 2) / 2.0,
+                /* mergesTwice= */ isOneChain,
+                /* claimsAhead= */ isOneChain,
+                meeting,
+                checkpointEvery,
+                chainedShare,
                 dice.oneOf(0, 1, 1) / 2.0);
         this.mishapChance = dice.oneOf(0, 2, 6) / 100.0;
         for (int worker = 0; worker < plan.workers(); worker++) {
@@ -130,7 +136,7 @@ public final class TrainingRun implements Workload {
     }
 
     private void endRun(ModelResult claimed) {
-        if (!claimed.equals(ModelResult.ok(plan.workers() * rounds))) {
+        if (!claimed.equals(ModelResult.ok(plan.workers() * (rounds + (plan.isClaimedAhead(rounds) ? 1 : 0))))) {
             throw new Violation(claimed + " trees were claimed under " + plan);
         }
         world.count("driver", "training run completed");

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of one named worker's program, from its last checkpoint: rounds of claim, merge, barrier and read. Every total
@@ -34,7 +35,7 @@ public final class TrainingWorker {
         /** Makes a read that is not recorded. */
         void look(ModelRequest read, Runnable next);
 
-        /** The calls of each stage run side by side, and only the first stage may have several. */
+        /** The calls of each stage run side by side. Only the first has several, unless the plan claims ahead. */
         void chain(
                 List<List<ModelRequest>> stages, Function<ModelRequest, String> step, Consumer<List<ModelResult>> next);
 
@@ -74,7 +75,11 @@ public final class TrainingWorker {
     }
 
     private void beginRound() {
-        host.beginRound(round, () -> call(plan.claim(), tree -> host.think(() -> peek(() -> report(tree.number())))));
+        host.beginRound(round, () -> call(plan.claim(), this::grow));
+    }
+
+    private void grow(ModelResult tree) {
+        host.think(() -> peek(() -> report(tree.number())));
     }
 
     /** The second is the very read that must later see the whole total. */
@@ -86,26 +91,31 @@ public final class TrainingWorker {
     private void report(long tree) {
         if (plan.meeting() == TrainingPlan.Meeting.ALLREDUCE) {
             host.count("round made by allreduce");
-            call(plan.reduce(round, number, tree), this::endRound);
+            call(plan.reduce(round, number, tree), total -> endRound(total, null));
             return;
         }
-        List<List<ModelRequest>> stages =
-                List.of(plan.merges(round, tree), List.of(plan.arrival(round, number)), List.of(plan.read(round)));
+        boolean claims = plan.isClaimedAhead(round + 1);
+        List<ModelRequest> merges = plan.merges(round, tree);
+        List<ModelRequest> ending = claims ? List.of(plan.claim(), plan.read(round)) : List.of(plan.read(round));
+        List<List<ModelRequest>> stages = List.of(merges, List.of(plan.arrival(round, number)), ending);
         Consumer<List<ModelResult>> check = results -> {
-            expect("release", results.get(results.size() - 2), ModelResult.ok(plan.barriersRound(round)));
-            endRound(results.getLast());
+            expect("release", results.get(merges.size()), ModelResult.ok(plan.barriersRound(round)));
+            endRound(results.getLast(), claims ? results.get(merges.size() + 1) : null);
         };
         if (dice.chance(plan.chainedShare())) {
-            host.chain(stages, this::stepOf, check);
+            host.chain(stages, request -> stepOf(request, request.equals(plan.claim()) ? round + 1 : round), check);
         } else {
             callOneByOne(stages.stream().flatMap(List::stream).toList(), List.of(), check);
         }
     }
 
-    private void endRound(ModelResult total) {
+    private void endRound(ModelResult total, @Nullable ModelResult nextTree) {
         expect("total", total, ModelResult.ok(plan.total(round)));
         round++;
-        if (plan.checkpointEvery() > 0 && round % plan.checkpointEvery() == 0) {
+        if (nextTree != null) {
+            host.count("tree claimed beside a read");
+            host.beginRound(round, () -> grow(nextTree));
+        } else if (plan.checkpointsBefore(round)) {
             host.checkpoint(round, this::beginRound);
         } else {
             beginRound();
@@ -142,10 +152,10 @@ public final class TrainingWorker {
     }
 
     private void call(ModelRequest request, Consumer<ModelResult> next) {
-        host.call(request, stepOf(request), next);
+        host.call(request, stepOf(request, round), next);
     }
 
-    private String stepOf(ModelRequest request) {
+    private static String stepOf(ModelRequest request, int round) {
         return round + "/" + request.method() + "/" + request.name();
     }
 }
