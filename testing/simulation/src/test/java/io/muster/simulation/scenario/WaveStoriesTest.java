@@ -1,5 +1,8 @@
 package io.muster.simulation.scenario;
 
+import java.util.Arrays;
+import java.util.ArrayList;
+import io.muster.client.Tasks;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
@@ -190,6 +193,19 @@ class WaveStoriesTest extends WaveStory {
         }
         assertThat(timesReached(Moment.SPLIT)).isPositive();
         assertTotals(3L * levels);
+    }
+
+    @Test
+    void countsThatOutgrowTheirTypeOnlyOnTheWayAreRight() {
+        handOutAndRun(4);
+        List<Answer> answers = new ArrayList<>();
+        for (int task = 0; task < 4; task++) {
+            int[] counts = new int[5000];
+            Arrays.fill(counts, task < 2 ? Integer.MAX_VALUE : 7 - Integer.MAX_VALUE);
+            answers.add(finish(clientOnlyOf(task < 2 ? b : c), 4, task, List.of(Operations.encode("map", SUM, "merge", "k", counts))));
+        }
+        assertAllSucceed(answers);
+        assertThat((int[]) valueOf(clientOf(a).muster().map(SUM).getAsync("k"))).containsOnly(14);
     }
 
     @Test
