@@ -17,6 +17,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.AbandonedBatch;
 import io.muster.state.apply.StagedWrites.Write;
+import io.muster.state.compat.SharedPieces;
 import io.muster.state.core.OldNumbers;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
@@ -39,9 +40,6 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>{@code stage BATCH TURN SET WORKER}, followed by the writes: a ticket. A late copy gets a new one, which no
  *       commit names, so its writes can never be made.
- *   <li>{@code stage-shared BATCH TURN SET WORKER OTHERS OFFER}: the same. OFFER is for the primary, which may add other
- *       batches' writes, and puts their calls' origins and tags in OTHERS. Then all get a vector of the ticket, the
- *       number of batches and BATCH.
  *   <li>{@code apply-staged BATCH TURN TICKET}: null once the writes have been made, why one was refused, or false if
  *       it has got further, and should be called again at once.
  *   <li>{@code discard-staged BATCH TURN}: null.
@@ -49,12 +47,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Staging {
     public static final String STAGE = "stage";
-    public static final String SHARE = "stage-shared";
     public static final String APPLY = "apply-staged";
     public static final String DISCARD = "discard-staged";
 
     private static final byte[] STAGE_BYTES = STAGE.getBytes(UTF_8);
-    private static final byte[] SHARE_BYTES = SHARE.getBytes(UTF_8);
     private static final byte[] APPLY_BYTES = APPLY.getBytes(UTF_8);
     private static final byte[] DISCARD_BYTES = DISCARD.getBytes(UTF_8);
     private static final byte[] DELETE_BYTES = "delete".getBytes(UTF_8);
@@ -90,14 +86,13 @@ public final class Staging {
     }
 
     public static boolean stages(CallView call) {
-        return RangeMethods.handles(call)
-                && (call.method().is(STAGE_BYTES) || call.method().is(SHARE_BYTES));
+        return RangeMethods.handles(call) && (call.method().is(STAGE_BYTES) || SharedPieces.areStagedBy(call));
     }
 
     public static boolean handles(CallView call) {
         return RangeMethods.handles(call)
                 && (call.method().is(STAGE_BYTES)
-                        || call.method().is(SHARE_BYTES)
+                        || SharedPieces.areStagedBy(call)
                         || call.method().is(APPLY_BYTES)
                         || call.method().is(DISCARD_BYTES));
     }
@@ -125,7 +120,7 @@ public final class Staging {
                     staged = new StagedWrites();
                     staged.batch = batch;
                     staged.turn = turn;
-                    others = readLabel(staged, call.method().is(SHARE_BYTES), arguments);
+                    others = readLabel(staged, call, arguments);
                     reserve(space, call, readWrites(space, staged, in), full);
                     add(space, key, new StoredObject(name, staged));
                 }
@@ -176,13 +171,10 @@ public final class Staging {
     }
 
     /** Returns OTHERS. */
-    private long[] readLabel(StagedWrites staged, boolean shared, Arguments arguments) {
+    private long[] readLabel(StagedWrites staged, CallView call, Arguments arguments) {
         staged.set = arguments.bytes("SET");
         staged.worker = arguments.integer("WORKER");
-        long[] others = shared ? arguments.longs("OTHERS") : new long[0];
-        if (shared) {
-            arguments.longs("OFFER");
-        }
+        long[] others = SharedPieces.readOthers(call, arguments);
         staged.batches = 1 + others.length / 2;
         return others;
     }
@@ -195,15 +187,10 @@ public final class Staging {
         return room;
     }
 
-    /** Only those whose writes are in the piece hear of it. Any others send theirs again, and get pieces of their own. */
     private static byte[] tell(long[] others, StagedWrites staged, Replies replies) {
-        byte[] result = staged.batches == 1
+        return staged.batches == 1
                 ? Values.result(staged.ticket)
-                : Values.result(new long[] {staged.ticket, staged.batches, staged.batch});
-        for (int i = 0; i + 1 < others.length; i += 2) {
-            replies.send((int) others[i], others[i + 1], result);
-        }
-        return result;
+                : SharedPieces.tell(others, staged.ticket, staged.batches, staged.batch, replies);
     }
 
     private void reserve(NamespaceState space, CallView call, PieceRoom room, boolean full) {

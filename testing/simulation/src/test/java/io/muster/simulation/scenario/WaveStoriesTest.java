@@ -1,8 +1,5 @@
 package io.muster.simulation.scenario;
 
-import java.util.Arrays;
-import java.util.ArrayList;
-import io.muster.client.Tasks;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
@@ -21,6 +18,8 @@ import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork;
 import io.muster.simulation.workload.Restoration;
 import io.muster.simulation.workload.SimulatedBackup;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -202,7 +201,11 @@ class WaveStoriesTest extends WaveStory {
         for (int task = 0; task < 4; task++) {
             int[] counts = new int[5000];
             Arrays.fill(counts, task < 2 ? Integer.MAX_VALUE : 7 - Integer.MAX_VALUE);
-            answers.add(finish(clientOnlyOf(task < 2 ? b : c), 4, task, List.of(Operations.encode("map", SUM, "merge", "k", counts))));
+            answers.add(finish(
+                    clientOnlyOf(task < 2 ? b : c),
+                    4,
+                    task,
+                    List.of(Operations.encode("map", SUM, "merge", "k", counts))));
         }
         assertAllSucceed(answers);
         assertThat((int[]) valueOf(clientOf(a).muster().map(SUM).getAsync("k"))).containsOnly(14);
