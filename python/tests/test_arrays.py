@@ -12,11 +12,13 @@ from muster import DidNotHappenError, Sparse, Status
 from muster._wire import values
 from muster._wire.primitives import Reader
 
-TYPES = pytest.mark.parametrize("dtype", ["bool", "int32", "int64", "float32", "float64"])
+TYPES = pytest.mark.parametrize(
+    "dtype", ["bool", "int8", "uint8", "int16", "uint16", "int32", "int64", "float32", "float64"]
+)
 
 
 def sample(dtype, shape):
-    return (numpy.arange(math.prod(shape)) % 5 * 100.25).astype(dtype).reshape(shape)
+    return (numpy.arange(math.prod(shape)) % 5 * (25 if "int8" in dtype else 100.25)).astype(dtype).reshape(shape)
 
 
 def assert_same(actual, expected):
@@ -73,14 +75,14 @@ def test_equal_values_are_equal_bytes(value, same):
 @pytest.mark.parametrize(
     ("value", "name"),
     [
-        *((numpy.zeros(2, dtype), dtype) for dtype in ["uint8", "int16", "uint64", "float16", "complex128", ">i4"]),
+        *((numpy.zeros(2, dtype), dtype) for dtype in ["uint32", "uint64", "float16", "complex128", ">i4"]),
         (numpy.zeros(2, "datetime64[s]"), "datetime64"),
         (numpy.array([None]), "object"),
         (numpy.ma.array([1, 2], mask=[0, 1]), "MaskedArray"),
         (numpy.zeros(2).view(numpy.recarray), "recarray"),
         (numpy.timedelta64(1, "s"), "timedelta64"),
         (array("Q", [1]), "'Q'"),
-        (memoryview(array("h", [1])), "'h'"),
+        (memoryview(array("I", [1])), "'I'"),
         ((1, 2), "tuple"),
         (Sparse(5, array("q", [1]), numpy.array([1j])), "complex"),
         (Sparse(5, array("q", [1]), numpy.array([2**63], "uint64")), "64 signed bits"),
@@ -114,6 +116,20 @@ def test_arrays_are_stored_and_merged(client):
     assert numpy.array([10, 20, 30])[arrays.get("mask")].tolist() == [10, 30]
     with fails_with(DidNotHappenError, Status.BAD_ARGUMENT):
         arrays.merge("float32", sample("float32", (40, 3)))
+
+
+@pytest.mark.parametrize("length", [3, 300])
+@pytest.mark.parametrize("dtype", ["int8", "uint8", "int16", "uint16"])
+def test_small_integers_keep_their_type_except_in_a_sum(client, dtype, length):
+    limits, arrays = numpy.iinfo(dtype), client.map("arrays")
+    first, second = numpy.random.default_rng(2).integers(limits.min, limits.max, (2, length), dtype, True)
+    for how, expected in ("sum", first.astype("int64") + second), ("min", numpy.minimum(first, second)):
+        arrays.merge(how, first, how)
+        assert_same(arrays.merge_and_get(how, second, how), expected)
+    arrays.put("kept", first)
+    assert arrays.compare_and_set("kept", first, second)
+    assert arrays.compare_and_set("min", numpy.minimum(first, second), first)
+    assert_same(arrays.get("kept"), second)
 
 
 def test_a_floating_sum_is_what_fsum_gives(client):

@@ -1,7 +1,9 @@
+import asyncio
 import os
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy
+import pytest
 
 import muster
 
@@ -15,6 +17,27 @@ def test_a_read_gets_one_version_of_a_model_that_is_being_replaced(client, run):
             assert versions.count(client.value("model").get()) == 1
         replaced.result()
     assert versions.index(client.value("model").get()) == 1
+
+
+def test_a_map_that_is_too_large_for_one_result_is_looped_over(client, run):
+    async def read():
+        async with muster.AsyncClient(namespace=run) as other:
+            return [entry async for entry in other.map("large").items()]
+
+    entries = [(f"key-{number:02}", os.urandom(500_000)) for number in range(40)]
+    for entry in entries:
+        client.map("large").set(*entry)
+    with pytest.raises(muster.DidNotHappenError, match=r"TOO_LARGE.*items\(\)"):
+        client.map("large").all()
+    assert list(client.map("large").items()) == asyncio.run(read()) == entries
+
+
+def test_limits_in_bytes_count_packed_arrays(client):
+    level = numpy.zeros(8 << 20, "int32")
+    level[::1000] = 7
+    client.map("levels").merge_all({"a": level, "b": level, "c": level})
+    totals = client.map("levels").all()
+    assert [numpy.array_equal(total, level) for total in totals.values()] == [True] * 3
 
 
 def test_a_task_sets_a_model(client):

@@ -51,10 +51,11 @@ def test_value_vectors(case, module):
     assert values.encode([decoded]) == encoded
 
 
+@MODULES
 @pytest.mark.parametrize("encoded", VECTORS["malformed_values"])
-def test_malformed_value_vectors(encoded):
+def test_malformed_value_vectors(encoded, module):
     with pytest.raises(MalformedError):
-        values.read(Reader(bytes.fromhex(encoded)), None)
+        values.read(Reader(bytes.fromhex(encoded)), module)
 
 
 def operation(case):

@@ -16,7 +16,7 @@ from ._objects import Allreduce, Barrier, Counter, Latch, Map, Object, Page, Que
 from ._task import Task
 from ._tasks import Tasks
 from ._typing import TYPE_CHECKING
-from ._wire.vectors import Sparse
+from ._wire.vectors import Sparse, SparseArray
 
 __all__ = [
     "Allreduce",
@@ -44,6 +44,7 @@ __all__ = [
     "Queue",
     "Semaphore",
     "Sparse",
+    "SparseArray",
     "Status",
     "Task",
     "Tasks",

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 
 from ._engine.effect import is_wait
 from ._engine.request import Kind, Request
@@ -20,6 +20,32 @@ class Page(NamedTuple):
 
     entries: dict[str, Any]
     next: str | None
+
+
+class Items:
+    """A map's entries, which are read a page at a time."""
+
+    _PAGE_LIMIT = 10_000
+
+    def __init__(self, page: Callable[[str | None, int], Any]) -> None:
+        self._page = page
+
+    def __iter__(self) -> Iterator[tuple[str, Any]]:
+        after = None
+        while True:
+            entries, after = self._page(after, self._PAGE_LIMIT)
+            yield from entries.items()
+            if after is None:
+                return
+
+    async def __aiter__(self) -> AsyncIterator[tuple[str, Any]]:
+        after = None
+        while True:
+            entries, after = await self._page(after, self._PAGE_LIMIT)
+            for entry in entries.items():
+                yield entry
+            if after is None:
+                return
 
 
 class SharedObject(Target[Form]):
@@ -123,8 +149,14 @@ class Map(SharedObject[Form]):
 
     @remote
     def all(self) -> Request[dict[str, Any]]:
-        """Returns everything at one instant. A map too large for one result must be read with `page`."""
-        return self._request("read", "all")
+        """Returns everything at one instant. A map too large for one result must be read with `items`."""
+        request = self._request("read", "all")
+        request.if_too_large = ", or loop over items()"
+        return request
+
+    def items(self) -> Items:
+        """Gives the keys and their values in order, to `for` or `async for`. Each page is read at its own instant."""
+        return Items(self.page)
 
     @remote
     def page(self, after: str | None, limit: int) -> Request[Page]:

@@ -56,6 +56,8 @@ class Request(Generic[T]):
     error: Exception | None = None
     _convert: Callable[[Any], Any] | None = None
     _at_wait_limit: tuple[Any] | None = None
+    #: Added to the message of a refusal as TOO_LARGE.
+    if_too_large = ""
 
     def __init__(self, kind: Kind, options: Options, operation: bytes = b"", system: bool = False) -> None:
         self.kind = kind
@@ -88,6 +90,8 @@ class Request(Generic[T]):
         return ("a chain at " if self.links else "") + frames.describe(operation)
 
     def finish(self, value: Any, error: Exception | None) -> None:
+        if self.if_too_large and isinstance(error, DidNotHappenError) and error.status is Status.TOO_LARGE:
+            error = DidNotHappenError(error.status, error.message + self.if_too_large)
         self.value = value
         self.error = error
         self.done = True

@@ -26,6 +26,14 @@ RETRY, EXTEND, NONCE = 4, 8, 64
 LOGGED = 8
 
 _STATUSES = {status.value: status for status in Status}
+_SYSTEM_PREFIX = ord("$")
+_TASKS = text("tasks")
+#: The type that has each method, and which of its arguments says how to merge.
+_MERGES = {
+    **dict.fromkeys(["merge", "merge-and-get"], (text("map"), 2)),
+    "merge-all": (text("map"), 1),
+    **dict.fromkeys(["reduce", "contribute"], (text("allreduce"), 3)),
+}
 
 
 class Welcome(NamedTuple):
@@ -92,7 +100,13 @@ def target(type_name: str, object_name: str) -> bytes:
 
 
 def operation(encoded_target: bytes, method: str, arguments: tuple[object, ...]) -> bytes:
-    return values.encode(arguments, encoded_target + _method_name(method))
+    arrays = values.WHOLE if encoded_target[1] == _SYSTEM_PREFIX or encoded_target[:6] == _TASKS else values.PACK
+    if method in _MERGES:
+        encoded_type, place = _MERGES[method]
+        how = arguments[place] if len(arguments) > place else None
+        if encoded_target.startswith(encoded_type) and (how is None or (isinstance(how, str) and how == "sum")):
+            arrays = values.PACK_FOR_SUM
+    return values.encode(arguments, encoded_target + _method_name(method), arrays)
 
 
 def target_of(encoded_operation: bytes) -> bytes:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import struct
 from collections.abc import Iterable, Mapping
+from math import prod
 
 from .._typing import Any
 from . import vectors
@@ -20,21 +21,24 @@ from .primitives import (
     text,
     varint,
 )
-from .vectors import FLOAT64, INT64, Sparse
+from .vectors import FLOAT64, INT8, INT64, Sparse, SparseArray
 
 NULL, FALSE, TRUE, LONG, DOUBLE, TEXT, BYTES, LONGS, DOUBLES, SPARSE_LONGS, SPARSE_DOUBLES, LIST, MAP = range(13)
-ARRAY = 13
+ARRAY, PACKED = 13, 14
+
+#: How arrays are written: whole, packed, or packed with integers of 8 and 16 bits as int64.
+WHOLE, PACK, PACK_FOR_SUM = range(3)
 
 _DOUBLE = struct.Struct("<d")
 _CANONICAL_NAN = struct.pack("<Q", 0x7FF8 << 48)
 
 
-def encode(arguments: Iterable[object], prefix: bytes = b"") -> bytes:
+def encode(arguments: Iterable[object], prefix: bytes = b"", arrays: int = PACK) -> bytes:
     """Copies each argument once, so that its owner may change it afterwards. Raises DidNotHappenError."""
     parts: list[Bytes] = [prefix]
     try:
         for argument in arguments:
-            _write(parts, argument, 0)
+            _write(parts, argument, 0, arrays)
     except UnicodeEncodeError as error:
         raise bad_argument(f"text must be valid Unicode: {error.reason}") from None
     check_size("the arguments' size in bytes", sum(map(len, parts)) - len(prefix), MAX_PAYLOAD_BYTES)
@@ -58,7 +62,9 @@ def read(reader: Reader, numpy: Any, depth: int = 0) -> Any:
     if tag in (LONGS, DOUBLES):
         return _read_vector(reader, numpy, INT64 if tag == LONGS else FLOAT64)
     if tag == ARRAY:
-        return vectors.read_elements(reader, numpy, *vectors.read_layout(reader))
+        return vectors.read_elements(reader, numpy, *vectors.read_layout(reader)[:2])
+    if tag == PACKED:
+        return vectors.read_blocks(reader, numpy)
     if tag in (SPARSE_LONGS, SPARSE_DOUBLES):
         length, indices = reader.varint(), _read_vector(reader, numpy, INT64)
         return Sparse(length, indices, _read_vector(reader, numpy, INT64 if tag == SPARSE_LONGS else FLOAT64))
@@ -75,7 +81,7 @@ def _read_vector(reader: Reader, numpy: Any, element_type: int) -> Any:
     return vectors.read_elements(reader, numpy, element_type, (reader.varint(),))
 
 
-def _write(parts: list[Bytes], value: Any, depth: int) -> None:
+def _write(parts: list[Bytes], value: Any, depth: int, arrays: int) -> None:
     if depth > MAX_NESTING:
         raise bad_argument(f"a value is nested more than {MAX_NESTING} deep")
     if isinstance(value, str):
@@ -94,26 +100,35 @@ def _write(parts: list[Bytes], value: Any, depth: int) -> None:
     elif isinstance(value, float):
         parts += BYTE[DOUBLE], _DOUBLE.pack(value) if value == value else _CANONICAL_NAN
     elif isinstance(value, memoryview) and value.format == "B" and value.ndim == 1:
-        _write(parts, value.tobytes(), depth)
+        _write(parts, value.tobytes(), depth, arrays)
     elif vectors.is_array(value):
-        _write_array(parts, value)
+        _write_array(parts, arrays, *vectors.layout_of(value), value)
+    elif isinstance(value, SparseArray):
+        _write_array(parts, arrays, *vectors.filled(value))
     elif isinstance(value, Sparse):
         _write_sparse(parts, value)
     elif isinstance(value, list):
         parts += BYTE[LIST], varint(len(value))
         for item in value:
-            _write(parts, item, depth + 1)
+            _write(parts, item, depth + 1, arrays)
     elif isinstance(value, Mapping):
         parts += BYTE[MAP], varint(len(value))
         for key in sorted(value, key=_key_order):
             parts.append(text(key))
-            _write(parts, value[key], depth + 1)
+            _write(parts, value[key], depth + 1, arrays)
     else:
-        _write(parts, _plain(value), depth)
+        _write(parts, _plain(value), depth, arrays)
 
 
-def _write_array(parts: list[Bytes], value: Any) -> None:
-    element_type, shape = vectors.layout_of(value)
+def _write_array(parts: list[Bytes], arrays: int, element_type: int, shape: tuple[int, ...], value: Any) -> None:
+    if element_type >= INT8 and arrays == PACK_FOR_SUM:
+        vectors.check_shape(shape, 8)
+        element_type, value = INT64, vectors.as_int64(value)
+    if arrays != WHOLE and prod(shape) >= vectors.LEAST_PACKED_LENGTH:
+        parts.append(BYTE[PACKED])
+        vectors.write_layout(parts, element_type, shape)
+        vectors.write_blocks(parts, value, element_type)
+        return
     if len(shape) == 1 and element_type in (INT64, FLOAT64):
         parts += BYTE[LONGS if element_type == INT64 else DOUBLES], varint(shape[0])
     else:

@@ -1,22 +1,34 @@
 package io.muster.client.engine;
 
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ElementType;
 import io.muster.protocol.Frames;
+import io.muster.protocol.Layout;
 import io.muster.protocol.Limits;
 import io.muster.protocol.LittleEndian;
-import io.muster.protocol.Status;
+import io.muster.protocol.MalformedException;
 import io.muster.protocol.Values;
 import org.jspecify.annotations.Nullable;
 
-/** A reply of one vector of doubles that takes several reads. Each goes straight into the array that the caller gets. */
+/** A reply of one dense vector of doubles that takes several reads. Each goes straight into the array that the caller gets. */
 final class ArrivingDoubles {
     /** More than what comes before the elements can take. */
     private static final int HEADER_BYTES = 48;
+
+    private static final int BLOCK_BYTES = Layout.of(ElementType.FLOAT64, 0).blockLength() * Double.BYTES;
+
+    /** A successful result, the tag, the type float64, and one dimension. */
+    private static final int RESULT_START = Values.PACKED << 8 | 4 << 16 | 1 << 24;
+
+    private static final int DENSE_BLOCK = 0x28;
 
     final long requestId;
     final long clusterTime;
     private final double[] values;
     private int filledBytes;
+
+    /** Where the block that is being filled ends, in bytes of the elements. */
+    private int blockEnd;
 
     /** The first bytes of an element that a read has cut. */
     private long cutBits;
@@ -39,11 +51,14 @@ final class ArrivingDoubles {
         }
         long requestId = in.varint();
         long clusterTime = in.varint();
-        if (in.u8() != Status.OK.code() || in.u8() != Values.DOUBLES) {
+        if (in.i32() != RESULT_START) {
             return null;
         }
         int length = in.upTo(Limits.MAX_VECTOR_LENGTH);
-        if (end - in.position() != length * Double.BYTES) {
+        // A block in any other form would be shorter.
+        if (end - in.position()
+                != length * Double.BYTES
+                        + Layout.of(ElementType.FLOAT64, length).blockCount()) {
             return null;
         }
         ArrivingDoubles arriving = new ArrivingDoubles(requestId, clusterTime, length);
@@ -54,6 +69,20 @@ final class ArrivingDoubles {
 
     /** Takes its share of the stream, and says whether it is now whole. */
     boolean fillFrom(ByteReader stream) {
+        int allBytes = values.length * Double.BYTES;
+        while (stream.hasMore() && filledBytes < allBytes) {
+            if (filledBytes == blockEnd) {
+                if (stream.u8() != DENSE_BLOCK) {
+                    throw new MalformedException("expected a dense block of doubles");
+                }
+                blockEnd = Math.min(blockEnd + BLOCK_BYTES, allBytes);
+            }
+            fillBlockFrom(stream);
+        }
+        return filledBytes == allBytes;
+    }
+
+    private void fillBlockFrom(ByteReader stream) {
         takeBytes(stream, Math.min(-filledBytes & (Double.BYTES - 1), stream.remaining()));
         int count = Math.min(stream.remaining(), missingBytes()) / Double.BYTES;
         LittleEndian.view(stream.array(), stream.skip(count * Double.BYTES), count * Double.BYTES)
@@ -61,7 +90,6 @@ final class ArrivingDoubles {
                 .get(values, filledBytes / Double.BYTES, count);
         filledBytes += count * Double.BYTES;
         takeBytes(stream, Math.min(stream.remaining(), missingBytes()));
-        return missingBytes() == 0;
     }
 
     Result result() {
@@ -69,7 +97,7 @@ final class ArrivingDoubles {
     }
 
     private int missingBytes() {
-        return values.length * Double.BYTES - filledBytes;
+        return blockEnd - filledBytes;
     }
 
     private void takeBytes(ByteReader stream, int count) {

@@ -5,6 +5,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Limits;
 import io.muster.protocol.NdArray;
+import io.muster.protocol.Operation;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
@@ -42,7 +43,7 @@ public final class Operations {
 
     static EncodedOperation of(boolean borrows, String type, String name, String method, @Nullable Object[] arguments) {
         ByteWriter names = new ByteWriter();
-        ValueWriter out = new ValueWriter(names, ArrayForm.WHOLE);
+        ValueWriter out = new ValueWriter(names, arrayFormFor(type, method, arguments));
         try {
             writeName(names, "a type's name", type);
             writeName(names, "an object's name", name);
@@ -63,6 +64,21 @@ public final class Operations {
             throw new DidNotHappenException(Status.BAD_ARGUMENT, String.valueOf(e.getMessage()));
         }
         return new EncodedOperation(type, name, method, MethodEffect.of(type, method, arguments), out, borrows);
+    }
+
+    private static ArrayForm arrayFormFor(String type, String method, @Nullable Object[] arguments) {
+        int placeOfOp = switch (type) {
+            case "map" -> method.equals("merge-all") ? 1 : method.startsWith("merge") ? 2 : -1;
+            case "allreduce" -> method.equals("reduce") || method.equals("contribute") ? 3 : -1;
+            default -> -1;
+        };
+        if (placeOfOp < 0) {
+            return type.equals(TaskCalls.TYPE) || type.indexOf(Operation.SYSTEM_PREFIX) == 0
+                    ? ArrayForm.WHOLE
+                    : ArrayForm.PACKED;
+        }
+        Object op = placeOfOp < arguments.length ? arguments[placeOfOp] : null;
+        return op == null || op.equals("sum") ? ArrayForm.PACKED_FOR_SUM : ArrayForm.PACKED;
     }
 
     private static EncodedOperation withWrites(
