@@ -82,7 +82,7 @@ def test_large_merges_count_once_if_an_attempt_is_cut_short_and_the_next_reorder
     assert [set(client.map("stats").get(key)) for key in "ab"] == [{1}, {1}]
 
 
-def test_a_worker_that_has_lost_its_lease_takes_one_up_to_stage(run, client, proxy):
+def test_a_worker_that_has_lost_its_lease_takes_one_up_to_upload(run, client, proxy):
     states = []
 
     with muster.Client(proxy.address, nodes="only-given", namespace=run) as worker:

@@ -123,6 +123,7 @@ class BaseClient(Objects[Form]):
         duplicates: bool = True,
         max_attempts: int | None = None,
         holder: str | None = None,
+        overlap: bool = False,
     ) -> Tasks[Form]:
         """The tasks numbered from 0 to `count` - 1. A set is done once, so give each level or round its own name.
 
@@ -132,11 +133,13 @@ class BaseClient(Objects[Form]):
             duplicates: Whether idle workers may run the slowest tasks again, before their leases have lapsed.
             max_attempts: The set is aborted when a task has failed this many times. Default: 10.
             holder: What `status` calls this worker. Default: the client's name, or else HOST/PID.
+            overlap: Takes the next task as soon as the home node holds the last one's large sums, so that far fewer
+                totals are logged. A task may then miss the writes of this worker's earlier ones.
         """
         if max_attempts is not None and max_attempts < 1:
             raise ValueError(f"a task needs at least one attempt, not {max_attempts}")
         holder = holder or self._session.driver().engine.settings.client_name or ""
-        terms = Terms(count, millis(lease) or 0, batch, duplicates, max_attempts or 0, holder)
+        terms = Terms(count, millis(lease) or 0, batch, duplicates, max_attempts or 0, holder, overlap)
         return Tasks(self, name, terms, isinstance(self, Client))
 
     @remote

@@ -82,7 +82,7 @@ class Loop:
         writes, task._writes = list(task._writes), []
         try:
             if error is None:
-                yield from self.worker.finish(writes, claims=goes_on and not task._is_last)
+                yield from self.worker.finish(writes, goes_on, leaves=task._is_last)
             else:
                 # An interrupt or an exit says nothing against the task.
                 yield from self.worker.fail(_describe(error) if isinstance(error, Exception) else None)

@@ -11,12 +11,16 @@ from ._engine.effect import effect_of
 from ._engine.request import Kind, Options, Request
 from ._errors import MusterError, OutcomeUnknownError, Status
 from ._task_history import Trail
-from ._typing import Any, NamedTuple
+from ._typing import Any, Callable, NamedTuple
 from ._wire import frames
 
 MAX_WRITES = 1 << 16
-#: A larger attempt is staged in parts of this size, or of one write.
+#: A larger attempt is sent in parts of this size, or of one write.
 _PART_BYTES = 8 << 20
+#: More than the tag and the length of a write, or of their list.
+_HEAD_BYTES = 5
+#: What `finish` returns in place of False, if the parts are gone but an earlier copy may yet count.
+_MAY_COUNT = "may count"
 _MAX_REASON_CHARACTERS = 240
 
 
@@ -30,6 +34,7 @@ class Terms(NamedTuple):
     #: 0 leaves the set's limit as it is.
     max_attempts: int
     holder: str
+    overlaps: bool
 
 
 def operation(type_name: str, name: str, method: str, arguments: tuple[object, ...]) -> bytes:
@@ -77,20 +82,21 @@ class Worker:
         """Sets the first task aside for `finish` or `fail`, one of which must follow."""
         self._ending, self._held = self._held[:1], self._held[1:]
 
-    def finish(self, writes: list[bytes], claims: bool) -> Generator[Request[Any], Any, None]:
+    def finish(self, writes: list[bytes], claims: bool, leaves: bool = False) -> Generator[Request[Any], Any, None]:
         (index,) = self._ending
-        claims = claims and not self._held
-        parts = _parts(writes)
+        claims = claims and not leaves and not self._held
+        overlap = (True,) if self._terms.overlaps and not leaves else ()
         self._proven = True
         self.trail.did(index)
-        result = False
+
+        def finishing(*given: object) -> Request[Any]:
+            return self._wait("finish", index, *overlap, *given, *(self._claim() if claims else ()))
+
         try:
-            while result is False:  # The parts were discarded while the worker was silent.
-                if len(parts) > 1 and not (yield from self._hold(index)):
-                    result = True
-                    break
-                given = writes if len(parts) == 1 else (yield from self._stage(parts))
-                result = yield self._wait("finish", index, given, *(self._claim() if claims else ()))
+            if _size(writes) <= _PART_BYTES:
+                result = yield finishing(writes)
+            else:
+                result = yield from self._upload(index, _parts(writes), finishing)
         except MusterError as error:
             self._note(error)
             yield from self.fail(None)
@@ -151,21 +157,34 @@ class Worker:
             self._grants += 1
             self.trail.granted(self._terms.batch, self._held)
 
-    def _hold(self, index: int) -> Generator[Request[Any], Any, bool]:
-        """A set keeps staged parts only for a worker that has a lease. Returns False if the task has been won."""
-        is_open = True
-        with suppress(MusterError):  # Then `finish` will tell.
-            is_open = yield self._about_lease("hold", index, self._terms.holder, self._terms.lease_millis)
-        self._grants += 1
-        return is_open
+    def _upload(
+        self, index: int, parts: list[list[bytes]], finishing: Callable[..., Request[Any]]
+    ) -> Generator[Request[Any], Any, Any]:
+        """The parts are only in the home node's memory, so it begins again if it moves or is silent for long."""
+        sizes = array("q", map(_size, parts))
+        may_count = False
+        while (upload := (yield from self._hold(index, sizes))) is not False:
+            for place, part in enumerate(parts):
+                if not (yield self._wait("part", upload, place, part)):
+                    break
+            else:
+                result = yield finishing(upload, sizes, may_count)
+                if isinstance(result, str) and result == _MAY_COUNT:
+                    may_count = True
+                elif result is not False:
+                    return result
+        return True
 
-    def _stage(self, parts: list[list[bytes]]) -> Generator[Request[Any], Any, object]:
-        """Returns the batch's id, and then every part's receipts."""
-        batch, receipts = 0, []
-        for place, part in enumerate(parts):
-            batch, *more = (yield self._wait("stage", batch, place, part)).tolist()
-            receipts += more
-        return array("q", [batch, *receipts])
+    def _hold(self, index: int, sizes: object) -> Generator[Request[Any], Any, object]:
+        """Returns the upload's id once the home node has room for it, or False if the task has been won."""
+        self._grants += 1  # It gets a lease, even if the last had ended, and renews that while it is in line.
+        try:
+            return (yield self._wait("hold", index, self._terms.holder, self._terms.lease_millis, sizes))
+        except MusterError as error:
+            self.has_failed |= error.status is Status.TOO_LARGE
+            raise
+        finally:
+            self._grants += 1
 
     def _wait(self, method: str, *arguments: object) -> Request[Any]:
         """As a wait, it has no deadline for a frozen worker to wake up behind."""
@@ -185,6 +204,10 @@ class Worker:
 
 def _short(text: str) -> str:
     return text[:_MAX_REASON_CHARACTERS].encode(errors="replace").decode()
+
+
+def _size(writes: list[bytes]) -> int:
+    return sum(map(len, writes)) + _HEAD_BYTES * (len(writes) + 1)
 
 
 def _parts(writes: list[bytes]) -> list[list[bytes]]:

@@ -72,22 +72,10 @@ final class HeldTasks {
         first = tasks.length;
     }
 
-    /** Makes sure of a lease on the task, even if that had ended. Gives false only if another attempt has won it. */
-    CompletableFuture<Boolean> hold(int task, String holder) {
-        Request<Object> hold = request(caller, "hold", worker, task, holder, lease.toMillis());
-        synchronized (this) {
-            if (released) {
-                return CompletableFuture.completedFuture(true);
-            }
-        }
-        caller.engine().submitPaced(hold);
-        return hold.handle((open, failure) -> {
-            synchronized (this) {
-                grants++;
-                leaseEnded = false;
-            }
-            return !Boolean.FALSE.equals(open);
-        });
+    /** A call of {@code hold} gives it a lease, even if the last had ended. */
+    synchronized void expectLease() {
+        grants++;
+        leaseEnded = false;
     }
 
     /** Gives them all back. With an error, the attempt at the first counts as failed. */

@@ -29,7 +29,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 final class TaskWorker {
     private static final int MAX_REASON_CHARS = 250;
 
-    /** A larger attempt is staged in parts of this size, or of one write. */
-    private static final int PART_BYTES = 8 << 20;
+    /** More than the tag and the length of a write, or of their list. */
+    private static final int HEAD_BYTES = 5;
 
     private static final String MAY_COUNT =
             "there is no room for the task's writes, but they were sent before and may count";
@@ -241,7 +240,8 @@ final class TaskWorker {
                 .thenApply(this::unlessAWriteWasLost)
                 .whenComplete((task, failure) -> {
                     if (failure != null && causeOf(failure) instanceof MusterException refusal) {
-                        setAborted = refusal.status() == Status.ABORTED || refusal.status() == Status.DELETED;
+                        setAborted =
+                                setAborted || refusal.status() == Status.ABORTED || refusal.status() == Status.DELETED;
                     }
                 });
     }
@@ -292,7 +292,7 @@ final class TaskWorker {
         boolean claims = held.size() == 1 && !task.isLast();
         proven = true;
         trail.did(task.index());
-        return submit(task.index(), partsOf(writes), claims).thenCompose(result -> {
+        return submit(task, writes, claims).thenCompose(result -> {
             held.dropFirst();
             boolean beaten = Boolean.TRUE.equals(result);
             if ((claims && !beaten) || result == null) {
@@ -305,38 +305,87 @@ final class TaskWorker {
         });
     }
 
-    private static List<TaskWrite.Several> partsOf(List<TaskWrite> writes) {
-        List<TaskWrite.Several> parts = new ArrayList<>(1);
+    private CompletableFuture<Object> submit(Task task, List<TaskWrite> writes, boolean claims) {
+        return sizeOf(writes) <= terms.partBytes()
+                ? sendFinish(task, claims, new TaskWrite.Several(writes))
+                : upload(task, partsOf(writes), claims, false);
+    }
+
+    private static long sizeOf(List<TaskWrite> writes) {
+        long bytes = HEAD_BYTES;
+        for (TaskWrite write : writes) {
+            bytes += HEAD_BYTES + write.length();
+        }
+        return bytes;
+    }
+
+    private List<List<TaskWrite>> partsOf(List<TaskWrite> writes) {
+        // Any two neighbours take more than this together, so there are never too many.
+        long most = Math.max(terms.partBytes(), sizeOf(writes) / (TaskCalls.MAX_PARTS / 2));
+        List<List<TaskWrite>> parts = new ArrayList<>();
         int from = 0;
         long bytes = 0;
         for (int i = 0; i < writes.size(); bytes += writes.get(i++).length()) {
-            if (i > from && bytes + writes.get(i).length() > PART_BYTES) {
-                parts.add(new TaskWrite.Several(writes.subList(from, i)));
+            if (i > from && bytes + writes.get(i).length() > most) {
+                parts.add(writes.subList(from, i));
                 from = i;
                 bytes = 0;
             }
         }
-        parts.add(new TaskWrite.Several(writes.subList(from, writes.size())));
+        parts.add(writes.subList(from, writes.size()));
         return parts;
     }
 
-    /** A set keeps staged parts only for a worker that has a lease. False means that it was silent, and they are gone. */
-    private CompletableFuture<Object> submit(int task, List<TaskWrite.Several> parts, boolean claims) {
-        if (parts.size() == 1) {
-            return sendFinish(task, parts.get(0), claims);
-        }
-        return held.hold(task, holder)
-                .thenCompose(open -> open
-                        ? stage(parts, 0, new long[1]).thenCompose(staged -> sendFinish(task, staged, claims))
-                        : CompletableFuture.<Object>completedFuture(true))
-                .thenCompose(
-                        result -> Boolean.FALSE.equals(result) ? submit(task, parts, claims) : completedFuture(result));
+    /** The parts are only in the home node's memory, so it begins again if it moves or is silent for long. */
+    private CompletableFuture<Object> upload(Task task, List<List<TaskWrite>> parts, boolean claims, boolean mayCount) {
+        long[] sizes = parts.stream().mapToLong(TaskWorker::sizeOf).toArray();
+        return hold(task, sizes)
+                .thenCompose(id -> Boolean.FALSE.equals(id)
+                        ? CompletableFuture.<Object>completedFuture(true)
+                        : sendParts(id, parts, 0)
+                                .thenCompose(kept -> kept
+                                        ? sendFinish(task, claims, id, sizes, mayCount)
+                                        : CompletableFuture.<Object>completedFuture(false)))
+                .thenCompose(result -> Boolean.FALSE.equals(result) || TaskCalls.MAY_COUNT.equals(result)
+                        ? upload(task, parts, claims, mayCount || TaskCalls.MAY_COUNT.equals(result))
+                        : completedFuture(result));
     }
 
-    /** It is a wait, as is {@code stage}, so it has no deadline for a frozen worker to wake up behind. */
-    private CompletableFuture<Object> sendFinish(int task, Object writes, boolean claims) {
-        Object[] attempt = {count, number, task, writes};
-        return send(request(Kind.WAIT, "finish", claims ? withClaim(attempt) : attempt))
+    /** Gives the upload's id once the home node has room for it, or false if the task has been won. */
+    private CompletableFuture<Object> hold(Task task, long[] sizes) {
+        held.expectLease();
+        return send(request(
+                        Kind.WAIT,
+                        "hold",
+                        count,
+                        number,
+                        task.index(),
+                        holder,
+                        terms.lease().toMillis(),
+                        sizes))
+                .whenComplete((id, failure) -> {
+                    held.expectLease();
+                    setAborted = failure instanceof MusterException refusal && refusal.status() == Status.TOO_LARGE;
+                });
+    }
+
+    private CompletableFuture<Boolean> sendParts(Object id, List<List<TaskWrite>> parts, int first) {
+        if (first == parts.size()) {
+            return completedFuture(true);
+        }
+        return send(request(Kind.WAIT, "part", count, number, id, first, new TaskWrite.Several(parts.get(first))))
+                .thenCompose(
+                        kept -> Boolean.TRUE.equals(kept) ? sendParts(id, parts, first + 1) : completedFuture(false));
+    }
+
+    /** It is a wait, as are the calls before it, so it has no deadline for a frozen worker to wake up behind. */
+    private CompletableFuture<Object> sendFinish(Task task, boolean claims, Object... writes) {
+        List<Object> attempt = new ArrayList<>(List.of(count, number, task.index()));
+        if (terms.overlaps() && !task.isLast()) {
+            attempt.add(true);
+        }
+        Collections.addAll(attempt, writes);
+        return send(request(Kind.WAIT, "finish", claims ? withClaim(attempt.toArray()) : attempt.toArray()))
                 .exceptionallyCompose(TaskWorker::finishFailed);
     }
 
@@ -346,21 +395,6 @@ final class TaskWorker {
                 failure instanceof MusterException refusal && refusal.status() == Status.NO_ROOM
                         ? new OutcomeUnknownException(Status.FULL, MAY_COUNT)
                         : failure);
-    }
-
-    /** Gives the batch's id, and then every part's receipts. */
-    private CompletableFuture<long[]> stage(List<TaskWrite.Several> parts, int part, long[] staged) {
-        if (part == parts.size()) {
-            return completedFuture(staged);
-        }
-        return send(request(Kind.WAIT, "stage", count, number, staged[0], part, parts.get(part)))
-                .thenCompose(result -> {
-                    long[] more = (long[]) result;
-                    long[] all = LongStream.concat(
-                                    Arrays.stream(more), Arrays.stream(staged).skip(1))
-                            .toArray();
-                    return stage(parts, part + 1, all);
-                });
     }
 
     private Request<Object> request(Kind kind, String method, @Nullable Object... arguments) {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class Tasks extends SharedObject {
+    private static final int MOST_PART_BYTES = 8 << 20;
+
     private final int count;
     private final Terms terms;
 
@@ -27,8 +29,10 @@ public final class Tasks extends SharedObject {
             int batch,
             boolean duplicates,
             int maxAttempts,
-            @Nullable String holder) {
-        static final Terms DEFAULTS = new Terms(Duration.ofSeconds(10), 1, true, 0, null);
+            @Nullable String holder,
+            boolean overlaps,
+            int partBytes) {
+        static final Terms DEFAULTS = new Terms(Duration.ofSeconds(10), 1, true, 0, null, false, MOST_PART_BYTES);
     }
 
     Tasks(Caller caller, String name, int count, Terms terms) {
@@ -39,17 +43,32 @@ public final class Tasks extends SharedObject {
 
     /** How long a silent worker keeps its tasks, 10 seconds by default. A live worker's client renews the lease. */
     public Tasks withLease(Duration lease) {
-        return with(new Terms(lease, terms.batch, terms.duplicates, terms.maxAttempts, terms.holder));
+        return with(new Terms(
+                lease,
+                terms.batch,
+                terms.duplicates,
+                terms.maxAttempts,
+                terms.holder,
+                terms.overlaps,
+                terms.partBytes));
     }
 
     /** Claims up to this many tasks at a time, from 1 to 1,000. Each still finishes by itself. */
     public Tasks inBatchesOf(int batch) {
-        return with(new Terms(terms.lease, batch, terms.duplicates, terms.maxAttempts, terms.holder));
+        return with(new Terms(
+                terms.lease,
+                batch,
+                terms.duplicates,
+                terms.maxAttempts,
+                terms.holder,
+                terms.overlaps,
+                terms.partBytes));
     }
 
     /** Once this worker has joined, a task goes to a second worker only if its lease has lapsed. */
     public Tasks withoutDuplicates() {
-        return with(new Terms(terms.lease, terms.batch, false, terms.maxAttempts, terms.holder));
+        return with(new Terms(
+                terms.lease, terms.batch, false, terms.maxAttempts, terms.holder, terms.overlaps, terms.partBytes));
     }
 
     /** Aborts the set once a task has failed this many times, from 1 to 1,000. The default is 10. */
@@ -57,12 +76,41 @@ public final class Tasks extends SharedObject {
         if (attempts < 1) {
             throw new IllegalArgumentException("a task needs at least one attempt, not " + attempts);
         }
-        return with(new Terms(terms.lease, terms.batch, terms.duplicates, attempts, terms.holder));
+        return with(new Terms(
+                terms.lease, terms.batch, terms.duplicates, attempts, terms.holder, terms.overlaps, terms.partBytes));
     }
 
     /** What {@link #status()} calls this worker. The default is the client's name, or else HOST/PID. */
     public Tasks heldBy(String holder) {
-        return with(new Terms(terms.lease, terms.batch, terms.duplicates, terms.maxAttempts, holder));
+        return with(new Terms(
+                terms.lease,
+                terms.batch,
+                terms.duplicates,
+                terms.maxAttempts,
+                holder,
+                terms.overlaps,
+                terms.partBytes));
+    }
+
+    /**
+     * Takes the next task as soon as the home node holds the last one's large sums, so that far fewer totals are logged.
+     * A task may then miss the writes of this worker's earlier ones, and those are run again if that node dies.
+     */
+    public Tasks overlapping() {
+        return with(new Terms(
+                terms.lease, terms.batch, terms.duplicates, terms.maxAttempts, terms.holder, true, terms.partBytes));
+    }
+
+    /**
+     * Sends a task's writes in parts of up to so many bytes, or of one write. The default, 8 MiB, is also the most. On a
+     * slow link, smaller parts let the client's other calls pass sooner.
+     */
+    public Tasks inPartsOf(int bytes) {
+        if (bytes < 1 || bytes > MOST_PART_BYTES) {
+            throw new IllegalArgumentException("a part takes 1 to " + MOST_PART_BYTES + " bytes, not " + bytes);
+        }
+        return with(new Terms(
+                terms.lease, terms.batch, terms.duplicates, terms.maxAttempts, terms.holder, terms.overlaps, bytes));
     }
 
     private Tasks with(Terms changed) {

@@ -225,14 +225,17 @@ class TasksTest {
     }
 
     @Test
-    void aWorkerTakesUpALeaseBeforeEachStagingAndStopsOnceTheTaskIsWon() {
+    void aWorkerTakesUpALeaseBeforeEachUploadAndStopsOnceTheTaskIsWon() {
         run(task -> {
             task.counter("c").add(1);
             task.value("large").set(new byte[8 << 20]);
         });
-        answer("hold", true);
-        answer("stage", new long[] {7, 0, 1, 2});
-        answer("stage", new long[] {7, 1, 1, 3});
+        answer("hold", 7);
+        answer("part", true);
+        answer("part", false);
+        answer("hold", 8);
+        answer("part", true);
+        answer("part", true);
         answer("finish", false);
         answer("hold", false);
         answer("claim", null);

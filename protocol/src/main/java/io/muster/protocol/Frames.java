@@ -102,8 +102,8 @@ public final class Frames {
     /** A welcome lists this many nodes, unless the cluster has fewer. */
     public static final int ADDRESSES_LISTED = 8;
 
-    /** A frame of this length or more is bulk. */
-    public static final int BULK_BYTES = 192 << 10;
+    /** A frame of this length or more is bulk. That leaves out a chain of a few small calls. */
+    public static final int BULK_BYTES = 3 * Payload.BULK_BYTES;
 
     private Frames() {}
 

@@ -11,8 +11,11 @@ public final class TaskCalls {
     /** How many more tasks a claim may name than it asks for, in case some have gone. */
     public static final int SPARE_HINTS = 64;
 
-    /** The calls of {@code stage} that one attempt may take. */
+    /** The calls of {@code part} that one attempt may take. */
     public static final int MAX_PARTS = 1 << 12;
+
+    /** What {@code finish} returns in place of false, if the parts are gone but an earlier copy may yet count. */
+    public static final String MAY_COUNT = "may count";
 
     private TaskCalls() {}
 

@@ -47,7 +47,7 @@ enum MethodEffect {
         ANONYMOUS_WAIT.isOf("barrier", "await");
         ANONYMOUS_ARRIVAL.isOf("barrier", "arrive");
         NAMED_ARRIVAL.isOf("allreduce", "reduce", "allgather", "broadcast");
-        WORK.isOf("tasks", "claim", "stage", "finish");
+        WORK.isOf("tasks", "claim", "hold", "part", "finish");
         TAKE.isOf("queue", "take");
         POLL.isOf("queue", "poll");
         RECEIVE.isOf("queue", "receive");

@@ -1,7 +1,7 @@
 package io.muster.node.flow;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 
 /**
@@ -12,7 +12,7 @@ public final class Credits {
     private static final AtomicLongFieldUpdater<Credits> TAKEN =
             AtomicLongFieldUpdater.newUpdater(Credits.class, "taken");
 
-    private final Queue<Request> line = new ArrayDeque<>();
+    private final SequencedMap<Object, Request> line = new LinkedHashMap<>();
     private volatile long limit;
     private volatile long taken;
     private volatile boolean hasLine;
@@ -82,10 +82,20 @@ public final class Credits {
         return granted;
     }
 
-    /** Takes the bytes when their turn comes, and then runs {@code granted} on whichever thread made the room. */
-    public synchronized void request(long bytes, Fill fill, Runnable granted) {
-        line.add(new Request(bytes, fill, granted));
+    /**
+     * Takes the bytes when their turn comes, and then runs {@code granted} on whichever thread made the room. The result
+     * leaves the line, unless that is too late.
+     */
+    public synchronized Runnable request(long bytes, Fill fill, Runnable granted) {
+        Object key = new Object();
+        line.put(key, new Request(bytes, fill, granted));
         hasLine = true; // Before the room is looked at, so that whoever makes some meanwhile sees the line.
+        serveLine();
+        return () -> withdraw(key);
+    }
+
+    private synchronized void withdraw(Object key) {
+        line.remove(key);
         serveLine();
     }
 
@@ -104,8 +114,12 @@ public final class Credits {
     }
 
     private synchronized void serveLine() {
-        for (Request next; (next = line.peek()) != null && isGrantable(next.bytes, next.fill); ) {
-            line.remove();
+        while (!line.isEmpty()) {
+            Request next = line.firstEntry().getValue();
+            if (!isGrantable(next.bytes, next.fill)) {
+                break;
+            }
+            line.pollFirstEntry();
             take(next.bytes);
             next.granted.run();
         }

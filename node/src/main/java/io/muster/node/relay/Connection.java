@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.node.bulk.BulkLimits;
 import io.muster.protocol.eras.EraRange;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,10 @@ public interface Connection {
     /** False while the client is behind with its reading, or the node has no memory to hold this much for it. */
     default boolean hasRoomFor(int bytes) {
         return true;
+    }
+
+    default BulkLimits limits() {
+        return BulkLimits.NONE;
     }
 
     /** Returns whether the heap may take a call of this length, which the client has yet to send. */
@@ -28,7 +33,7 @@ public interface Connection {
         return true;
     }
 
-    /** The relay has no room for the frame that it was last given. It keeps that, and any that were read already. */
+    /** The relay has no room for more. The array of an unfinished bulk frame must be asked for again. */
     default void pause() {}
 
     /** The relay has taken all its frames. */

@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.node.bulk.Inlet;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.protocol.Status;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
@@ -111,7 +112,7 @@ final class HandedBack {
 
     void reassureUploaders(long now) {
         if (now >= nextPongsAt) {
-            nextPongsAt = now + Session.REASSURE_EVERY_MILLIS;
+            nextPongsAt = now + Inlet.REASSURE_EVERY_MILLIS;
             uploadingUntil.replaceAll(
                     (session, until) -> session.reassureIfUploading() ? now + UPLOAD_PATIENCE_MILLIS : until);
             uploadingUntil.values().removeIf(until -> until < now);

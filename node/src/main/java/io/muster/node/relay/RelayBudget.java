@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.node.bulk.HomeWindow;
 import io.muster.node.flow.Credits;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
@@ -20,6 +21,7 @@ public final class RelayBudget {
 
     private static final long SMALL_CALLS_REMEMBERED_MILLIS = 100;
 
+    final HomeWindow window;
     final Credits bulk;
     final Credits waiting;
 
@@ -35,7 +37,8 @@ public final class RelayBudget {
     public RelayBudget(long unitBytes) {
         this.unitBytes = unitBytes;
         bulkCallBytes = Math.clamp(unitBytes, PendingCall.SMALL_BYTES, Frames.BULK_BYTES);
-        bulk = new Credits(unitBytes);
+        window = new HomeWindow(unitBytes);
+        bulk = window.prompt;
         waiting = new Credits(WAITING_UNITS * unitBytes);
     }
 

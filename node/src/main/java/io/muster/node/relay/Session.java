@@ -1,36 +1,31 @@
 package io.muster.node.relay;
 
+import io.muster.node.bulk.BulkLimits;
+import io.muster.node.bulk.BulkSender;
+import io.muster.node.bulk.Inlet;
 import io.muster.node.flow.Loans.Loan;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
+import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Versions;
 import io.muster.protocol.eras.EraRange;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection: its handshake, its frames in and its replies out. Owned by its relay's thread. */
-public final class Session {
-    /** Well within the silence after which a client leaves for another node. */
-    public static final long REASSURE_EVERY_MILLIS = 200;
-
+public final class Session implements BulkSender {
     private static final int FLUSH_BYTES = 64 << 10;
 
     private static final int MODEST_CALLS = 1024;
 
     /** The size of the latest large result since the client last had nothing under way, or 0. */
     int largeResultBytes;
-
-    /** Whether the client waits to be told that there is room for its bulk. */
-    boolean wantsRoom;
-
-    /** The credit for its next bulk call. */
-    @Nullable
-    Loan grant;
 
     final int number;
     final CombiningBackoff combining = new CombiningBackoff();
@@ -50,7 +45,9 @@ public final class Session {
     private @Nullable EraTeller eras;
 
     private @Nullable ByteWriter gathered;
+    private @Nullable Inlet inlet;
     private @Nullable Loan unsentBulk;
+    private int pauses;
     private int unfinishedFrameBytes;
     private int unanswered;
     private boolean closed;
@@ -98,15 +95,50 @@ public final class Session {
                     role,
                     () -> relay.sessions.tellToMoveOn(this),
                     refusal -> turnBack(requestId, refusal));
-            endGrant();
         } catch (MalformedException e) {
             sayGoodbye(Status.MALFORMED, "not Muster's protocol: " + e.getMessage());
         }
     }
 
+    /** Such a frame should be read into {@link #arrayForBulk}, so that it takes no memory until there is room. */
+    public boolean isBulk(int frameLength) {
+        return relay.budget.isBulk(frameLength);
+    }
+
+    /** See {@link Inlet#arrayFor}. */
+    public byte @Nullable [] arrayForBulk(int frameLength) {
+        return closed ? null : inlet().arrayFor(frameLength);
+    }
+
+    /** That array has the whole frame. */
+    public void onBulkFilled() {
+        inlet().onFilled();
+    }
+
+    @Override
+    public void onBulk(byte[] frame, int length, boolean owned) {
+        onFrame(frame, 0, length, owned);
+    }
+
+    Inlet inlet() {
+        inlet = inlet == null ? new Inlet(relay.intake.inlets, this) : inlet;
+        return inlet;
+    }
+
     private void receive(byte[] bytes, int offset, int length, boolean owned) {
+        if (!isBulk(length)) {
+            onFrame(bytes, offset, length, owned);
+        } else if (!closed) {
+            inlet().onWhole(owned ? bytes : Arrays.copyOfRange(bytes, offset, offset + length), length);
+        }
+    }
+
+    private void onFrame(byte[] bytes, int offset, int length, boolean owned) {
         if (closed) {
             return;
+        }
+        if (inlet != null) {
+            inlet.onHeard();
         }
         try {
             ByteReader in = relay.reader.wrap(bytes, offset, length);
@@ -118,11 +150,17 @@ public final class Session {
             } else if (type == Frames.CALL || type == Frames.CHAIN) {
                 long requestId = in.varint();
                 unanswered++;
-                relay.intake.onCall(this, requestId, type == Frames.CHAIN, bytes, in.position(), in.remaining(), owned);
+                boolean chained = type == Frames.CHAIN;
+                if (isBulk(length)) {
+                    relay.runner.accept(
+                            this, Share.BULK, requestId, chained, bytes, in.position(), in.remaining(), owned);
+                } else {
+                    relay.intake.onCall(this, requestId, chained, bytes, in.position(), in.remaining(), owned);
+                }
             } else if (type == Frames.ROOM_WANTED) {
-                relay.intake.onRoomWanted(this, in.natural());
+                inlet().onRoomWanted(Math.min(in.natural(), Limits.MAX_FRAME_BYTES));
             } else if (type == Frames.PING) {
-                pong(relay.intake.isInLine(this));
+                pong(relay.intake.isPaused(this) || (inlet != null && inlet.isInLine()));
                 if (relay.home.isStuck()) {
                     relay.sessions.tellToMoveOn(this);
                 }
@@ -145,7 +183,7 @@ public final class Session {
         }
     }
 
-    /** Tells a client that is not being read from that its node is alive, in place of answers to its pings. */
+    @Override
     public void reassure() {
         if (!trusted && !closed) {
             pong(true);
@@ -156,28 +194,38 @@ public final class Session {
         return unanswered > 0;
     }
 
-    void pause() {
+    @Override
+    public void pause() {
+        pauses++;
         connection.pause();
     }
 
-    void resume() {
-        connection.resume();
-    }
-
-    boolean hasGrant(int length) {
-        return grant != null && grant.bytes() >= length;
-    }
-
-    void endGrant() {
-        if (grant != null) {
-            grant.repay();
-            grant = null;
+    @Override
+    public void resume() {
+        if (--pauses == 0) {
+            connection.resume();
         }
     }
 
-    void grantRoom() {
-        wantsRoom = false;
+    @Override
+    public BulkLimits limits() {
+        return connection.limits();
+    }
+
+    @Override
+    public void sendRoom() {
         sendFrame(Frames.ROOM, _ -> {});
+    }
+
+    @Override
+    public int unfinishedFrameBytes() {
+        return connection.unfinishedFrameBytes();
+    }
+
+    @Override
+    public void hangUp() {
+        closed();
+        connection.close();
     }
 
     /** Answers for the pings that lie behind an unfinished frame. Returns whether more of that has come since it last looked. */
@@ -198,6 +246,9 @@ public final class Session {
     public void closed() {
         closed = true;
         gathered = null;
+        if (inlet != null) {
+            inlet.close();
+        }
         relay.forget(this);
     }
 
@@ -226,7 +277,8 @@ public final class Session {
         return !closed && connection.hasRoomFor(bytes);
     }
 
-    boolean tryAdmit(int bytes) {
+    @Override
+    public boolean tryAdmit(int bytes) {
         return connection.tryAdmit(bytes);
     }
 
@@ -393,8 +445,7 @@ public final class Session {
 
     void sayGoodbye(Status status, String reason) {
         sendFrame(Frames.GOODBYE, out -> out.raw(status.result(reason)));
-        closed();
-        connection.close();
+        hangUp();
     }
 
     void sendFrame(int type, Consumer<ByteWriter> body) {

@@ -53,7 +53,8 @@ final class TaskPort implements BatcherPort {
         if (TurnCalls.include(view)) {
             relay.turns.accept(view, call.tag);
         } else if (!session.role().isNode() && WorkerCalls.takes(view)) {
-            call.taskSlots = workers.accept(view, call.tag, session::isClosed);
+            boolean isAlone = !(call instanceof ClientChain || call.isPart() || session.isClosed());
+            call.taskSlots = workers.accept(view, call.tag, session::isClosed, isAlone ? session::inlet : null);
         } else {
             return false;
         }
@@ -88,11 +89,15 @@ final class TaskPort implements BatcherPort {
     private void runWhatIsDue() {
         while (!alarms.isEmpty() || !due.isEmpty()) {
             nanosUntilAlarm = Long.MAX_VALUE;
-            alarms.removeIf(alarm -> {
-                long left = alarm.getAsLong();
-                nanosUntilAlarm = left < 0 ? nanosUntilAlarm : Math.min(nanosUntilAlarm, Math.max(1, left));
-                return left < 0;
-            });
+            int kept = 0;
+            for (int i = 0; i < alarms.size(); i++) { // An alarm may add another.
+                long left = alarms.get(i).getAsLong();
+                if (left >= 0) {
+                    nanosUntilAlarm = Math.min(nanosUntilAlarm, Math.max(1, left));
+                    alarms.set(kept++, alarms.get(i));
+                }
+            }
+            alarms.subList(kept, alarms.size()).clear();
             if (due.isEmpty()) {
                 return;
             }

@@ -107,16 +107,6 @@ final class AttemptBatcher {
         }
     }
 
-    /** For an attempt that was too large for one call, and has been staged in parts as a batch of its own. */
-    synchronized void finishStaged(WorkerCall caller, long id, long[] receipts) {
-        usedAt = node.nanos();
-        claims.hasReturned(caller.worker);
-        AttemptBatch batch = new AttemptBatch(this, node.newPiles(), false, usedAt);
-        batch.add(caller, usedAt);
-        batchesUnderWay++;
-        batch.commit(caller.port, id, receipts, CommonResults.of(false));
-    }
-
     private AttemptBatch batchFor(WorkerCall caller, boolean expected, boolean joinsWave) {
         usedAt = node.nanos();
         boolean hasRival = claims.hasReturned(caller.worker) || (caller.isRetry && !expected);

@@ -59,7 +59,7 @@ public final class AttemptBatchers {
         caller.port.poll(() -> tryAdd(batcher, caller, writes, free) ? -1 : RETRY_NANOS);
     }
 
-    List<AttemptWrite> readWrites(List<Arguments> parts) {
+    private List<AttemptWrite> readWrites(List<Arguments> parts) {
         return AttemptWrite.readAll(parts, Math.clamp(maxBytes / 8, LEAST_OPERAND_BYTES, MOST_OPERAND_BYTES));
     }
 
@@ -92,10 +92,6 @@ public final class AttemptBatchers {
     void dropUnused() {
         long time = nanos() - UNUSED_NANOS;
         batchers.values().removeIf(batcher -> batcher.isUnusedSince(time));
-    }
-
-    BatchWrites newWrites() {
-        return new BatchWrites(newPiles(), waves.adders);
     }
 
     PiledWrites newPiles() {

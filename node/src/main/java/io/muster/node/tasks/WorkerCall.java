@@ -28,7 +28,9 @@ final class WorkerCall {
     final BatcherPort port;
     final long tag;
     final long worker;
-    final boolean isRetry;
+
+    /** Whether an earlier copy, or an earlier upload of its parts, may have got through. */
+    boolean isRetry;
 
     /** When its wait limit passes, in nanoseconds. */
     final long deadline;

@@ -2,11 +2,15 @@ package io.muster.node.tasks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.node.bulk.HeldParts;
+import io.muster.node.bulk.Inlet;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.tasks.Claim;
+import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
@@ -17,21 +21,42 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.stream.LongStream;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the calls that one relay's workers make about tasks, and takes them to the node's batcher for their set. */
 public final class WorkerCalls {
     private static final byte[] TYPE = TaskCalls.TYPE.getBytes(UTF_8);
-    private static final Set<String> WORKERS_METHODS = Set.of("claim", "stage", "finish");
-    private static final Set<String> NODES_METHODS =
-            Set.of("grant", "grant-next", "watch", "decide", "applied", "settle", "is-won", "join", "commit");
+    private static final Set<String> WORKERS_METHODS = Set.of("claim", "hold", "part", "finish");
+    private static final Set<String> NODES_METHODS = Set.of(
+            "grant",
+            "grant-next",
+            "watch",
+            "decide",
+            "applied",
+            "settle",
+            "is-won",
+            "join",
+            "commit",
+            "reserve",
+            "attend",
+            "await-rivals",
+            "decide-wave",
+            "give-up",
+            "dismiss");
     private static final long LONGEST_LIMIT_MILLIS = 1L << 40;
+    private static final byte[] LOST_ITS_TURN = Status.NOT_SENT.result("the attempt has lost its place in the line");
+    private static final byte[] PARTS_GONE_MAY_COUNT = Values.result(TaskCalls.MAY_COUNT);
 
     private final AttemptBatchers batchers;
     private final BatcherPort port;
+
+    private record Loop(SetAddress set, long worker) {}
 
     public WorkerCalls(AttemptBatchers batchers, BatcherPort port) {
         this.batchers = batchers;
@@ -47,8 +72,12 @@ public final class WorkerCalls {
         return WORKERS_METHODS.contains(method) || NODES_METHODS.contains(method);
     }
 
-    /** Keeps none of the call's bytes. It is answered through the port. Returns the slots that it touches, in rising order. */
-    public int[] accept(CallView call, long tag, BooleanSupplier gone) {
+    /**
+     * Returns the slots that the call touches, in rising order. It is answered through the port.
+     *
+     * @param inlet null for a chain's call, whose frame is not its own to keep
+     */
+    public int[] accept(CallView call, long tag, BooleanSupplier gone, @Nullable Supplier<Inlet> inlet) {
         IntArrayList slots = IntArrayList.of(Slots.of(call));
         String method = call.method().toString();
         try {
@@ -72,8 +101,10 @@ public final class WorkerCalls {
                     readClaim(caller, arguments, in);
                     batchers.batcherOf(set, count, port).claim(caller);
                 }
-                case "stage" -> stage(set, caller, arguments, in, slots);
-                default -> finish(batchers.batcherOf(set, count, port), caller, arguments, in, slots);
+                case "hold" ->
+                    hold(batchers.batcherOf(set, count, port), caller, arguments, required(inlet, arguments));
+                case "part" -> part(set, caller, arguments, in, required(inlet, arguments));
+                default -> finish(batchers.batcherOf(set, count, port), caller, arguments, in, slots, inlet);
             }
             if (caller.finalRead != null) {
                 slots.add(Slots.ofName(caller.finalRead.map()));
@@ -87,47 +118,134 @@ public final class WorkerCalls {
         return slots.toIntArray();
     }
 
-    private void finish(AttemptBatcher batcher, WorkerCall caller, Arguments arguments, ByteReader in, IntList slots) {
-        caller.task = (int) arguments.integer("TASK", 0, batcher.count - 1L);
-        caller.overlaps = in.hasMore() && in.peek() == Values.TRUE && arguments.bool("OVERLAP");
-        long[] staged = in.hasMore() && in.peek() == Values.LONGS ? readStaged(arguments) : null;
-        if (staged == null) {
-            Arguments writes = passWrites(arguments, in, slots);
-            readAnyClaim(caller, arguments, in);
-            batchers.finish(batcher, caller, List.of(writes), null);
+    private static Inlet required(@Nullable Supplier<Inlet> inlet, Arguments arguments) {
+        if (inlet == null) {
+            throw arguments.bad("a chain cannot send an attempt in parts");
+        }
+        return inlet.get();
+    }
+
+    /**
+     * An attempt gets no place while its task is reserved for another, and none if it has lost. It needs a lease, or the
+     * set would not keep its staged writes.
+     */
+    private void hold(AttemptBatcher batcher, WorkerCall caller, Arguments arguments, Inlet inlet) {
+        int task = (int) arguments.integer("TASK", 0, batcher.count - 1L);
+        ByteWriter lease = batcher.set.operation(
+                "hold", caller.worker, task, arguments.text("HOLDER"), arguments.integer("LEASE_MILLIS"));
+        long[] sizes = arguments.longs("SIZES");
+        arguments.end();
+        LongSummaryStatistics parts = Arrays.stream(sizes).summaryStatistics();
+        if (sizes.length == 0
+                || sizes.length > TaskCalls.MAX_PARTS
+                || parts.getMin() < 1
+                || parts.getMax() > Integer.MAX_VALUE) {
+            throw arguments.bad("SIZES must be the lengths of 1 to " + TaskCalls.MAX_PARTS + " parts");
+        }
+        Consumer<byte[]> lineUp = isOpen -> {
+            String objection = inlet.limits().objectionTo(parts);
+            if (Arrays.equals(isOpen, CommonResults.of(false))) {
+                port.answer(caller.tag, isOpen);
+            } else if (objection != null) {
+                String reason = "task " + task + " is too large: " + objection;
+                ask(
+                        batcher.set,
+                        caller,
+                        batcher.set.operation("abort", reason),
+                        _ -> port.answer(caller.tag, Status.TOO_LARGE.result(reason)));
+            } else {
+                long id = port.random();
+                inlet.hold(
+                        new Loop(batcher.set, caller.worker),
+                        id,
+                        sizes,
+                        placed -> port.answer(caller.tag, placed ? Values.result(id) : LOST_ITS_TURN));
+            }
+        };
+        ByteWriter awaitRivals = batcher.set.operation("await-rivals", batcher.count, new long[] {task});
+        ask(batcher.set, caller, awaitRivals, _ -> ask(batcher.set, caller, lease, lineUp));
+    }
+
+    /** A want of room is left for {@code finish} to judge, since it may pass. */
+    private void ask(SetAddress set, WorkerCall caller, ByteWriter operation, Consumer<byte[]> then) {
+        port.callOnce(set.namespace(), CallHeader.NO_WAIT_LIMIT, operation, () -> port.moveOn(caller.tag), result -> {
+            if (SetAddress.isOk(result) || result[0] == Status.FULL.code()) {
+                then.accept(result);
+            } else {
+                WorkerCall.fail(List.of(caller), result);
+            }
+        });
+    }
+
+    private void part(SetAddress set, WorkerCall caller, Arguments arguments, ByteReader in, Inlet inlet) {
+        long id = arguments.integer("ID");
+        long number = arguments.integer("PART", 0, TaskCalls.MAX_PARTS - 1);
+        HeldParts attempt = inlet.attemptOf(new Loop(set, caller.worker));
+        if (attempt == null || attempt.id != id || number > attempt.parts().size()) {
+            port.answer(caller.tag, CommonResults.of(false));
+        } else if (number < attempt.parts().size()) {
+            port.answer(caller.tag, CommonResults.of(true));
+        } else if (!in.hasMore() || in.remaining() > attempt.nextSize()) {
+            throw arguments.bad("WRITES take " + in.remaining() + " bytes, but 'hold' was told " + attempt.nextSize());
         } else {
-            readAnyClaim(caller, arguments, in);
-            batcher.finishStaged(caller, staged[0], Arrays.copyOfRange(staged, 1, staged.length));
+            inlet.addPart(attempt, in, mayGoOn -> port.answer(caller.tag, CommonResults.of(mayGoOn)));
         }
     }
 
-    /** The worker keeps the receipts, so no node has to remember a part, and the next may go to another. */
-    private void stage(SetAddress set, WorkerCall caller, Arguments arguments, ByteReader in, IntList slots) {
-        long given = arguments.integer("BATCH", 0, Long.MAX_VALUE);
-        int part = (int) arguments.integer("PART", 0, TaskCalls.MAX_PARTS - 1);
-        BatchWrites gathered = batchers.newWrites();
-        Arguments writes = passWrites(arguments, in, slots);
-        arguments.end();
-        gathered.add(batchers.readWrites(List.of(writes)));
-        long batch = given == 0 ? AttemptBatch.newId(caller.port) : given;
-        List<WorkerCall> callers = List.of(caller);
-        Upload.Label label = new Upload.Label(set, batch, caller.worker);
-        long turn = BatchWrites.firstTurnOf(part, caller.port.random());
-        caller.port.atEndOfTurn(() ->
-                gathered.stage(caller.port, List.of(), label, turn, null, () -> WorkerCall.moveOn(callers), staged -> {
-                    gathered.release();
-                    byte[] failure = staged.failure();
-                    if (failure == null) {
-                        LongStream all = LongStream.concat(LongStream.of(batch), Arrays.stream(staged.receipts()));
-                        WorkerCall.answer(callers, Values.result(all.toArray()));
-                    } else {
-                        WorkerCall.fail(callers, failure);
-                    }
-                }));
+    private void finish(
+            AttemptBatcher batcher,
+            WorkerCall caller,
+            Arguments arguments,
+            ByteReader in,
+            IntList slots,
+            @Nullable Supplier<Inlet> inlet) {
+        caller.task = (int) arguments.integer("TASK", 0, batcher.count - 1L);
+        caller.overlaps = in.hasMore() && in.peek() == Values.TRUE && arguments.bool("OVERLAP");
+        if (in.hasMore() && in.peek() == Values.LONG) {
+            finishHeld(batcher, caller, arguments, in, slots, required(inlet, arguments));
+            return;
+        }
+        List<Arguments> writes = List.of(passWrites(in, slots));
+        readAnyClaim(caller, arguments, in);
+        Runnable free = inlet == null ? null : inlet.get().keep(in.array());
+        freeIfItThrows(free, () -> batchers.finish(batcher, caller, writes, free));
+    }
+
+    private void finishHeld(
+            AttemptBatcher batcher, WorkerCall caller, Arguments arguments, ByteReader in, IntList slots, Inlet inlet) {
+        long id = arguments.integer("ID");
+        long[] sizes = arguments.longs("SIZES");
+        caller.isRetry |= arguments.bool("MAY_COUNT");
+        readAnyClaim(caller, arguments, in);
+        Loop loop = new Loop(batcher.set, caller.worker);
+        HeldParts attempt = inlet.attemptOf(loop);
+        if (attempt == null || attempt.id != id || !attempt.hasAll(sizes)) {
+            port.answer(caller.tag, caller.isRetry ? PARTS_GONE_MAY_COUNT : CommonResults.of(false));
+            return;
+        }
+        inlet.remove(loop);
+        freeIfItThrows(attempt::free, () -> {
+            List<Arguments> writes = attempt.parts().stream()
+                    .map(part -> passWrites(part, slots))
+                    .toList();
+            batchers.finish(batcher, caller, writes, attempt::free);
+        });
+    }
+
+    private static void freeIfItThrows(@Nullable Runnable free, Runnable handOver) {
+        try {
+            handOver.run();
+        } catch (Refusal | MalformedException e) {
+            if (free != null) {
+                free.run();
+            }
+            throw e;
+        }
     }
 
     /** Steps over WRITES, noting the slots that they touch, and returns them to be read. */
-    private static Arguments passWrites(Arguments arguments, ByteReader in, IntList slots) {
+    private static Arguments passWrites(ByteReader in, IntList slots) {
+        Arguments arguments = new Arguments("finish", in);
         int start = in.position();
         int count = arguments.expect("WRITES", Values.LIST).count();
         AttemptWrite.requireFewEnough(count);
@@ -143,19 +261,6 @@ public final class WorkerCalls {
         if (in.hasMore()) {
             readClaim(caller, arguments, in);
         }
-    }
-
-    private static long[] readStaged(Arguments arguments) {
-        long[] staged = arguments.longs("WRITES");
-        boolean valid =
-                staged.length % StagedPiece.LONGS == 1 && staged.length <= 1 + StagedPiece.LONGS * TaskCalls.MAX_WRITES;
-        if (!valid
-                || Arrays.stream(staged).anyMatch(number -> number < 0)
-                || StagedPiece.listOf(Arrays.copyOfRange(staged, 1, staged.length)).stream()
-                        .anyMatch(receipt -> receipt.slot() >= Slots.COUNT)) {
-            throw arguments.bad("WRITES must be a list, or a batch and the receipts that 'stage' returned for it");
-        }
-        return staged;
     }
 
     /** It is checked here, since a bad one would spoil the call that it shares. */

@@ -52,7 +52,7 @@ class RelayOverloadTest {
         List<Client> senders = clients(3);
         senders.forEach(
                 sender -> sender.send(new ByteWriter().u8(Frames.ROOM_WANTED).varint(BUDGET - 100)));
-        run(500);
+        run(200);
         assertThat(senders).map(Client::hasRoom).containsExactly(true, false, false);
 
         senders.getFirst().call("value", "set", BUDGET - 200);
@@ -60,7 +60,7 @@ class RelayOverloadTest {
         assertThat(senders).map(Client::hasRoom).containsExactly(true, false, false);
         answerUntilQuiet();
         assertThat(senders).map(Client::hasRoom).containsExactly(true, true, false);
-        run(1100);
+        run(350);
         assertThat(senders).allMatch(Client::hasRoom).noneMatch(sender -> sender.paused);
     }
 

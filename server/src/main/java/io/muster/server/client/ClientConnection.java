@@ -1,5 +1,7 @@
 package io.muster.server.client;
 
+import io.muster.node.bulk.BulkLimits;
+import io.muster.node.bulk.Inlet;
 import io.muster.node.env.Inflow;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Connection;
@@ -40,7 +42,7 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     /** A half-received frame up to this size is not worth counting. */
     private static final int SMALL_FRAME_BYTES = 16 << 10;
 
-    /** Frames up to this size, such as histograms, do not wait behind larger ones. */
+    /** Replies up to this size, such as histograms, do not wait behind larger ones. */
     private static final int ORDINARY_FRAME_BYTES = 1 << 20;
 
     private static final int MOST_BYTES_BEHIND = 4 << 20;
@@ -69,6 +71,7 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     private @Nullable ChannelHandlerContext context;
     private boolean channelHasQueue;
     private boolean paused;
+    private boolean readsBulk;
     private @Nullable Future<?> reassurance;
     private long backlogBytes;
     private long transferredBytes;
@@ -99,11 +102,15 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
         if (paused || arriving.isInLine()) {
             return null;
         }
-        if (arrived && length <= host.scratch().length) {
-            return host.scratch();
-        }
-        if (length > memory.largestFrameBytes) {
+        if (length > memory.limits.frameBytes()) {
             return new byte[SMALL_FRAME_BYTES];
+        }
+        if (session.isBulk(length)) {
+            readsBulk = true;
+            return session.arrayForBulk(length);
+        }
+        if (arrived) {
+            return host.scratch();
         }
         return length <= SMALL_FRAME_BYTES || arriving.isHeld() || reserve(length) ? new byte[length] : null;
     }
@@ -161,7 +168,10 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     protected void onFrame(byte[] bytes, int length) {
         transferredBytes += length;
         heardAt = System.nanoTime();
-        if (bytes.length < length) {
+        if (readsBulk) {
+            readsBulk = false;
+            session.onBulkFilled();
+        } else if (bytes.length < length) {
             session.refuseForSize(bytes, length);
         } else if (bytes.length == length && bytes != host.scratch()) {
             session.take(bytes);
@@ -176,6 +186,9 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     @Override
     public void pause() {
         paused = true;
+        if (readsBulk) {
+            dropArray();
+        }
         readIfAble();
     }
 
@@ -235,6 +248,11 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     }
 
     @Override
+    public BulkLimits limits() {
+        return memory.limits;
+    }
+
+    @Override
     public boolean tryAdmit(int bytes) {
         return HeapMemory.OF_NODE.tryAdmit(Inflow.CLIENTS_CALL, bytes);
     }
@@ -278,7 +296,7 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     private Future<?> checkSilenceLater() {
         return host.thread().after(host.idleMillis() / 4, () -> {
             long patience = host.idleMillis() * (session.awaitsAnswers() ? PATIENCE_WITH_CALLS : 1);
-            boolean inTransfer = paused || arriving.isInLine() || holdsMemory();
+            boolean inTransfer = paused || readsBulk || arriving.isInLine() || holdsMemory();
             if (!inTransfer && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardAt) >= patience) {
                 channel().close();
             } else {
@@ -308,13 +326,12 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
 
     /** Returns false if the frame must wait for its turn. */
     private boolean reserve(int length) {
-        boolean ordinary = length <= ORDINARY_FRAME_BYTES;
-        if (arriving.take(memory.halfReceived, length, ordinary ? Fill.ALL : Fill.MOST, ordinary, this::onReserved)) {
+        if (arriving.take(memory.halfReceived, length, Fill.ALL, false, this::onReserved)) {
             watch();
             return true;
         }
         readIfAble();
-        reassurance = host.thread().every(Session.REASSURE_EVERY_MILLIS, session::reassure);
+        reassurance = host.thread().every(Inlet.REASSURE_EVERY_MILLIS, session::reassure);
         return false;
     }
 

@@ -82,6 +82,11 @@ public abstract class FrameReader extends ChannelInboundHandlerAdapter {
         return filled;
     }
 
+    /** Lets go of the current frame's array. {@link #arrayFor} is asked again, and must give one with the same start. */
+    protected final void dropArray() {
+        frame = null;
+    }
+
     protected final boolean isEnding() {
         return ending;
     }
@@ -105,6 +110,7 @@ public abstract class FrameReader extends ChannelInboundHandlerAdapter {
             return;
         }
         ending = true;
+        frame = null;
         channel.config().setAutoRead(true);
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> ((SocketChannel) channel).shutdownOutput());
         Future<?> deadline = channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, SECONDS);

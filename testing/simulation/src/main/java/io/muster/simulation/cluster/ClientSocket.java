@@ -3,6 +3,7 @@ package io.muster.simulation.cluster;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.client.engine.Link;
+import io.muster.node.bulk.BulkLimits;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Session;
 import io.muster.simulation.kernel.SimulatedProcess;
@@ -30,6 +31,7 @@ public final class ClientSocket implements Link {
     private @Nullable NodeEnd nodeEnd;
     private boolean closedAtClient;
     private long nanosPerCallByte;
+    private long sentBytes;
 
     ClientSocket(Cluster cluster, SimulatedProcess client, Machine machine, Listener listener, Runnable afterSending) {
         this.afterSending = afterSending;
@@ -43,6 +45,10 @@ public final class ClientSocket implements Link {
 
     public Machine machine() {
         return machine;
+    }
+
+    public long sentBytes() {
+        return sentBytes;
     }
 
     boolean isClosed() {
@@ -75,16 +81,17 @@ public final class ClientSocket implements Link {
     @Override
     public boolean send(byte[] frame, boolean alone) {
         if (!closedAtClient) {
+            sentBytes += frame.length;
             world.witness(frame);
             cluster.network().noteClientFrame(frame.length);
             cluster.history().sentFrame(client.toString(), frame);
             for (int sent = PACKET_BYTES; nanosPerCallByte > 0 && sent < frame.length; sent += PACKET_BYTES) {
-                toNode.send(this::receivePacket);
+                int arrived = sent;
+                toNode.send(() -> receivePacket(frame, arrived));
             }
             toNode.send(() -> {
                 if (nodeEnd != null) {
-                    nodeEnd.unfinishedFrameBytes = 0;
-                    nodeEnd.receive(frame);
+                    nodeEnd.receive(frame, frame.length);
                 }
             });
             afterSending.run();
@@ -117,10 +124,10 @@ public final class ClientSocket implements Link {
         }
     }
 
-    private void receivePacket() {
+    private void receivePacket(byte[] frame, int arrived) {
         toNode.stall(PACKET_BYTES * nanosPerCallByte);
         if (nodeEnd != null) {
-            nodeEnd.unfinishedFrameBytes += PACKET_BYTES;
+            nodeEnd.receive(frame, arrived);
         }
     }
 
@@ -138,11 +145,17 @@ public final class ClientSocket implements Link {
         }));
     }
 
+    /** So much of a frame has reached the node's socket, after its length. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Unread(byte[] frame, int arrived) {}
+
     private final class NodeEnd implements Connection {
         private final RunningNode node;
         private final RunningNode.RelayThread relay;
         private @Nullable Session session;
+        private final Queue<Unread> unread = new ArrayDeque<>();
         private int unfinishedFrameBytes;
+        private boolean paused;
 
         NodeEnd(RunningNode node) {
             this.node = node;
@@ -150,14 +163,57 @@ public final class ClientSocket implements Link {
             relay.execute(() -> session = relay.open(this));
         }
 
-        void receive(byte[] frame) {
+        void receive(byte[] frame, int arrived) {
             relay.execute(() -> {
-                if (session != null) {
-                    byte[] readBuffer = frame.clone();
-                    session.receive(readBuffer, Integer.BYTES, frame.length - Integer.BYTES);
-                    Arrays.fill(readBuffer, (byte) 0x55); // A real relay reads the next frames into it.
-                }
+                unread.add(new Unread(frame, arrived - Integer.BYTES));
+                readOn();
             });
+        }
+
+        private void readOn() {
+            while (session != null && !unread.isEmpty() && tryRead(session, unread.element())) {
+                unread.remove();
+            }
+        }
+
+        /** Small frames pass a pause, as those do that a real node has read ahead. */
+        private boolean tryRead(Session reader, Unread next) {
+            int length = next.frame.length - Integer.BYTES;
+            int before = unfinishedFrameBytes;
+            if (reader.isBulk(length)) {
+                byte[] array = paused ? null : reader.arrayForBulk(length);
+                if (array == null) {
+                    return false;
+                }
+                System.arraycopy(next.frame, Integer.BYTES + before, array, before, next.arrived - before);
+            }
+            unfinishedFrameBytes = next.arrived < length ? next.arrived : 0;
+            if (next.arrived == length && reader.isBulk(length)) {
+                reader.onBulkFilled();
+            } else if (next.arrived == length) {
+                byte[] readBuffer = next.frame.clone();
+                reader.receive(readBuffer, Integer.BYTES, length);
+                Arrays.fill(readBuffer, (byte) 0x55); // A real relay reads the next frames into it.
+            }
+            return true;
+        }
+
+        @Override
+        public BulkLimits limits() {
+            return BulkLimits.of(cluster.setup().nodeOn(machine));
+        }
+
+        @Override
+        public void pause() {
+            paused = true;
+        }
+
+        @Override
+        public void resume() {
+            paused = false;
+            if (!unread.isEmpty()) {
+                relay.execute(this::readOn);
+            }
         }
 
         void closed() {

@@ -100,6 +100,7 @@ public final class TaskRun implements Workload {
                 .withLease(Duration.ofMillis(leaseMillis))
                 .withMaxAttempts(1000)
                 .inBatchesOf(dice.oneOf(1, 1, 3))
+                .inPartsOf(dice.oneOf(8 << 20, 8 << 20, 100, 4000))
                 .heldBy(worker.toString());
         boolean[] left = {false};
         CompletableFuture<?> run = tasks.runAsync(task -> attempt(worker, level, task, left))

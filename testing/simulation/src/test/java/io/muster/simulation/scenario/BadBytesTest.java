@@ -61,8 +61,9 @@ class BadBytesTest extends Story {
             List.of("tasks", "t", "finish", 8, 1, 3, List.of(Operations.encode("map", "m", "merge", "k", new long[] {
                 1, 2
             }))),
-            List.of("tasks", "t", "stage", 8, 1, 0, 0, List.of(Operations.encode("counter", "c", "add", 1))),
-            List.of("tasks", "t", "finish", 8, 1, 4, new long[] {9, 0, 5, 1}),
+            List.of("tasks", "t", "part", 8, 1, 0, 0, List.of(Operations.encode("counter", "c", "add", 1))),
+            List.of("tasks", "t", "finish", 8, 1, 4, 9, new long[] {50, 50}, false),
+            List.of("tasks", "t", "hold", 8, 1, 3, "worker", 1000, new long[] {50, 50}),
             List.of("latch", "l", "init", 2),
             List.of("queue", "q", "take"),
             List.of("semaphore", "s", "acquire", 1, 50),

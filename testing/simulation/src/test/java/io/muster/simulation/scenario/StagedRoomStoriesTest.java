@@ -17,14 +17,13 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Vector;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,12 +46,6 @@ class StagedRoomStoriesTest extends TaskStory {
         untilHealthy();
     }
 
-    private long[] stage(Machine through, long batch, int part, List<byte[]> writes) {
-        return ((Vector) resultOf(raw(clientOnlyOf(through), "stage", 1, 0, batch, part, writes))
-                        .value())
-                .elements();
-    }
-
     /** B adds up vectors of this length, and C does not. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -63,13 +56,17 @@ class StagedRoomStoriesTest extends TaskStory {
         List<byte[]> part = Collections.nCopies(3, Operations.encode("map", SUM, "merge", "ones", ones));
         SimulatedClient worker = clientOnlyOf(a);
         claim(worker, 1, 0);
-        long[] first = stage(a, 0, 0, merging(1));
-        stage(toSmaller ? b : c, first[0], 1, part);
-        long[] again = stage(toSmaller ? c : b, first[0], 1, part);
-        long[] receipts = LongStream.concat(
-                        Arrays.stream(first), Arrays.stream(again).skip(1))
-                .toArray();
-        assertThat(resultOf(raw(worker, "finish", 1, 0, 0, receipts)).isOk()).isTrue();
+        long[] sizes = {100, 8 << 20};
+        List<Supplier<Answer>> finishes = new ArrayList<>();
+        for (Machine home : toSmaller ? List.of(b, c) : List.of(c, b)) {
+            SimulatedClient sender = clientOnlyOf(home);
+            Object id =
+                    resultOf(raw(sender, "hold", 1, 0, 0, "w", 60_000, sizes)).value();
+            assertReturns(raw(sender, "part", 1, 0, id, 0, merging(1)), true);
+            assertReturns(raw(sender, "part", 1, 0, id, 1, part), true);
+            finishes.add(() -> raw(sender, "finish", 1, 0, 0, id, sizes, false));
+        }
+        assertAllSucceed(finishes.stream().map(Supplier::get).toList());
 
         int[] total = (int[]) valueOf(worker.muster().map(SUM).getAsync("ones"));
         assertThat(Arrays.stream(total).distinct()).containsExactly(3);

@@ -158,29 +158,6 @@ class TaskStoriesTest extends TaskStory {
     }
 
     @Test
-    void aLargeAttemptsPartsGoThroughAnyNodesAndALateCopyOfOneIsDiscarded() {
-        SimulatedClient first = clientOnlyOf(b);
-        SimulatedClient second = clientOnlyOf(c);
-        claim(first, 2, 0);
-        long[] one =
-                ((Vector) resultOf(raw(first, "stage", 2, 0, 0, 0, merging(1))).value()).elements();
-        long[] two = ((Vector) resultOf(raw(second, "stage", 2, 0, one[0], 1, merging(10)))
-                        .value())
-                .elements();
-        world.runFor(5 * SECOND); // Its worker holds a lease, so the parts are kept.
-        assertThat(sum()).isNull();
-
-        long[] both = {one[0], one[1], one[2], one[3], two[1], two[2], two[3]};
-        resultOf(raw(second, "finish", 2, 0, 0, both));
-        resultOf(raw(first, "stage", 2, 0, one[0], 1, merging(10)));
-        resultOf(raw(first, "stage", 2, 0, 0, 0, merging(100)));
-        resultOf(raw(first, "finish", 2, 0, 0, both));
-        world.runFor(5 * SECOND);
-        assertThat(sum()).isEqualTo(11L);
-        assertThat(objectsOnA()).isEqualTo(2);
-    }
-
-    @Test
     void workersLeaveANodeThatIsCutOffWithTheirAttempts() {
         Answer run = work(clientOf(c), 2, task -> task.map(SUM).merge("k", 1));
         until(a, Moment.WRITES_STAGED);
