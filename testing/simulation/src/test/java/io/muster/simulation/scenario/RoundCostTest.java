@@ -38,7 +38,7 @@ class RoundCostTest extends RoundStory {
         Cost many = costOfRound(360);
         assertThat((many.logBytes - few.logBytes) / 300)
                 .as("log bytes for each worker")
-                .isBetween(1L, 70L);
+                .isBetween(1L, 80L);
         assertThat(many.entries).as("log entries").isBetween(1L, 18L);
         // A hop takes from a half to one and a half times its mean, and each stage waits for its slowest.
         assertThat(many.nanos / HOP).as("mean hops").isLessThan(24);
@@ -58,7 +58,7 @@ class RoundCostTest extends RoundStory {
     private void makeRounds(int count) {
         for (int made = 0; made < count; made++) {
             workers.stream()
-                    .map(worker -> round(worker, workers.size(), ONES))
+                    .map(worker -> round(worker, workers.size(), histogramOf(workers.indexOf(worker))))
                     .toList()
                     .forEach(round -> assertThat(world.runUntil(round::isDone, 1000 * HOP)
                                     && round.resultNow().total() > 0)

@@ -3,7 +3,6 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Machine;
@@ -11,8 +10,12 @@ import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.SimulatedClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -30,12 +33,13 @@ class RoundStoriesTest extends RoundStory {
     private static final int ENTRIES = 12;
 
     private final List<SimulatedClient> workers = new ArrayList<>();
+    private final Map<SimulatedClient, long[]> histograms = new HashMap<>();
     private List<Release> first = List.of();
 
     @BeforeEach
     void makeAFirstRound() {
         for (int worker = 0; worker < WORKERS; worker++) {
-            workers.add(clientNamed("worker-" + worker, homeOf(worker)));
+            workers.add(start(worker, homeOf(worker)));
         }
         first = assertExact(1, begin(workers));
         world.runFor(400 * MILLISECOND); // The workers compute.
@@ -75,7 +79,7 @@ class RoundStoriesTest extends RoundStory {
         Machine slow = primaryOf(SECOND_MAP);
         int worker = primaryOf(BARRIER).id();
         slow.pause();
-        round(workers.get(worker).muster(), WORKERS, ONES);
+        roundOf(workers.get(worker));
         until(primaryOf(FIRST_MAP), Moment.ENTRY_LOGGED);
         world.runFor(60 * MILLISECOND);
 
@@ -96,7 +100,9 @@ class RoundStoriesTest extends RoundStory {
         List<CompletableFuture<Release>> rounds = begin(workers.subList(0, WORKERS - 3));
         world.runFor(MILLISECOND);
         CompletableFuture<Release> other = round(
-                rerun.muster(), WORKERS, LongStream.of(ONES).map(one -> 100).toArray());
+                rerun.muster(),
+                WORKERS,
+                LongStream.of(histogramOf(0)).map(one -> 100).toArray());
         assertThat(totalOf(FIRST_MAP)).as("the totals are held").isEqualTo(WORKERS);
         world.runFor(200 * MILLISECOND);
 
@@ -109,35 +115,50 @@ class RoundStoriesTest extends RoundStory {
         assertThat(totalOf(SECOND_MAP)).isEqualTo(total);
     }
 
+    /** The rerun has seen that the first run made no such call, and has used its number for another. */
     @Test
-    void aTwinInAnotherNodesListIsNotCountedAsAParty() {
-        SimulatedClient twin = runAgain(0);
-        List<CompletableFuture<Release>> rounds = begin(workers.subList(0, 1));
+    void aHeldMergeWhoseRunHasLostItsTurnIsLeftOutOfItsTotal() {
+        SimulatedClient rerun = runAgain(0);
+        List<CompletableFuture<Release>> rounds = begin(List.of(workers.get(3), workers.get(0), workers.get(6)));
+        world.runFor(MILLISECOND);
+        CompletableFuture<Long> other =
+                rerun.muster().counter(BARRIER + "-other").incrementAndGetAsync();
+        assertThat(valueOf(other)).isEqualTo(1);
+
+        assertThat(totalOf(FIRST_MAP)).as("the totals are held").isEqualTo(WORKERS);
+        within(5000 * MILLISECOND, rounds.get(1)::isDone);
+        assertRefused(rounds.get(1), Status.DIVERGED);
+        world.runFor(200 * MILLISECOND);
+        assertThat(List.of(totalOf(FIRST_MAP), totalOf(SECOND_MAP))).containsOnly(WORKERS + 2L);
+    }
+
+    /** The first run does not know of its twin, so its arrival travels in its node's list like any other. */
+    @Test
+    void aListsMemberWhoseTwinHasArrivedIsNotCountedAgain() {
+        CompletableFuture<?> ofTwin =
+                runAgain(3).muster().barrier(BARRIER, WORKERS).awaitAsync();
         world.runFor(200 * MILLISECOND);
 
-        CompletableFuture<Release> ofTwin = round(twin.muster(), WORKERS, ONES);
-        rounds.addAll(begin(workers.subList(1, WORKERS - 1)));
-        world.runFor(200 * MILLISECOND);
-        assertThat(rounds).noneMatch(CompletableFuture::isDone);
+        List<CompletableFuture<?>> waits = inLists(
+                WORKERS - 1,
+                worker -> workers.get(worker).muster().barrier(BARRIER, WORKERS).awaitAsync());
+        waits.add(ofTwin);
+        assertThat(waits).noneMatch(CompletableFuture::isDone);
 
-        rounds.addAll(begin(List.of(workers.getLast())));
-        assertThat(assertExact(2, rounds).getFirst()).isEqualTo(valueOf(ofTwin));
+        Object round =
+                valueOf(workers.getLast().muster().barrier(BARRIER, WORKERS).awaitAsync());
+        assertThat(waits).allMatch(wait -> round.equals(valueOf(wait)));
     }
 
     @Test
     void oneMembersLimitWithdrawsOnlyThatMember() {
-        List<CompletableFuture<?>> waits = new ArrayList<>();
-        long lists = world.tally().of("list applied");
-        together(() -> {
-            for (int worker = 0; worker < WORKERS; worker++) {
-                Muster limited =
-                        workers.get(worker).muster().withWaitLimit(Duration.ofMillis(worker == 4 ? 50 : 60_000));
-                waits.add(limited.barrier(BARRIER, WORKERS + 1).awaitAsync());
-            }
-            return List.of();
-        });
-        world.runFor(200 * MILLISECOND);
-        assertThat(world.tally().of("list applied")).isGreaterThan(lists);
+        List<CompletableFuture<?>> waits = inLists(
+                WORKERS,
+                worker -> workers.get(worker)
+                        .muster()
+                        .withWaitLimit(Duration.ofMillis(worker == 4 ? 50 : 60_000))
+                        .barrier(BARRIER, WORKERS + 1)
+                        .awaitAsync());
         assertRefused(waits.remove(4), Status.WAIT_LIMIT);
 
         for (int late = 0; late < 2; late++) {
@@ -148,21 +169,42 @@ class RoundStoriesTest extends RoundStory {
         waits.forEach(this::valueOf);
     }
 
+    /** So many workers make a call at one instant. */
+    private List<CompletableFuture<?>> inLists(int count, IntFunction<CompletableFuture<?>> callOfWorker) {
+        List<CompletableFuture<?>> calls = new ArrayList<>();
+        long lists = world.tally().of("list applied");
+        together(() -> {
+            IntStream.range(0, count).mapToObj(callOfWorker).forEach(calls::add);
+            return List.of();
+        });
+        world.runFor(200 * MILLISECOND);
+        assertThat(world.tally().of("list applied")).isGreaterThan(lists);
+        return calls;
+    }
+
     private Machine homeOf(int worker) {
         return cluster.machineOf(worker % 3);
     }
 
     /** Another run of the worker, on another node, which has repeated the first round. */
     private SimulatedClient runAgain(int worker) {
-        SimulatedClient rerun = clientNamed("worker-" + worker, homeOf(worker + 1));
-        assertThat(valueOf(round(rerun.muster(), WORKERS, ONES))).isEqualTo(first.get(worker));
+        SimulatedClient rerun = start(worker, homeOf(worker + 1));
+        assertThat(valueOf(roundOf(rerun))).isEqualTo(first.get(worker));
         return rerun;
     }
 
-    private static List<CompletableFuture<Release>> begin(List<SimulatedClient> some) {
-        return new ArrayList<>(some.stream()
-                .map(worker -> round(worker.muster(), WORKERS, ONES))
-                .toList());
+    private SimulatedClient start(int worker, Machine home) {
+        SimulatedClient run = clientNamed("worker-" + worker, home);
+        histograms.put(run, histogramOf(worker));
+        return run;
+    }
+
+    private CompletableFuture<Release> roundOf(SimulatedClient run) {
+        return round(run.muster(), WORKERS, Objects.requireNonNull(histograms.get(run)));
+    }
+
+    private List<CompletableFuture<Release>> begin(List<SimulatedClient> some) {
+        return new ArrayList<>(some.stream().map(this::roundOf).toList());
     }
 
     private List<Release> assertExact(long round, List<CompletableFuture<Release>> rounds) {

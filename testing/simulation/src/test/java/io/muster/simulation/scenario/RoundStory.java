@@ -7,6 +7,7 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.state.core.Slots;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -21,7 +22,6 @@ abstract class RoundStory extends CombiningStory {
     static final String BARRIER = tagOfGroup(2) + "step";
 
     static final String COUNTER = tagOfGroup(1) + "indices";
-    static final long[] ONES = LongStream.generate(() -> 1).limit(512).toArray();
 
     record Release(long index, long total) {}
 
@@ -38,6 +38,12 @@ abstract class RoundStory extends CombiningStory {
     Machine primaryOf(String object) {
         return cluster.machineOf(cluster.health()
                 .primaryOf(cluster.newestMap().groupOwning(Slots.ofName(object)).id()));
+    }
+
+    /** Ones, but for a last element that tells the workers apart. */
+    static long[] histogramOf(int worker) {
+        return LongStream.concat(LongStream.generate(() -> 1).limit(511), LongStream.of(worker))
+                .toArray();
     }
 
     static CompletableFuture<Release> round(Muster worker, int parties, long[] histogram) {
@@ -64,7 +70,7 @@ abstract class RoundStory extends CombiningStory {
     }
 
     private static long onlyElementOf(long[] sums) {
-        assertThat(sums).containsOnly(sums[0]);
+        assertThat(Arrays.copyOf(sums, sums.length - 1)).containsOnly(sums[0]);
         return sums[0];
     }
 }
