@@ -1,5 +1,6 @@
 package io.muster.node;
 
+import io.muster.node.combine.PileReceiver;
 import io.muster.node.env.NodeClock;
 import io.muster.node.env.Ticker;
 import io.muster.node.flow.RoomReport;
@@ -39,7 +40,7 @@ record Inbound(
         Router router,
         Relays relays,
         ResultCache results,
-        JunctionCombiner combining,
+        PileReceiver piles,
         Pulls pulls,
         Housekeeper housekeeper) {
     /** Calls need no handshake: whichever process sends one, only the group's true primary can run it. */
@@ -79,7 +80,7 @@ record Inbound(
             case CALLS -> {
                 ticker.noteInput();
                 junctions.noteRequest(peer, way);
-                groups.onCalls(peer, CallSection.read(in));
+                piles.onCalls(peer, CallSection.read(in));
             }
             case REPLIES -> {
                 int relay = in.natural();
@@ -99,8 +100,6 @@ record Inbound(
             case PULL -> pulls.receive(peer, way, PullMessage.read(in));
             case PROBE -> junctions.onProbe(peer, way, in);
             case ECHO -> junctions.onEcho(peer, way, in);
-            case END_OF_TOTALS -> combining.onEndOfTotals(peer);
-            case RECEIPT -> combining.reopen(peer);
             case LINK_CLOSED -> router.onLinkClosedAt(peer, in.natural());
             case SNAPSHOT_CHUNK -> ifAdmitted(origin, in, () -> groups.onSnapshotChunk(peer, in));
             case SNAPSHOT_ACK -> ifAdmitted(origin, in, () -> groups.onSnapshotAck(peer, in));
@@ -132,7 +131,7 @@ record Inbound(
         } else if (forwarding.topic() == Topic.SHARED_REPLIES) {
             results.passOn(forwarding, in);
         } else {
-            junctions.passOn(forwarding, in, combined -> combining.hold(forwarding.destination(), combined));
+            junctions.passOn(forwarding, in);
         }
     }
 

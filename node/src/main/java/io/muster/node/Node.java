@@ -1,6 +1,8 @@
 package io.muster.node;
 
-import io.muster.node.combine.HomeCombiner;
+import io.muster.node.combine.HomePiles;
+import io.muster.node.combine.PileReceiver;
+import io.muster.node.combine.PileSender;
 import io.muster.node.env.Downtime;
 import io.muster.node.env.Lane;
 import io.muster.node.env.NodeClock;
@@ -42,6 +44,7 @@ import io.muster.node.tasks.Reminders;
 import io.muster.node.tasks.SlotGatherer;
 import io.muster.node.tasks.WaveExchange;
 import io.muster.node.upgrade.ClusterUpgrade;
+import io.muster.node.wire.CallSection;
 import io.muster.placement.Housekeeper;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.MalformedException;
@@ -91,15 +94,16 @@ public final class Node {
     private final Replicas groups;
     private final Epochs epochs;
     private final ClusterUpgrade upgrade;
-    private final HomeCombiner homeCombiner;
+    private final HomePiles homePiles;
+    private final PileSender pileSender;
     private final AttemptBatchers taskBatchers;
     private final BatchRecovery batchRecovery;
     private final Reminders reminders;
-    private final JunctionCombiner combining;
+    private final PileReceiver pileReceiver;
     private final Router router;
-    final PileMemory pileMemory;
+    private final PileMemory pileMemory;
     private final Pulls pulls;
-    final Gatherings gatherings;
+    private final Gatherings gatherings;
     private final ShortcutOffers offers = new ShortcutOffers();
     private final RelayNode home;
     private final SystemCalls systemCalls;
@@ -137,9 +141,13 @@ public final class Node {
         junctions = new Junctions(id, peers, clock, settings.junctions());
         relays = new Relays(settings.queuedBytes() + 2L * settings.largestFrameBytes());
         relayBudget = new RelayBudget(settings.queuedBytes());
-        sharedResults =
-                new SharedResults(id, clock, junctions, relays, outside.random().nextLong());
-        resultCache = new ResultCache(id, clock, peers, junctions, relays, counters, settings.queuedBytes() / 2);
+        sharedResults = new SharedResults(
+                id,
+                clock,
+                junctions,
+                relays,
+                settings.heavyBytes(),
+                outside.random().nextLong());
         replyBatcher =
                 new ReplyBatcher(id, peers, junctions, relays, sharedResults, settings.queuedBytes(), clock::nanos);
         condition = new NodeCondition(outside.store(), settings);
@@ -164,10 +172,7 @@ public final class Node {
                 outside.self(), outside.store(), contents, clock, outside.random(), peers, groups.trust, this::map);
         upgrade = new ClusterUpgrade(outside, contents, clock, peers, new TrialFindings(groups), this::map);
         peers.useHeader(upgrade.before(epochs));
-        homeCombiner = new HomeCombiner(clock::nanos, settings.combiningBytes());
-        combining =
-                new JunctionCombiner(clock, peers, junctions, replyBatcher, counters, settings.combiningBytes() / 2);
-        router = new Router(id, map(), clock, peers, junctions, relays, groups::onCalls, settings.timing());
+        router = new Router(id, map(), clock, peers, junctions, relays, this::onOwnCalls, settings.timing());
         Executor stirred = task -> outside.nodeThread().execute(() -> {
             ticker.stir();
             task.run();
@@ -185,6 +190,21 @@ public final class Node {
         Adders adders = new Adders(outside.adderThreads(), stirred, settings.bulkTotalBytes());
         Rows rows = new Rows(id, node -> junctions.wayTo(node).firstHopTo(node), settings.heavyBytes());
         gatherings = new Gatherings(pulls, adders, rows, counters, settings.pileBytes() / 2);
+        resultCache = new ResultCache(
+                pulls, sharedResults, clock, peers, junctions, relays, counters, settings.queuedBytes() / 2);
+        PileGateway gateway = new PileGateway(id, router, junctions, groups, relays, settings);
+        homePiles = new HomePiles(
+                id,
+                pileMemory,
+                adders.bulkBytes(),
+                clock::nanos,
+                () -> stirred.execute(ticker::noteInput),
+                outside.random().nextLong());
+        pileSender = new PileSender(homePiles, gateway, adders, clock, counters);
+        pileReceiver = new PileReceiver(gateway, gatherings, pileMemory, settings, clock, counters);
+        pulls.serve(Pulls.Service.TOTALS, (_, ids, answer) -> pileSender.serve(ids, answer));
+        relays.add(pileSender);
+        replyBatcher.answerPilesThrough(pileReceiver);
         WaveExchange waves = new WaveExchange(pulls, adders);
         taskBatchers = new AttemptBatchers(clock::nanos, pileMemory, waves);
         cutOff = new CutOff(id, groups, peers, settings.timing());
@@ -230,7 +250,7 @@ public final class Node {
                 router,
                 relays,
                 resultCache,
-                combining,
+                pileReceiver,
                 pulls,
                 housekeeper);
     }
@@ -246,7 +266,7 @@ public final class Node {
                 relays.count(),
                 router.groupIds(),
                 relayBudget,
-                homeCombiner,
+                homePiles,
                 taskBatchers,
                 counters,
                 settings.forgetAfterMillis() / 2,
@@ -284,7 +304,6 @@ public final class Node {
         }
         ticker.stir();
         junctions.onLinkClosed(peer);
-        combining.reopen(peer);
         pulls.onLinkClosed(peer);
         peers.health().onLinkClosed(peer, lane);
         if (lane == Lane.CONTROL) { // A peer's death closes this one too. The others also close when they stall.
@@ -305,7 +324,8 @@ public final class Node {
         if (ticker.takeDue()) {
             tick(clock.now());
         }
-        combining.turn();
+        pileSender.turn();
+        pileReceiver.turn();
         pulls.turn();
         // In order of who is waiting: disks and peers for entries, then callers for results. Nobody
         // waits for followers.
@@ -317,6 +337,7 @@ public final class Node {
         groups.serve();
         systemCalls.turn();
         replyBatcher.flush();
+        pileReceiver.flush();
         peers.flush();
         boolean more = groups.applyAsFollower();
         upgrade.refuseIfUnsound();
@@ -324,7 +345,7 @@ public final class Node {
         flushStore();
         peers.flush();
         clock.expectSleep(millisUntilTick());
-        return more || combining.millisUntilDue() == 0;
+        return more || pileSender.nanosUntilDue() == 0;
     }
 
     /** Whether the thread would do better to poll for its next input than to sleep. */
@@ -334,7 +355,8 @@ public final class Node {
 
     /** Any turn may bring the next tick forward. */
     public long millisUntilTick() {
-        return Math.max(1, Math.min(ticker.nextAt() - clock.now(), combining.millisUntilDue()));
+        return Math.max(
+                1, Math.min(ticker.nextAt() - clock.now(), Math.ceilDiv(pileSender.nanosUntilDue(), 1_000_000)));
     }
 
     /** Hands over this node's primaries and sends its clients elsewhere. */
@@ -441,6 +463,10 @@ public final class Node {
         return Collections.unmodifiableCollection(groups.all());
     }
 
+    private void onOwnCalls(int from, CallSection calls) {
+        pileReceiver.onCalls(from, calls);
+    }
+
     private void flushStore() {
         epochs.countWrites();
         outside.store().flush();
@@ -462,11 +488,9 @@ public final class Node {
         }
         peers.health().tick(now, groups.trust::partners);
         groups.tick();
-        junctions.tick(node -> {
-            router.onWayChanged(node);
-            pulls.onWayChanged(node);
-        });
+        router.tick();
         pulls.tick();
+        pileMemory.tick(now);
         offers.tick(now, groups.all());
         sharedResults.tick();
         resultCache.tick();

@@ -3,7 +3,7 @@ package io.muster.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.combine.HomeCombiner;
+import io.muster.node.combine.HomePiles;
 import io.muster.node.env.Lane;
 import io.muster.node.pile.PileMemory;
 import io.muster.node.relay.Relay;
@@ -83,7 +83,7 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
                 0,
                 new int[] {0},
                 new RelayBudget(1 << 20),
-                new HomeCombiner(System::nanoTime, 0),
+                new HomePiles(0, new PileMemory(0), 0, System::nanoTime, () -> {}, 0),
                 new AttemptBatchers(System::nanoTime, new PileMemory(0), null),
                 new PathCounters(),
                 1000,

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * next wait, which none will leave before the last has come. So the totals that they make on the way lose nothing by
  * staying open until then. Any thread may use it.
  */
-public final class Cohort implements Window {
+public final class Cohort {
     /** No call is held for longer, however steadily the workers come. */
     static final long MOST_HELD_NANOS = 1_500_000_000;
 
@@ -91,8 +91,7 @@ public final class Cohort implements Window {
      * The missing may be dead, or be waiting for what is held. Each miss halves the patience, so that all of them together
      * cost such a program an eighth of a round.
      */
-    @Override
-    public long nanosLeft(long openedAt, long now) {
+    long nanosLeft(long openedAt, long now) {
         if (away.get() == 0 || openedAt - dueThrough <= 0) {
             return 0;
         }

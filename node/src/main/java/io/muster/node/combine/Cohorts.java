@@ -1,8 +1,7 @@
 package io.muster.node.combine;
 
 import io.muster.protocol.CallView;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -12,18 +11,24 @@ public final class Cohorts {
     /** Barriers whose hashes collide share a cohort, which costs them a miss. */
     private static final int PLACES = 1024;
 
-    private final AtomicReferenceArray<@Nullable Cohort> gathering = new AtomicReferenceArray<>(PLACES);
-    private final List<Runnable> relays = new CopyOnWriteArrayList<>();
-    private final LongSupplier nanoClock;
-    private final CombineWindow window;
+    private static final int FALL_PARTS = 64;
 
-    Cohorts(LongSupplier nanoClock, CombineWindow window) {
-        this.window = window;
+    private final AtomicReferenceArray<@Nullable Cohort> gathering = new AtomicReferenceArray<>(PLACES);
+    private final LongSupplier nanoClock;
+    private final Runnable onDue;
+
+    /** About how long the slower piles take from being due to being settled. */
+    private volatile long tripNanos = 1_000_000;
+
+    Cohorts(LongSupplier nanoClock, Runnable onDue) {
         this.nanoClock = nanoClock;
+        this.onDue = onDue;
     }
 
-    void wakeWith(Runnable wakeRelay) {
-        relays.add(wakeRelay);
+    void observeTrip(long millis) {
+        long before = tripNanos;
+        long nanos = TimeUnit.MILLISECONDS.toNanos(millis + 1);
+        tripNanos = Math.max(nanos, before - (before - nanos) / FALL_PARTS);
     }
 
     /** The caller must later {@link #countBack} the worker, once. Its last cohort tells how long a round takes. */
@@ -48,8 +53,8 @@ public final class Cohorts {
 
     /** So many of its members have come to their next wait, or never will. */
     public void countBack(Cohort cohort, int members) {
-        if (cohort.countBack(members, nanoClock.getAsLong(), window.roundTripNanos())) {
-            relays.forEach(Runnable::run);
+        if (cohort.countBack(members, nanoClock.getAsLong(), tripNanos)) {
+            onDue.run();
         }
     }
 }

@@ -5,8 +5,8 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 /**
- * Counts, at a primary, how much of a fleet has sent its totals for this round. Nobody is released before the last node's
- * are logged, and the others' go into the log with those for nothing. In a large cluster most groups hear from only some
+ * Counts, for a node's primaries, how much of a fleet has sent its totals for this round. Nobody is released before the last node's
+ * are logged, and the others' go into the log with those for nothing. In a large cluster most primaries hear from only some
  * nodes. They could not tell the last, and the round would pay for their wait, so they do not wait.
  */
 final class FleetProgress {
@@ -16,14 +16,12 @@ final class FleetProgress {
     /** Of the last 32 rounds, so many may have lacked a node. */
     private static final int MOST_SHORTFALLS = 1;
 
-    /** Well before a relay would take its total for lost. */
     private static final long MOST_HELD_NANOS = 2_000_000_000;
 
     private static final long MOST_PATIENCE_NANOS = 250_000_000;
 
     private final Int2LongMap cohortsByNode = new Int2LongOpenHashMap(0);
     private int parties;
-    private int lastNode;
 
     /** A bit for each recent round in which the count fell short. */
     private int shortfalls;
@@ -43,14 +41,8 @@ final class FleetProgress {
             }
             cohortsByNode.put(node, share.cohort());
             workers += share.workers();
-            lastNode = node;
         }
         heardAt = now;
-    }
-
-    /** Whether another node's part is likely to follow this one's. */
-    boolean expectsMoreAfter(int node, long now) {
-        return patienceNanos > 0 && (workers < parties ? awaitsNodes(now) : node != lastNode);
     }
 
     boolean awaitsNodes(long now) {

@@ -1,11 +1,16 @@
 package io.muster.node.entry;
 
+import static io.muster.node.entry.MemberProbes.LATER;
+import static io.muster.node.entry.MemberProbes.RESEND;
+import static io.muster.node.entry.MemberProbes.SETTLED;
+import static io.muster.node.entry.MemberProbes.answerOrRecall;
+import static io.muster.node.entry.MemberProbes.tellSenders;
+
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
-import io.muster.protocol.Values;
 import io.muster.state.api.GroupState;
 import io.muster.state.api.GroupState.Combined;
 import io.muster.state.core.Replies;
@@ -20,9 +25,6 @@ import java.util.Set;
 
 /** Applies combined calls, and tells the senders and members of one that does not run what to do. */
 final class CombinedRuns {
-    private static final byte[] SETTLED = Values.result(null);
-    private static final byte[] LATER = Status.LATER.result("the combined call has been put off");
-    private static final byte[] RESEND = Status.RESEND.result("");
     private static final byte[] RESEND_ALONE = Status.RESEND_ALONE.result("");
 
     private final Envelopes envelopes = new Envelopes();
@@ -31,12 +33,12 @@ final class CombinedRuns {
     int apply(GroupState state, CombinedView call, boolean full, Replies replies) {
         CallList members = membersOf(call.members());
         if (call.isProbe()) {
-            answerOrRecall(state, members, RESEND, replies);
+            MemberProbes.answer(state, call, members, replies);
             return 0;
         }
         Combined outcome = state.applyCombined(members, call.total(), full, replies);
         if (outcome == Combined.PUT_OFF) {
-            call.forEachSender((origin, tag) -> replies.send(origin, tag, LATER));
+            tellSenders(call, LATER, replies);
             return 0;
         }
         if (outcome != Combined.RAN && call.hasSeveralSenders()) {
@@ -46,7 +48,7 @@ final class CombinedRuns {
         if (outcome != Combined.RAN) {
             answerOrRecall(state, members, outcome == Combined.REFUSED ? RESEND_ALONE : RESEND, replies);
         }
-        call.forEachSender((origin, tag) -> replies.send(origin, tag, SETTLED));
+        tellSenders(call, SETTLED, replies);
         return outcome == Combined.RAN ? members.size() : 0;
     }
 
@@ -85,14 +87,6 @@ final class CombinedRuns {
             byte[] recall = atFault.isEmpty() || atFault.contains(node) ? RESEND_ALONE : RESEND;
             replies.send(origin, tag, unanswered.contains(node) ? recall : SETTLED);
         });
-    }
-
-    private static void answerOrRecall(GroupState state, List<Envelope> members, byte[] recall, Replies replies) {
-        for (Envelope member : members) {
-            if (!state.answerRetry(member, replies)) {
-                replies.send(member.origin(), member.tag(), recall);
-            }
-        }
     }
 
     private CallList membersOf(ByteReader run) {

@@ -100,11 +100,6 @@ public record NodeSettings(
         return Math.max(ALWAYS_TAKEN_BYTES, Math.min(passing, Math.max(Limits.MODEST_PAYLOAD_BYTES, offered)));
     }
 
-    /** For the totals of calls that wait to be combined on their home node. A round needs one for each key. */
-    public long combiningBytes() {
-        return Math.max(queuedBytes, Math.min(stateBytes() / 8, 16 * queuedBytes));
-    }
-
     /** For a node's piles: about an eighth of its heap. */
     public long pileBytes() {
         return Math.max(queuedBytes, Math.min(halfHeapBytes() / 4, 32 * queuedBytes));

@@ -115,6 +115,10 @@ final class JunctionGrid {
         return Way.between(self, node, junction, junction);
     }
 
+    int width() {
+        return width;
+    }
+
     boolean isLarge() {
         return nodes.length > settings.alwaysAboveNodes();
     }

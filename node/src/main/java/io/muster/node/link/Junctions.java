@@ -4,7 +4,6 @@ import io.muster.node.env.JunctionSettings;
 import io.muster.node.env.Lane;
 import io.muster.node.env.NodeClock;
 import io.muster.node.wire.CallSection;
-import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.PullMessage;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.ByteReader;
@@ -15,7 +14,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /**
@@ -24,10 +22,11 @@ import java.util.function.IntConsumer;
  * cluster a junction is the way round a broken link. Answers go back the way that requests last came.
  */
 public final class Junctions {
-    private static final long REMIND_MILLIS = 1000;
 
     /** A link that loses what it is given is closed within this time. */
     static final long UNCONFIRMED_MILLIS = 2000;
+
+    private static final long RECENT_CALL_MILLIS = 500;
 
     private final int self;
     private final Peers peers;
@@ -35,16 +34,13 @@ public final class Junctions {
     private final JunctionGrid grid;
     private final Pathfinder pathfinder;
     private final Int2ObjectMap<Way> waysBack = new Int2ObjectOpenHashMap<>();
-    /** The way back that each primary was last told, by a probe. */
-    private final Int2ObjectMap<Reminder> reminders = new Int2ObjectOpenHashMap<>();
+    private final Int2LongMap calledAt = new Int2LongOpenHashMap();
     /** For each primary, the peers whose calls this node has passed on to it. */
     private final Int2ObjectMap<IntSet> callers = new Int2ObjectOpenHashMap<>();
 
     private final Int2LongMap repliedAt = new Int2LongOpenHashMap();
     /** The homes whose replies were on a link that then broke. */
     private final IntSet mayLackReplies = new IntOpenHashSet();
-
-    private record Reminder(Way way, long at) {}
 
     public Junctions(int self, Peers peers, NodeClock clock, JunctionSettings settings) {
         this.self = self;
@@ -61,6 +57,11 @@ public final class Junctions {
     /** Otherwise only small calls take them, apart from detours. */
     public boolean areAlwaysTaken() {
         return grid.isLarge();
+    }
+
+    /** About the square root of the number of nodes, and at least 1. */
+    public int gridWidth() {
+        return Math.max(1, grid.width());
     }
 
     /** Reports each node whose calls have left a way that may have lost them. */
@@ -90,16 +91,14 @@ public final class Junctions {
     public void sendCalls(int primary, CallSection calls) {
         grid.noteSent(primary, calls);
         Way way = pathfinder.take(primary);
-        if (calls.kind() == Envelopes.Kind.COMBINED && !way.isDirect() && needsReminder(primary, way)) {
-            probe(primary, way, true); // A junction sends totals on as its own, so they do not show the way back.
-        }
         calls.writeAddress(begin(primary, way, Peers.laneFor(calls.length()), Topic.CALLS));
         writeBlob(new ByteReader(calls.bytes(), calls.offset(), calls.length()));
     }
 
-    /** The way that a request to the node would take now. */
+    /** The way that a pull from the node would take now. One by which its own calls have just come is known to work. */
     public Way wayTo(int node) {
-        return pathfinder.take(node);
+        boolean hasCalled = clock.now() - calledAt.get(node) < peers.patience(RECENT_CALL_MILLIS);
+        return hasCalled ? wayBackTo(node) : pathfinder.take(node);
     }
 
     /** The node is slow to answer, so other ways to it are tried. */
@@ -109,7 +108,7 @@ public final class Junctions {
 
     public void sendPull(int node, Way way, PullMessage message) {
         message.writeHead(begin(node, way, laneOf(message), Topic.PULL));
-        peers.writeBlob(message.body().reader());
+        peers.writeBlob(message.body());
     }
 
     /** As {@link Peers#writeBlob}. */
@@ -164,6 +163,7 @@ public final class Junctions {
     /** Notes the way by which a sender's calls or question came. */
     public void noteRequest(int sender, Way way) {
         waysBack.put(sender, way.reversed());
+        calledAt.put(sender, clock.now());
     }
 
     /** The same for its replies. */
@@ -186,25 +186,21 @@ public final class Junctions {
         pathfinder.onEcho(sender, way.reversed(), in.varint(), in.bool());
     }
 
-    /** Passes on the message that follows in the reader. Its last junction gives combined calls to be added up instead. */
-    public void passOn(ForwardingHeader forwarding, ByteReader in, Consumer<CallSection> combined) {
+    /** Passes on the message that follows in the reader. */
+    public void passOn(ForwardingHeader forwarding, ByteReader in) {
         int start = in.position();
         switch (forwarding.topic()) {
             case CALLS -> {
-                CallSection calls = CallSection.read(in);
+                CallSection.read(in);
                 int next = forwarding.hopAfter(self);
                 if (forwarding.way().first() == self && next == forwarding.destination()) {
                     callers.computeIfAbsent(next, _ -> new IntOpenHashSet()).add(forwarding.sender());
-                }
-                if (calls.kind() == Envelopes.Kind.COMBINED && next == forwarding.destination()) {
-                    combined.accept(calls);
-                    return;
                 }
             }
             case PULL -> {
                 PullMessage message = PullMessage.read(in);
                 message.writeHead(forwarding.write(peers.begin(forwarding.hopAfter(self), laneOf(message), Topic.VIA)));
-                peers.writeBlob(message.body().reader());
+                peers.writeBlob(message.body());
                 return;
             }
             case REPLIES -> {
@@ -245,16 +241,8 @@ public final class Junctions {
         return message.isBulk() ? Lane.BULK : Lane.DATA;
     }
 
-    private boolean needsReminder(int primary, Way way) {
-        Reminder last = reminders.get(primary);
-        return last == null || !last.way().equals(way) || clock.now() - last.at() >= peers.patience(REMIND_MILLIS);
-    }
-
     /** Probes take the lane of ordinary calls, so that they show a stall of that connection alone. */
     private void probe(int node, Way way, boolean isInUse) {
-        if (isInUse) {
-            reminders.put(node, new Reminder(way, clock.now()));
-        }
         begin(node, way, Lane.DATA, Topic.PROBE).varint(clock.now()).bool(isInUse);
     }
 

@@ -37,9 +37,6 @@ public enum Topic {
     HANDSHAKE,
     /** How far some other nodes' disks are known to have got. */
     WATERMARKS,
-    /** Follows the totals that a junction has added up, and asks for a {@link #RECEIPT}. */
-    END_OF_TOTALS,
-    RECEIPT,
     /** A {@link io.muster.node.wire.PullMessage}. */
     PULL,
     /** A step of an upgrade's roll call. */

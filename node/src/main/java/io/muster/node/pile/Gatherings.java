@@ -76,13 +76,20 @@ public final class Gatherings {
 
     /** Any thread may call it. The node thread gets the sum of all but the missing sources, which is empty if all are. */
     public void gather(Service service, List<Source> sources, BiConsumer<Payload, List<Source>> done) {
-        adders.nodeThread().execute(() -> gather(service, sources, List.of(), done));
+        adders.nodeThread()
+                .execute(() -> gather(service, sources, List.of(), done).run());
     }
 
-    /** The same on the node thread, with some parts that are here already. It may be done before it returns. */
-    public void gather(
+    /**
+     * The same on the node thread, with some parts that are here already. It may be done before it returns. The sum keeps
+     * its room until the task that is returned has run, which it may do early or often.
+     */
+    public Runnable gather(
             Service service, List<Source> sources, List<Payload> atHand, BiConsumer<Payload, List<Source>> done) {
-        own.admit(new Gathering(service, rows.of(sources), atHand, own, done));
+        Gathering gathering = new Gathering(service, rows.of(sources), atHand, own, done);
+        gathering.keepsRoom = true;
+        own.admit(gathering);
+        return gathering::letGo;
     }
 
     private void addUpRow(ByteReader request, Consumer<@Nullable Payload> answer) {
@@ -118,8 +125,7 @@ public final class Gatherings {
 
         void giveBack(long bytes) {
             heldBytes -= bytes;
-            while (!waiting.isEmpty()
-                    && (heldBytes <= roomBytes / 4 || heldBytes + waiting.element().room <= roomBytes)) {
+            while (!waiting.isEmpty() && heldBytes + waiting.element().room <= roomBytes) {
                 Gathering next = waiting.remove();
                 heldBytes += next.room;
                 next.goOn();
@@ -128,7 +134,8 @@ public final class Gatherings {
     }
 
     private final class Gathering {
-        final long room;
+        long room;
+        boolean keepsRoom;
 
         private final Service service;
         private final Line line;
@@ -142,6 +149,7 @@ public final class Gatherings {
         private boolean isAdding;
         private boolean isFull;
         private boolean isSpoiled;
+        private boolean isDone;
 
         /** What has been asked for and has not come, and what has come and is not in the sum. */
         private long comingBytes;
@@ -265,8 +273,22 @@ public final class Gatherings {
         }
 
         private void end(Payload total) {
+            isDone = true;
+            shrinkTo(keepsRoom ? total.length() : 0);
             done.accept(total, missing);
-            line.giveBack(room);
+        }
+
+        void letGo() {
+            keepsRoom = false;
+            if (isDone) {
+                shrinkTo(0);
+            }
+        }
+
+        private void shrinkTo(long bytes) {
+            long spare = Math.max(0, room - bytes);
+            room -= spare;
+            line.giveBack(spare);
         }
     }
 

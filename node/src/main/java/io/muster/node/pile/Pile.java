@@ -24,19 +24,23 @@ public final class Pile {
      * with both unchanged, if they do not go together. It never refuses for want of memory: ask {@link #growthOnAdding} first.
      */
     public synchronized boolean add(Partial more) {
-        if (total == null) {
-            total = more;
-        } else if (bytes + growthOnAdding(more) > MOST_BYTES || !total.absorb(more)) {
-            return false;
-        }
-        total.retain();
-        weigh(total.bytes());
-        return true;
+        return add(more, true);
+    }
+
+    /** The same for one whose bytes never change, and so need not be copied. */
+    public synchronized boolean addLasting(Partial more) {
+        return add(more, false);
     }
 
     /** About the most that {@link #bytes} would gain. */
     public synchronized long growthOnAdding(Partial more) {
         return total == null ? more.bytes() : Math.max(0, more.bytes() + total.growthOnAbsorbing(more));
+    }
+
+    /** A sum may take a few times its parts. One that would take more, as when sparse ones turn dense, must find room first. */
+    public boolean hasRoomFor(Partial more) {
+        long growth = growthOnAdding(more);
+        return growth <= 3 * more.bytes() || memory.hasRoomFor(growth);
     }
 
     /** Adds another pile and empties it, or returns false. No two piles may take over each other at once. */
@@ -57,7 +61,7 @@ public final class Pile {
     }
 
     public synchronized int mostEncodedBytes() {
-        return Math.toIntExact(bytes);
+        return total == null ? 0 : Math.toIntExact(total.mostEncodedBytes());
     }
 
     public synchronized long bytes() {
@@ -74,8 +78,34 @@ public final class Pile {
 
     /** Empties it, and gives its memory back. */
     public synchronized void free() {
+        if (total != null) {
+            total.release();
+        }
         total = null;
         weigh(0);
+    }
+
+    private boolean add(Partial more, boolean copies) {
+        if (total == null) {
+            total = more;
+        } else if (bytesOfSum(total, more) > MOST_BYTES || !total.absorb(more, memory.pages)) {
+            return false;
+        }
+        if (copies) {
+            total.retain(memory.pages);
+        }
+        weigh(total.bytes());
+        return true;
+    }
+
+    /** About how long it would be. The first addition gives a floating sum its second layer. */
+    private static long bytesOfSum(Partial one, Partial other) {
+        if (!one.hasOneLayout()) {
+            return one.bytes() + other.bytes() + one.growthOnAbsorbing(other);
+        }
+        return one.members() + other.members() == 2
+                ? one.bytes() + other.bytes()
+                : Math.max(one.mostEncodedBytes(), other.mostEncodedBytes());
     }
 
     private void weigh(long newBytes) {

@@ -1,14 +1,23 @@
 package io.muster.node.pile;
 
+import io.muster.objects.vectors.Pages;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The share of a node's heap that all its piles and their encoded totals draw on. Any thread may use it. */
 public final class PileMemory {
+    /** Spare pages serve the next round, unless none has begun by then. */
+    private static final long SPARE_MILLIS = 2000;
+
+    final Pages pages;
+
     private final long limitBytes;
     private final AtomicLong heldBytes = new AtomicLong();
+    private volatile boolean wasUsed;
+    private long usedAt;
 
     public PileMemory(long limitBytes) {
         this.limitBytes = limitBytes;
+        pages = new Pages(limitBytes / 2);
     }
 
     public long limitBytes() {
@@ -33,6 +42,17 @@ public final class PileMemory {
     public void hold(long bytes) {
         if (bytes != 0) {
             heldBytes.addAndGet(bytes);
+            wasUsed = true;
+        }
+    }
+
+    /** Only for the node thread. */
+    public void tick(long now) {
+        if (wasUsed) {
+            wasUsed = false;
+            usedAt = now;
+        } else if (now - usedAt >= SPARE_MILLIS) {
+            pages.clear();
         }
     }
 }

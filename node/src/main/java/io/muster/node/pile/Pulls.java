@@ -22,8 +22,8 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Requests between nodes whose answers may be large and slow. There is no deadline, and no timer has an answer sent twice:
- * the asker checks now and then, and asks again only on proof that the request or its answer was lost. Any thread may ask
+ * Requests between nodes whose answers may be large and slow. The asker checks now and then, and asks
+ * again only on proof that the request or its answer was lost, or when a way that seems broken has been given up. Any thread may ask
  * or answer. Handlers and callbacks run on the node thread, which owns the rest.
  */
 public final class Pulls {
@@ -34,7 +34,10 @@ public final class Pulls {
     private static final long SILENCE_MILLIS = 2000;
 
     /** A node whose link has closed is probably dead. This is time enough to find a way round, if it is not. */
-    private static final long SILENCE_AFTER_CLOSING_MILLIS = 400;
+    private static final long SILENCE_AFTER_CLOSING_MILLIS = 450;
+
+    /** A lane that passes nothing is usually found faulty much sooner. This lets the longest answer cross 10 Mbit/s. */
+    private static final long MOST_CARRYING_MILLIS = 120_000;
 
     private static final int MOST_TRIES = 3;
     private static final List<Service> SERVICES = List.of(Service.values());
@@ -94,7 +97,10 @@ public final class Pulls {
         long silentSince;
 
         boolean linkHasClosed;
-        boolean dataLaneIsEmpty;
+
+        /** When the data lane first said that the request is no longer being served, or 0. */
+        long answeredAt;
+
         boolean bulkLaneIsEmpty;
 
         Asking(int node, Payload request, Consumer<@Nullable Payload> then) {
@@ -170,7 +176,7 @@ public final class Pulls {
             if (pull.silentSince != 0 && clock.now() - pull.silentSince >= peers.patience(limit)) {
                 end(pull, null);
             } else if (clock.now() >= pull.checkAt) {
-                check(pull);
+                review(pull);
             }
         }
     }
@@ -180,16 +186,8 @@ public final class Pulls {
             if (pull.way.firstHopTo(pull.node) == peer && !pull.linkHasClosed) {
                 pull.linkHasClosed = true;
                 pull.silentSince = clock.now();
+                junctions.doubt(pull.node);
                 check(pull);
-            }
-        }
-    }
-
-    /** The way to the node has been given up for another. */
-    public void onWayChanged(int node) {
-        for (Asking pull : List.copyOf(asking.values())) {
-            if (pull.node == node && !pull.way.equals(junctions.wayTo(node))) {
-                send(pull);
             }
         }
     }
@@ -221,17 +219,29 @@ public final class Pulls {
         pull.id = ++lastId;
         pull.way = junctions.wayTo(pull.node);
         pull.checkAt = clock.now() + peers.patience(CHECK_EVERY_MILLIS);
-        pull.silentSince = 0;
-        pull.linkHasClosed = pull.dataLaneIsEmpty = pull.bulkLaneIsEmpty = false;
+        pull.silentSince = pull.answeredAt = 0;
+        pull.linkHasClosed = pull.bulkLaneIsEmpty = false;
         asking.put(pull.id, pull);
         junctions.sendPull(pull.node, pull.way, new PullMessage(Verb.ASK, pull.id, false, pull.request));
     }
 
+    private void review(Asking pull) {
+        long carriedMillis = pull.answeredAt == 0 ? 0 : clock.now() - pull.answeredAt;
+        boolean isFaulty = carriedMillis > 0 && peers.health().isFaulty(pull.way.firstHopTo(pull.node));
+        if (pull.silentSince == 0 && !isFaulty && carriedMillis < SILENCE_MILLIS) {
+            check(pull);
+        } else if (!pull.way.equals(junctions.wayTo(pull.node))) {
+            send(pull);
+        } else if (carriedMillis >= (isFaulty ? SILENCE_MILLIS : MOST_CARRYING_MILLIS)) {
+            end(pull, null);
+        } else {
+            junctions.doubt(pull.node);
+            check(pull);
+        }
+    }
+
     /** It takes the request's way and lane, so that it cannot overtake it. */
     private void check(Asking pull) {
-        if (pull.silentSince != 0 || peers.health().isFaulty(pull.way.firstHopTo(pull.node))) {
-            junctions.doubt(pull.node);
-        }
         pull.silentSince = pull.silentSince == 0 ? clock.now() : pull.silentSince;
         pull.checkAt = clock.now() + peers.patience(CHECK_EVERY_MILLIS);
         junctions.sendPull(pull.node, pull.way, new PullMessage(Verb.CHECK, pull.id));
@@ -245,8 +255,8 @@ public final class Pulls {
             case DECLINED -> end(pull, null);
             case NOT_SERVING -> {
                 pull.bulkLaneIsEmpty |= message.isBulk();
-                pull.dataLaneIsEmpty |= !message.isBulk();
-                if (pull.bulkLaneIsEmpty && pull.dataLaneIsEmpty) {
+                pull.answeredAt = pull.answeredAt == 0 && !message.isBulk() ? clock.now() : pull.answeredAt;
+                if (pull.bulkLaneIsEmpty && pull.answeredAt != 0) {
                     send(pull);
                 }
             }

@@ -40,13 +40,6 @@ final class CallBatches {
         return gatheredBytes;
     }
 
-    void add(PendingTotal total, boolean again) {
-        gatheredBytes += total.length;
-        counters.count(again ? PathEvent.COMBINED_CALLS_RESENT : PathEvent.COMBINED_CALLS_SENT);
-        Envelopes.Kind kind = total.goesApart ? Envelopes.Kind.RETRIES : Envelopes.Kind.COMBINED;
-        sections.add(new CallSection(total.group, kind, total.bytes, total.offset, total.length));
-    }
-
     void add(ClientCall call, boolean again) {
         int length = call.length - call.unsentBytes;
         gatheredBytes += length;

@@ -118,6 +118,10 @@ final class CallRunner {
             call.slot = -1;
             refusal = Status.MALFORMED.result(String.valueOf(e.getMessage()));
         }
+        if (refusal == null && combiner.holdsBack(call, view)) {
+            view.release();
+            return;
+        }
         if (refusal == null
                 && !isClaimed
                 && NumberClaims.areNeededFor(view)
@@ -166,9 +170,8 @@ final class CallRunner {
         Status status = Status.of(bytes[offset]);
         budget.count(status);
         byte[] instead = found.resumes ? ResumedCopies.onReply(found, status) : null;
-        if (!(found instanceof ClientCall call)) {
-            combiner.onReply((PendingTotal) found, status);
-        } else if (instead != null) {
+        ClientCall call = (ClientCall) found;
+        if (instead != null) {
             end(call, instead, 0, instead.length);
         } else if (status == Status.WITHDRAWN && call.refusal != null) {
             onResult(call, Status.NO_ROOM, call.refusal, 0, call.refusal.length);

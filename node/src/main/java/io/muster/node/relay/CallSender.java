@@ -18,7 +18,6 @@ final class CallSender {
     /** A large call is given the time that its bytes may take, since a copy of it would only add to the delay. */
     private static final int SLOWEST_BYTES_PER_MILLI = 10_000;
 
-    private static final int LARGE_TOTAL_BYTES = 16 << 10;
     private static final int FORWARD_BYTES = 256 << 10;
 
     private final RelayNode home;
@@ -41,7 +40,7 @@ final class CallSender {
     /** Sends a new call, or leaves one that has no room yet to take its turn among the waiting. */
     void start(PendingCall call, boolean mayHaveRecord) {
         call.receivedAt = home.nowMillis();
-        call.resendEveryMillis = (isLargeTotal(call) ? 4 : 1) * FIRST_RESEND_MILLIS + millisForBytes(call);
+        call.resendEveryMillis = FIRST_RESEND_MILLIS + millisForBytes(call);
         if (call.share == Share.WAITING) {
             call.group = groupOf(call.slot);
             call.deferred = hasPutOff = true;
@@ -70,12 +69,6 @@ final class CallSender {
         long least = Math.clamp(millis, 5, FIRST_RESEND_MILLIS / 2);
         call.resendAt = home.nowMillis() + least + random.nextLong(least);
         call.deferred = hasPutOff = true;
-    }
-
-    /** The total was in a sum that could not run. If it may be at fault it goes alone, or the next sum would be spoiled too. */
-    void onSumSpoiled(PendingTotal total, boolean mayBeAtFault) {
-        total.goesApart |= mayBeAtFault;
-        send(total, true);
     }
 
     /** Its result is asked for again once its client has room. */
@@ -119,19 +112,10 @@ final class CallSender {
         if (again) {
             call.noteResent();
         }
-        if (call instanceof ClientCall clientCall) {
-            batches.add(clientCall, again);
-        } else {
-            batches.add((PendingTotal) call, again);
-        }
+        batches.add((ClientCall) call, again);
         if (batches.gatheredBytes() >= FORWARD_BYTES) {
             flush();
         }
-    }
-
-    /** A second copy spoils the sum that its first is in, so a primary that is only slow must not get one from every node. */
-    private static boolean isLargeTotal(PendingCall call) {
-        return call instanceof PendingTotal && call.length >= LARGE_TOTAL_BYTES;
     }
 
     static long millisForBytes(PendingCall call) {

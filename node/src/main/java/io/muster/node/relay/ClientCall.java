@@ -1,7 +1,7 @@
 package io.muster.node.relay;
 
 import io.muster.node.combine.Cohort;
-import io.muster.node.combine.OpenCall;
+import io.muster.node.combine.HomePile;
 import io.muster.node.wire.EnvelopeWriter;
 import io.muster.protocol.CallHeader;
 import java.util.Arrays;
@@ -40,7 +40,7 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     byte @Nullable [] refusal;
 
     /** The combined call that has its arguments, which its own bytes then lack. */
-    private @Nullable OpenCall memberOf;
+    private @Nullable HomePile memberOf;
 
     /** For one of a chain's calls that run side by side, its place among them. Otherwise -1. */
     int partIndex = -1;
@@ -87,7 +87,7 @@ sealed class ClientCall extends PendingCall permits ClientChain {
         return session;
     }
 
-    final void becomeMember(OpenCall of, int lengthWithoutArguments) {
+    final void becomeMember(HomePile of, int lengthWithoutArguments) {
         memberOf = of;
         keepOnly(lengthWithoutArguments);
     }

@@ -3,7 +3,7 @@ package io.muster.node.relay;
 import io.muster.node.combine.ArrivalCalls;
 import io.muster.node.combine.Cohort;
 import io.muster.node.combine.Cohorts;
-import io.muster.node.combine.HomeCombiner;
+import io.muster.node.combine.HomePiles;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
@@ -129,7 +129,7 @@ final class CohortTracker {
             for (int looked = 0; looked < MOST_CALLS_AHEAD && rest.hasMore(); looked++) {
                 int length = rest.i32() & ~Frames.BESIDE_NEXT;
                 ahead.wrap(rest.array(), rest.skip(length), length);
-                if (ahead.argumentsLength() >= HomeCombiner.LEAST_ARGUMENT_BYTES) {
+                if (ahead.argumentsLength() >= HomePiles.LEAST_ARGUMENT_BYTES) {
                     return false;
                 }
                 if (ArrivalCalls.isArrival(ahead)) {

@@ -3,7 +3,7 @@ package io.muster.node.relay;
 import io.muster.objects.values.Footprint;
 
 /** What a relay has passed on and has no answer to yet: its bytes, its group, and when it is to be sent again. */
-abstract sealed class PendingCall permits ClientCall, PendingTotal {
+abstract sealed class PendingCall permits ClientCall {
     /** A call or chain below this size is small. */
     static final int SMALL_BYTES = 2 << 10;
 

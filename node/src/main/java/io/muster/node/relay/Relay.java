@@ -1,6 +1,6 @@
 package io.muster.node.relay;
 
-import io.muster.node.combine.HomeCombiner;
+import io.muster.node.combine.HomePiles;
 import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.tasks.BatcherPort;
@@ -57,7 +57,7 @@ public final class Relay {
             int index,
             int[] groupIds,
             RelayBudget budget,
-            HomeCombiner homeCombiner,
+            HomePiles piles,
             AttemptBatchers batchers,
             PathCounters counters,
             long staleStampMillis,
@@ -69,13 +69,13 @@ public final class Relay {
         shares = budget.addRelay();
         this.counters = counters;
         origin = Envelopes.origin(home.node(), index);
-        cohortTracker = new CohortTracker(homeCombiner.cohorts);
+        cohortTracker = new CohortTracker(piles.cohorts);
         pending = new PendingCalls(shares, random, cohortTracker::onRemoved);
         intake = new Intake(this, thread);
         handedBack = new HandedBack(budget, home);
         sender = new CallSender(this, groupIds);
 
-        combiner = new RelayCombiner(this, homeCombiner.newPort(() -> thread.execute(() -> {})));
+        combiner = new RelayCombiner(this, piles);
         tasks = new TaskPort(this, batchers, thread);
         turns = new TurnDesk(tasks, sender::groupIds);
         admission = new Admission(home, tasks, staleStampMillis);
@@ -145,9 +145,9 @@ public final class Relay {
         return intake.isHoldingBack();
     }
 
-    /** How soon calls that are being combined need a turn, or {@link Long#MAX_VALUE}. */
+    /** How soon attempts that are being batched need a turn, or {@link Long#MAX_VALUE}. */
     public long nanosUntilDue() {
-        return Math.min(combiner.nanosUntilDue(), tasks.nanosUntilDue());
+        return tasks.nanosUntilDue();
     }
 
     /**
@@ -170,7 +170,7 @@ public final class Relay {
         budget.adaptBulk(runner.takeSmallAnswered(), now);
         resender.scanIfDue(now);
         intake.turn(now);
-        combiner.turn(now);
+        combiner.turn(runner::begin);
         tasks.turn();
         sender.flush();
         writes.endTurn();

@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
  * Those for bulk and for waits are the node's, since one connection may need all of them.
  */
 final class RelayShares {
-    /** Credit for the totals that are on their way. Calls go on combining while there is none. */
-    final Credits totals = new Credits(0);
-
     private final Credits reserve = new Credits(0);
     private final Credits common = new Credits(0);
     private final Credits bulk;
@@ -25,7 +22,6 @@ final class RelayShares {
     void setOwnUnit(long bytes) {
         reserve.setLimit(bytes / 2);
         common.setLimit(bytes);
-        totals.setLimit(bytes);
     }
 
     Credits of(Share share) {

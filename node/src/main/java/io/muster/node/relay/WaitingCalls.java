@@ -67,7 +67,7 @@ final class WaitingCalls {
         pending.charge(call, Share.WAITING);
     }
 
-    /** A part takes its chain with it. The members of a total find out for themselves that it has gone. */
+    /** A part takes its chain with it. */
     private void handBack(PendingCall call) {
         if (call instanceof ClientCall own) {
             ClientChain chain = own instanceof ClientChain itself ? itself : pending.chainOf(own);

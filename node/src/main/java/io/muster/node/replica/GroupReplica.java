@@ -260,6 +260,12 @@ public final class GroupReplica implements ReplicaView {
         return hasLeftOutChild || !dependants.isEmpty();
     }
 
+    /** The term in which this is the primary, or 0. */
+    public long ledTerm() {
+        noticeLeadership();
+        return primary == null || retired ? 0 : replica.term();
+    }
+
     /** Returns the primary that can take the calls of a node, or tells the node where to look. */
     @Nullable
     Primary primaryFor(int node) {

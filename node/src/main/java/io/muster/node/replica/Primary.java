@@ -4,8 +4,6 @@ import io.muster.node.entry.Commands;
 import io.muster.node.entry.EntryBatch;
 import io.muster.node.env.Inflow;
 import io.muster.node.flow.FollowerOffers;
-import io.muster.node.status.PathEvent;
-import io.muster.node.tasks.OfferedPieces;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteReader;
@@ -58,8 +56,6 @@ final class Primary {
     private final Envelopes envelopes = new Envelopes();
     private final RetryLookup lookup;
 
-    private final OfferedPieces offered;
-
     private final Deque<Reads> reads = new ArrayDeque<>();
 
     /** Retries are looked up in the state, so they wait here while another thread has that, or it is behind. */
@@ -90,9 +86,8 @@ final class Primary {
         this.leader = leader;
         answers = new VouchedReplies(group.eras, group, group.audit);
         lookup = new RetryLookup(group.eras);
-        proposer = new Proposer(view, outbox, group, leader, this::room);
+        proposer = new Proposer(view, group, leader, this::room);
 
-        offered = new OfferedPieces(view.clock()::nanos, view.settings().queuedBytes() / 2, this::log);
         nextAuditAt = view.now()
                 + view.random().nextLong(view.settings().auditMillis())
                 + view.settings().auditMillis() / 2;
@@ -100,16 +95,11 @@ final class Primary {
     }
 
     boolean hasWork() {
-        return proposer.hasWork() || !reads.isEmpty() || !retries.isEmpty() || !offered.isEmpty();
+        return proposer.hasWork() || !reads.isEmpty() || !retries.isEmpty();
     }
 
     /** The bytes are kept, and must not change. */
     void accept(int from, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
-        if (kind == Envelopes.Kind.COMBINED
-                && mayLookUp()
-                && lookup.answersTotals(group.state(), bytes, offset, length)) {
-            return;
-        }
         boolean busy = isOverloaded(length) || (from != view.self() && !tryAdmitToHeap(bytes, offset, length));
 
         long queuedBefore = queuedBytes();
@@ -117,10 +107,7 @@ final class Primary {
             reads.add(new Reads(leader.nextRound(), leader.readIndex(), bytes, offset, length));
             readBytes += length;
         } else if (kind == Envelopes.Kind.WRITES && !busy) {
-            offered.sift(bytes, offset, length);
-        } else if (kind == Envelopes.Kind.COMBINED && !busy) {
-            outbox.counters()
-                    .add(PathEvent.COMBINED_CALLS_ADDED_AT_PRIMARY, proposer.totals.add(from, bytes, offset, length));
+            log(bytes, offset, length);
         } else if (kind == Envelopes.Kind.RETRIES && group.isBusy() && !busy) {
             retries.add(new ByteReader(bytes, offset, length));
             readBytes += length;
@@ -136,7 +123,6 @@ final class Primary {
     }
 
     void propose() {
-        offered.sendOverdue();
         proposer.propose();
     }
 
@@ -259,7 +245,7 @@ final class Primary {
 
     /** The calls that have been taken and not yet applied. */
     long queuedBytes() {
-        return proposer.queuedBytes() + offered.bytes() + readBytes;
+        return proposer.queuedBytes() + readBytes;
     }
 
     /** One long call can fill the queue by itself, so small ones are held only to what they would wait behind. */

@@ -1,11 +1,9 @@
 package io.muster.node.replica;
 
-import io.muster.node.combine.PrimaryCombiner;
 import io.muster.node.entry.Commands;
 import io.muster.node.entry.EntryBatch;
 import io.muster.node.flow.BulkWindow;
 import io.muster.node.flow.PacedLine;
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
 import io.muster.replication.Leader;
 import io.muster.state.core.Room;
@@ -21,13 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class Proposer implements BulkWindow.Source {
     /** While this many batches await their commit, calls gather: so batches grow with load, without a timer. */
     private static final int BATCHES_IN_FLIGHT = 2;
-
-    /** A batch takes this part of the totals that wait, so that most stay open for the nodes that are still sending. */
-    private static final int TOTALS_PARTS = 4;
-
-    private static final int LEAST_TOTALS_BYTES = 128 << 10;
-
-    final PrimaryCombiner totals;
 
     private final NodeView view;
     private final ReplicaView group;
@@ -46,31 +37,20 @@ final class Proposer implements BulkWindow.Source {
     private final List<Runnable> awaitingGathered = new ArrayList<>(0);
 
     private long lastProposalAt;
-    private long lastTotalsIndex;
-
-    /** Totals go in even if the log is busy, once it has committed what it held when they last had a turn, or were none. */
-    private long totalsDueIndex;
-
-    /** The large runs that have gone into the log, and how many bytes those must be before totals get another place in line. */
-    private long loggedBulkBytes;
-
-    private long totalsTurnAt;
 
     private record Logged(
             long index, int bulkBytes, @Nullable Runnable applied) {}
 
-    Proposer(NodeView view, ReplicaOutbox outbox, ReplicaView group, Leader leader, Supplier<Room> room) {
+    Proposer(NodeView view, ReplicaView group, Leader leader, Supplier<Room> room) {
         this.view = view;
         this.group = group;
         this.leader = leader;
         this.room = room;
-
-        totals = new PrimaryCombiner(view.clock()::nanos, outbox.replies());
         lastProposalAt = view.now();
     }
 
     boolean hasWork() {
-        return !gathered.isEmpty() || small.bytes() > 0 || bulk.bytes() > 0 || !logged.isEmpty() || !totals.isEmpty();
+        return !gathered.isEmpty() || small.bytes() > 0 || bulk.bytes() > 0 || !logged.isEmpty();
     }
 
     long lastProposalAt() {
@@ -79,7 +59,7 @@ final class Proposer implements BulkWindow.Source {
 
     /** The writes that have been taken and not yet applied. */
     long queuedBytes() {
-        return totals.bytes() + small.bytes() + bulk.bytes() + gathered.bytes() + unappliedBytes();
+        return small.bytes() + bulk.bytes() + gathered.bytes() + unappliedBytes();
     }
 
     /** Those of them that a new run of this length would not wait for. */
@@ -154,24 +134,9 @@ final class Proposer implements BulkWindow.Source {
         while (!batchEnds.isEmpty() && batchEnds.firstLong() <= group.raft().commit()) {
             batchEnds.dequeueLong();
         }
-        boolean logHasRoom = batchEnds.size() < BATCHES_IN_FLIGHT;
-        boolean totalsGo =
-                leader.acceptsProposals() && !totals.isEmpty() && isTurnOfTotals(logHasRoom && uncommittedBytes() == 0);
-        if (totalsGo) {
-            gatherTotals();
-        }
-        if (leader.acceptsProposals() && (logHasRoom || totalsGo) && !gathered.isEmpty()) {
+        if (leader.acceptsProposals() && batchEnds.size() < BATCHES_IN_FLIGHT && !gathered.isEmpty()) {
             proposeGathered();
         }
-        if (totalsGo || totals.isEmpty()) {
-            totalsDueIndex = group.raft().log().lastIndex() + 1;
-        }
-    }
-
-    /** They combine best if they are left to wait, but no stream of other calls may keep them waiting for ever. */
-    private boolean isTurnOfTotals(boolean logHasRoom) {
-        return (logHasRoom || group.raft().commit() >= totalsDueIndex)
-                && (bulk.bytes() == 0 || loggedBulkBytes >= totalsTurnAt);
     }
 
     private long unappliedBytes() {
@@ -210,7 +175,6 @@ final class Proposer implements BulkWindow.Source {
             leader.propose(Commands.lastPiece(takeElapsedMillis(), view.clock().clusterTime(), room.get(), bytes));
         }
         logged.add(new Logged(group.raft().log().lastIndex(), bytes.length(), next.applied()));
-        loggedBulkBytes += bytes.length();
         return bytes.length();
     }
 
@@ -220,27 +184,6 @@ final class Proposer implements BulkWindow.Source {
             bytes += entry.index > index ? entry.bulkBytes : 0;
         }
         return bytes;
-    }
-
-    /** Each run becomes an entry, which is applied in one go. */
-    private void gatherTotals() {
-        boolean idle = !totals.hasFinished() && lastTotalsIndex <= group.raft().commit();
-        long wanted = Math.max(LEAST_TOTALS_BYTES, totals.bytes() / TOTALS_PARTS);
-        for (boolean more = true; more && wanted > 0; ) {
-            ByteWriter run = new ByteWriter();
-            while (more && run.size() < EntryBatch.ENTRY_BYTES) {
-                more = totals.takeNext(run, idle);
-            }
-            wanted -= run.size();
-            if (!run.isEmpty()) {
-                lastTotalsIndex = group.raft().log().lastIndex() + 1;
-                long waitingBefore = bulk.bytes();
-                add(run.takePayload(), null);
-                if (bulk.bytes() > waitingBefore) {
-                    totalsTurnAt = loggedBulkBytes + bulk.bytes();
-                }
-            }
-        }
     }
 
     /** Even if nothing has gathered, as an empty entry moves the group's clock. */

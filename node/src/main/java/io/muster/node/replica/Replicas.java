@@ -193,6 +193,15 @@ public final class Replicas implements ReplicaKeeper {
         activate(group);
     }
 
+    /** The group, if this node leads it. Either way the other node hears who does, now or at the next change. */
+    public @Nullable GroupReplica ledFor(int node, int id) {
+        GroupReplica group = find(id);
+        if (group == null) {
+            onWhoLeads(node, id);
+        }
+        return group == null || group.primaryFor(node) == null ? null : group;
+    }
+
     public void onWhoLeads(int from, int id) {
         GroupReplica group = find(id);
         if (group == null) {

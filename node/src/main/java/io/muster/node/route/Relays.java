@@ -2,9 +2,10 @@ package io.muster.node.route;
 
 import static io.muster.protocol.Invariants.invariant;
 
+import io.muster.node.combine.PileSender;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Sessions;
-import io.muster.node.wire.Envelopes;
+import io.muster.node.wire.PileVerdict;
 import io.muster.protocol.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,12 +13,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A node's relays, each reached through the thread that owns it. */
 public final class Relays {
     private final List<Hosted> all = new ArrayList<>();
     private final AtomicLong backlogBytes = new AtomicLong();
     private final long maxBacklogBytes;
+    private @Nullable PileSender piles;
 
     private record Hosted(Relay relay, Executor thread) {}
 
@@ -35,8 +38,21 @@ public final class Relays {
     }
 
     public void add(Relay relay, Executor thread) {
-        invariant(all.size() < Envelopes.MAX_RELAYS, "a relay's number fits in an origin");
+        invariant(all.size() < PileVerdict.RELAY, "a relay's number fits in an origin");
         all.add(new Hosted(relay, thread));
+    }
+
+    /** It hears from the groups as a relay does, but on the node thread. */
+    public void add(PileSender sender) {
+        piles = sender;
+    }
+
+    /** What was sent to the group may be lost. */
+    void resendTo(int group) {
+        tellAll(relay -> relay.resend(group));
+        if (piles != null) {
+            piles.remind(group);
+        }
     }
 
     void tellAll(Consumer<Relay> news) {
@@ -52,7 +68,11 @@ public final class Relays {
     }
 
     public void deliver(int index, byte[] bytes, int offset, int length) {
-        deliver(index, length, (relay, taken) -> relay.onReplies(bytes, offset, length, taken));
+        if (index == PileVerdict.RELAY && piles != null) {
+            piles.onVerdicts(new ByteReader(bytes, offset, length));
+        } else {
+            deliver(index, length, (relay, taken) -> relay.onReplies(bytes, offset, length, taken));
+        }
     }
 
     /** A result's bytes count only with the replies that first carried it. */

@@ -1,9 +1,11 @@
 package io.muster.node.route;
 
+import io.muster.node.combine.PileReceiver;
 import io.muster.node.env.Inflow;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.Peers;
 import io.muster.node.wire.Envelopes;
+import io.muster.node.wire.PileVerdict;
 import io.muster.node.wire.ReplyBatch;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
@@ -50,6 +52,7 @@ public final class ReplyBatcher implements Replies {
     private final IntArrayList openOrigins = new IntArrayList();
     private final Deque<ReplyBatch> spare = new ArrayDeque<>();
     private final SharedResults sharedResults;
+    private @Nullable PileReceiver piles;
     private byte[] lastBatched = CONGESTED;
     private int gathered;
     private long sentThisTurn;
@@ -75,6 +78,11 @@ public final class ReplyBatcher implements Replies {
         this.maxBytesUnderWay = maxBytesUnderWay;
     }
 
+    /** It gets the replies to the senders of combined calls. */
+    public void answerPilesThrough(PileReceiver receiver) {
+        piles = receiver;
+    }
+
     @Override
     public void send(int origin, long tag, byte[] result) {
         send(origin, tag, result, null, 0);
@@ -82,21 +90,29 @@ public final class ReplyBatcher implements Replies {
 
     /** For a result from a group's state, which had been applied up to that index of that era. */
     public void send(int origin, long tag, byte[] result, @Nullable EraRange range, long index) {
+        if (PileVerdict.isAddress(origin) && piles != null) {
+            piles.onReply(origin, tag, result);
+            return;
+        }
         if (result.length < SMALL_RESULT_BYTES) {
             batchFor(origin).from(range, index).add(tag, result);
             return;
         }
         SharedResults.Shared shared = sharedResults.find(result);
+        boolean hasRoom = true;
         if (shared == null || !shared.isKnownTo(origin)) {
-            if (sentThisTurn + backlogTo(origin) > maxBytesUnderWay
-                    || !linksHaveRoomFor(origin, result)
-                    || (shared == null && !peers.tryAdmit(Inflow.OWN_RESULT, result.length))) {
+            boolean isFree = shared != null && Envelopes.nodeOf(origin) == self;
+            hasRoom = (isFree ? 0 : sentThisTurn) + backlogTo(origin) <= maxBytesUnderWay
+                    && linksHaveRoomFor(origin, result)
+                    && (shared != null || peers.tryAdmit(Inflow.OWN_RESULT, result.length));
+            // A result that is kept anyway can be pulled.
+            if (!hasRoom && (shared == null || Envelopes.nodeOf(origin) == self)) {
                 batchFor(origin).add(tag, CONGESTED);
                 refusedThisTurn += result == lastRefused ? 0 : result.length; // A shared one cost nothing to make.
                 lastRefused = result;
                 return;
             }
-            sentThisTurn += result.length;
+            sentThisTurn += hasRoom ? result.length : 0;
         }
         if (shared == null && result.length < LARGE_RESULT_BYTES && result != lastBatched) {
             lastBatched = result;
@@ -105,6 +121,7 @@ public final class ReplyBatcher implements Replies {
             flushIfManyGathered();
             sharedResults.reply(
                     shared == null ? sharedResults.remember(result, 2 * maxBytesUnderWay) : shared,
+                    hasRoom,
                     origin,
                     tag,
                     range,

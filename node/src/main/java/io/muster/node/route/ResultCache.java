@@ -5,20 +5,29 @@ import io.muster.node.env.NodeClock;
 import io.muster.node.link.ForwardingHeader;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.Peers;
+import io.muster.node.pile.Pulls;
+import io.muster.node.route.SharedReplies.Delivery;
 import io.muster.node.status.PathCounters;
 import io.muster.node.status.PathEvent;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link SharedResults} that peers have lately sent to this node. It hands their replies to the relays, or passes them on. */
+/** The {@link SharedResults} that have lately come from peers, or are being pulled. It hands their replies to the relays, or passes them on. */
 public final class ResultCache {
-    private static final long KEPT_MILLIS = 4 * SharedResults.TRUSTED_MILLIS;
+    private static final long KEPT_MILLIS = 4 * SharedResults.KEPT_MILLIS;
     private static final byte[] MISSED = Status.LATER.result("the result was lost on its way");
 
     private final int self;
@@ -26,10 +35,13 @@ public final class ResultCache {
     private final Peers peers;
     private final Junctions junctions;
     private final Relays relays;
+    private final Pulls pulls;
     private final PathCounters counters;
     private final long maxBytes;
     private final SequencedMap<Key, Cached> leastUsedFirst = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Key, List<Consumer<@Nullable ByteReader>>> awaited = new HashMap<>();
     private long bytes;
+    private long awaitedBytes;
     private long passedOnSinceTick;
 
     private record Key(int sender, long id) {}
@@ -42,32 +54,42 @@ public final class ResultCache {
     }
 
     public ResultCache(
-            int self,
+            Pulls pulls,
+            SharedResults own,
             NodeClock clock,
             Peers peers,
             Junctions junctions,
             Relays relays,
             PathCounters counters,
             long maxBytes) {
-        this.self = self;
+        self = pulls.self();
+        this.pulls = pulls;
         this.peers = peers;
         this.junctions = junctions;
         this.counters = counters;
         this.clock = clock;
         this.relays = relays;
         this.maxBytes = maxBytes;
+        pulls.serve(Pulls.Service.SHARED_RESULT, (_, request, answer) -> serve(new ByteReader(request), own, answer));
     }
 
     public void receive(int sender, ByteReader in) {
         SharedReplies replies = SharedReplies.read(in);
         Cached cached = find(sender, replies);
-        if (!replies.carried().hasMore()) {
-            counters.count(cached == null ? PathEvent.SHARED_RESULTS_MISSED : PathEvent.SHARED_RESULTS_REUSED);
+        if (cached != null) {
+            counters.add(PathEvent.SHARED_RESULTS_REUSED, replies.carried().hasMore() ? 0 : 1);
+            relays.deliverShared(replies, cached.result());
+            return;
         }
-        relays.deliverShared(replies, cached == null ? new ByteReader(MISSED) : cached.result());
+        Delivery delivery = replies.delivery();
+        SharedReplies bare = replies.apartFromPacket();
+        obtain(new Key(sender, replies.id()), delivery.holder(), delivery.length(), result -> {
+            counters.add(PathEvent.SHARED_RESULTS_MISSED, result == null ? 1 : 0);
+            relays.deliverShared(bare, result == null ? new ByteReader(MISSED) : result);
+        });
     }
 
-    /** While too much is on its way, the replies go on without the result, and their relay asks again. */
+    /** While too much is on its way, the replies go on without the result, and their node pulls it. */
     public void passOn(ForwardingHeader forwarding, ByteReader in) {
         SharedReplies replies = SharedReplies.read(in);
         Cached cached = find(forwarding.sender(), replies);
@@ -79,7 +101,10 @@ public final class ResultCache {
                 && peers.hasRoomFor(result.remaining())
                 && cached.passedTo().add(next);
         passedOnSinceTick += carries ? result.remaining() : 0;
-        replies.carrying(carries ? result : SharedReplies.NOTHING)
+        replies.by(new Delivery(
+                        carries ? result : SharedReplies.NOTHING,
+                        self,
+                        replies.delivery().length()))
                 .write(junctions.beginOnward(forwarding, result.remaining()), junctions);
     }
 
@@ -89,6 +114,55 @@ public final class ResultCache {
                 && clock.now() - leastUsedFirst.firstEntry().getValue().since() >= KEPT_MILLIS) {
             dropLeastUsed();
         }
+    }
+
+    private void serve(ByteReader request, SharedResults own, Consumer<@Nullable Payload> answer) {
+        Key key = new Key(request.natural(), request.i64());
+        if (key.sender == self) {
+            byte[] result = own.resultWithId(key.id);
+            answer.accept(result == null ? null : Payload.of(result));
+        } else {
+            obtain(
+                    key,
+                    key.sender,
+                    request.natural(),
+                    result -> answer.accept(result == null ? null : Payload.of(result)));
+        }
+    }
+
+    /** Gives null if there is no room for the result, or its sender no longer has it. */
+    private void obtain(Key key, int holder, int length, Consumer<@Nullable ByteReader> then) {
+        Cached cached = leastUsedFirst.get(key);
+        List<Consumer<@Nullable ByteReader>> waiting = awaited.get(key);
+        if (cached != null) {
+            then.accept(cached.result());
+        } else if (waiting != null) {
+            waiting.add(then);
+        } else if (awaitedBytes >= maxBytes || !peers.tryAdmit(Inflow.PEERS_RESULT, length)) {
+            then.accept(null);
+        } else {
+            awaited.put(key, new ArrayList<>(List.of(then)));
+            awaitedBytes += length;
+            counters.count(PathEvent.SHARED_RESULTS_PULLED);
+            pull(key, holder, length);
+        }
+    }
+
+    private void pull(Key key, int holder, int length) {
+        pulls.ask(
+                holder,
+                Pulls.Service.SHARED_RESULT,
+                new ByteWriter().varint(key.sender).i64(key.id).varint(length).toArray(),
+                result -> onPulled(key, length, result.reader()),
+                holder == key.sender ? () -> onPulled(key, length, null) : () -> pull(key, key.sender, length));
+    }
+
+    private void onPulled(Key key, int length, @Nullable ByteReader result) {
+        awaitedBytes -= length;
+        if (result != null) {
+            add(key, new Cached(result, clock.now(), new IntOpenHashSet(0)));
+        }
+        Objects.requireNonNull(awaited.remove(key)).forEach(then -> then.accept(result));
     }
 
     private @Nullable Cached find(int sender, SharedReplies replies) {

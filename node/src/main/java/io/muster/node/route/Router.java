@@ -156,6 +156,10 @@ public final class Router {
         return groupIds[found >= 0 ? found : -found - 2];
     }
 
+    public void tick() {
+        junctions.tick(this::resendAllTo);
+    }
+
     public void onLinkClosed(int peer) {
         searchWhere(route -> junctions.leadsThrough(route.primary, peer));
     }
@@ -185,7 +189,7 @@ public final class Router {
         route.confirmedAt = clock.now();
         route.doubtedSince = 0;
         if (changed && route.usedAt != 0) {
-            relays.tellAll(relay -> relay.resend(route.group));
+            relays.resendTo(route.group);
         }
     }
 
@@ -266,11 +270,10 @@ public final class Router {
                 .distinct();
     }
 
-    /** Calls to the node have left a way that may have lost them. */
-    public void onWayChanged(int node) {
+    private void resendAllTo(int node) {
         for (Route route : routes.values()) {
             if (route.primary == node) {
-                relays.tellAll(relay -> relay.resend(route.group));
+                relays.resendTo(route.group);
             }
         }
     }

@@ -2,12 +2,17 @@ package io.muster.node.route;
 
 import io.muster.node.env.NodeClock;
 import io.muster.node.link.Junctions;
+import io.muster.node.route.SharedReplies.Delivery;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.eras.EraRange;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -18,10 +23,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the large results that many calls share, as after a barrier. A result crosses each link once, under an
  * id, and waits at its far end in a {@link ResultCache} for the replies that name it. Results are told apart by their arrays.
+ * A node that lacks one pulls it. Only the first few nodes get a heavy result from here, and the others pull it from those.
  */
 public final class SharedResults {
-    /** A node that lost a result is sent it again after this long. Its cache keeps one for longer. */
-    static final long TRUSTED_MILLIS = 250;
+    /** A result can be pulled for this long after it was last named. */
+    static final long KEPT_MILLIS = 250;
 
     private static final int REMEMBERED = 8;
 
@@ -29,6 +35,7 @@ public final class SharedResults {
     private final NodeClock clock;
     private final Junctions junctions;
     private final Relays relays;
+    private final long heavyBytes;
     private final @Nullable Shared[] recent = new Shared[REMEMBERED];
     private final List<Shared> unsent = new ArrayList<>();
     private int oldest;
@@ -38,17 +45,24 @@ public final class SharedResults {
     final class Shared {
         private final byte[] result;
         private final long id;
-        private final long since;
-        private final IntSet holders = new IntOpenHashSet(1);
+        private long namedAt;
+
+        /** The peers whose links had room for it. */
         private final IntSet promised = new IntOpenHashSet(1);
+
+        /** For each peer that has been told of it, the node that it gets it from. */
+        private final Int2IntMap holders = new Int2IntOpenHashMap(1);
+
+        /** Those that get it from this node. */
+        private final IntList nearest = new IntArrayList(0);
+
         private final Int2ObjectMap<ByteWriter> tags = new Int2ObjectLinkedOpenHashMap<>(1);
         private @Nullable EraRange range;
         private long index;
 
-        private Shared(byte[] result, long id, long since) {
+        private Shared(byte[] result, long id) {
             this.result = result;
             this.id = id;
-            this.since = since;
         }
 
         /** Whether another reply to the relay costs only a few bytes. */
@@ -58,7 +72,8 @@ public final class SharedResults {
     }
 
     /** The first id must be random, or a peer could take an earlier run's result for this one's. */
-    public SharedResults(int self, NodeClock clock, Junctions junctions, Relays relays, long firstId) {
+    public SharedResults(int self, NodeClock clock, Junctions junctions, Relays relays, long heavyBytes, long firstId) {
+        this.heavyBytes = heavyBytes;
         this.self = self;
         this.clock = clock;
         this.junctions = junctions;
@@ -76,6 +91,15 @@ public final class SharedResults {
         return null;
     }
 
+    byte @Nullable [] resultWithId(long id) {
+        for (Shared shared : recent) {
+            if (shared != null && shared.id == id) {
+                return shared.result;
+            }
+        }
+        return null;
+    }
+
     /** Forgets the earlier results that do not fit in so many bytes beside this one. */
     Shared remember(byte[] result, long maxBytes) {
         long bytes = result.length;
@@ -85,13 +109,14 @@ public final class SharedResults {
             bytes += earlier == null ? 0 : earlier.result.length;
             recent[place] = bytes > maxBytes ? null : earlier;
         }
-        Shared shared = new Shared(result, ++lastId, clock.now());
+        Shared shared = new Shared(result, ++lastId);
         recent[oldest] = shared;
         oldest = (oldest + 1) % REMEMBERED;
         return shared;
     }
 
-    void reply(Shared shared, int origin, long tag, @Nullable EraRange range, long index) {
+    /** Unless there is room, the result is only named. */
+    void reply(Shared shared, boolean hasRoom, int origin, long tag, @Nullable EraRange range, long index) {
         if (!shared.tags.isEmpty() && !Objects.equals(range, shared.range)) {
             flush();
         }
@@ -100,7 +125,10 @@ public final class SharedResults {
         if (shared.tags.isEmpty()) {
             unsent.add(shared);
         }
-        shared.promised.add(hopTo(origin));
+        shared.namedAt = clock.now();
+        if (hasRoom) {
+            shared.promised.add(hopTo(origin));
+        }
         shared.tags.computeIfAbsent(origin, _ -> new ByteWriter()).i64(tag);
     }
 
@@ -120,7 +148,7 @@ public final class SharedResults {
     public void tick() {
         for (int i = 0; i < REMEMBERED; i++) {
             Shared shared = recent[i];
-            if (shared != null && clock.now() - shared.since >= TRUSTED_MILLIS) {
+            if (shared != null && clock.now() - shared.namedAt >= KEPT_MILLIS) {
                 recent[i] = null;
             }
         }
@@ -130,9 +158,9 @@ public final class SharedResults {
         int node = Envelopes.nodeOf(origin);
         int relay = Envelopes.relayOf(origin);
         ByteReader result = new ByteReader(shared.result);
-        ByteReader carried = shared.holders.add(hopTo(origin)) ? result : SharedReplies.NOTHING;
         ByteReader answered = new ByteReader(tags.array(), 0, tags.size());
-        SharedReplies replies = new SharedReplies(relay, shared.id, shared.range, shared.index, carried, answered);
+        SharedReplies replies = new SharedReplies(
+                relay, shared.id, shared.range, shared.index, deliveryTo(hopTo(origin), shared), answered);
         if (node == self) {
             relays.deliverShared(replies, result);
         } else {
@@ -140,6 +168,25 @@ public final class SharedResults {
             // result that it names.
             replies.write(junctions.beginSharedReplies(node, result.remaining()), junctions);
         }
+    }
+
+    private Delivery deliveryTo(int peer, Shared shared) {
+        int length = shared.result.length;
+        if (shared.holders.containsKey(peer)) {
+            return new Delivery(SharedReplies.NOTHING, shared.holders.get(peer), length);
+        }
+        int branches = shared.nearest.size();
+        boolean isFar = peer != self
+                && !junctions.areAlwaysTaken()
+                && branches >= junctions.gridWidth()
+                && (branches + 1L) * length > heavyBytes;
+        int holder = isFar ? shared.nearest.getInt(shared.holders.size() % branches) : self;
+        shared.holders.put(peer, holder);
+        if (!isFar && peer != self) {
+            shared.nearest.add(peer);
+        }
+        boolean carries = !isFar && shared.promised.contains(peer);
+        return new Delivery(carries ? new ByteReader(shared.result) : SharedReplies.NOTHING, holder, length);
     }
 
     private int hopTo(int origin) {

@@ -68,7 +68,7 @@ public final class Envelopes {
         READS,
         /** Reads that are being sent again. */
         REREADS,
-        /** Combined calls that may be added to others on their way. */
+        /** No envelopes, but {@link PileNotice}s. */
         COMBINED;
 
         private static final List<Kind> ALL = List.of(values());
@@ -130,17 +130,7 @@ public final class Envelopes {
 
     /** A {@link CombinedView} follows. Pass the result to {@link #end(ByteWriter, int)}. */
     public static int beginCombined(ByteWriter out) {
-        return beginCombined(out, FleetShare.NONE);
-    }
-
-    /** The share takes the place of a tag and a fingerprint. */
-    public static int beginCombined(ByteWriter out, FleetShare share) {
-        return out.i32(0)
-                        .i32(COMBINED)
-                        .i64(share.cohort())
-                        .i64(share.packCounts())
-                        .size()
-                - HEADER_BYTES;
+        return out.i32(0).i32(COMBINED).i64(0).i64(0).size() - HEADER_BYTES;
     }
 
     /** Sets the length of the envelope that was begun there. */
@@ -301,11 +291,6 @@ public final class Envelopes {
 
     public boolean isCombined() {
         return origin == COMBINED;
-    }
-
-    /** Only for a combined call. */
-    public FleetShare share() {
-        return FleetShare.unpack(tag, fingerprint);
     }
 
     /** What a fold or a combined call holds. */

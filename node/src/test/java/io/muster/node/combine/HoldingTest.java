@@ -25,10 +25,10 @@ class HoldingTest {
     }
 
     @Test
-    void theLastWorkerWakesTheRelaysThatItDoesNotUse() {
-        Cohorts cohorts = new HomeCombiner(() -> ROUND, Long.MAX_VALUE).cohorts;
+    void theLastWorkerWakesTheSender() {
+
         AtomicInteger wakes = new AtomicInteger();
-        cohorts.wakeWith(wakes::incrementAndGet);
+        Cohorts cohorts = new Cohorts(() -> ROUND, wakes::incrementAndGet);
         Cohort cohort = released(2);
 
         cohorts.countBack(cohort, 1);

@@ -2,19 +2,18 @@ package io.muster.node.entry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.combine.HomeCombiner;
-import io.muster.node.combine.OpenCall;
-import io.muster.node.combine.Recombiner;
+import io.muster.node.combine.HomePiles;
+import io.muster.node.combine.Totals;
+import io.muster.node.pile.PileMemory;
 import io.muster.node.wire.CombinedView;
-import io.muster.node.wire.EnvelopeWriter;
 import io.muster.node.wire.Envelopes;
 import io.muster.objects.BuiltInTypes;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallNumber;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
+import io.muster.protocol.Payload;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
@@ -144,17 +143,20 @@ class CombinedRunsTest {
 
     @Test
     void sparseTotalsDoNotBecomeDenseWithoutRoom() {
-        Recombiner recombiner = new Recombiner(() -> 0, Replies.NONE);
-        long given = 0;
+        List<byte[]> runs = new ArrayList<>();
         for (int i = 0; i < 20; i++) {
             call(
                     "merge-all",
                     IntStream.range(0, 32).boxed().collect(Collectors.toMap(key -> "leaf" + key, _ -> histogram())));
-            byte[] run = atHome(calls.subList(i, i + 1));
-            recombiner.add(0, run, 0, run.length);
-            given += run.length;
-            assertThat(recombiner.bytes()).isLessThan(2 * given);
+            runs.add(atHome(calls.subList(i, i + 1)));
         }
+        PileMemory memory = new PileMemory(16 << 20);
+        AtomicLong given = new AtomicLong();
+        Totals.addUp(
+                runs,
+                memory,
+                () -> assertThat(memory.heldBytes()).isLessThan(2 * given.addAndGet(runs.getFirst().length)));
+        assertThat(memory.heldBytes()).isZero();
     }
 
     @Test
@@ -176,31 +178,6 @@ class CombinedRunsTest {
         assertThat(members).isEqualTo(2);
     }
 
-    @Test
-    void theSendersOfATotalThatIsTooLargeAreToldToComeApart() {
-        merge("k", counts());
-        byte[] small = atHome(calls);
-        Envelopes sent = new Envelopes().wrap(small, 0, small.length);
-        assertThat(sent.next()).isTrue();
-        ByteReader total = CombinedView.read(sent.body()).total();
-        // A swollen member stands for a sum whose layers have multiplied.
-        ByteWriter members = envelope(
-                new ByteWriter(), Arrays.copyOf(calls.getFirst(), CombinedView.MAX_BYTES), CombinedView.MAX_BYTES);
-        ByteWriter large = new ByteWriter();
-        int begun = Envelopes.beginCombined(large);
-        CombinedView.begin(large, 0, new ByteWriter().i32(ORIGIN).i64(FIRST_SENDER_TAG), members.size())
-                .raw(members.array(), 0, members.size())
-                .raw(total.raw(total.remaining()));
-        Envelopes.end(large, begun);
-        Outcome told = new Outcome(List.of());
-        Recombiner recombiner = new Recombiner(() -> 0, told);
-        recombiner.add(0, large.array(), 0, large.size());
-        ByteWriter out = new ByteWriter();
-        recombiner.takeNext(out);
-        assertThat(out.size()).isZero();
-        assertThat(told.statuses()).containsExactly(Status.RESEND_ALONE);
-    }
-
     private SparseDoubles histogram() {
         int[] places =
                 IntStream.range(0, 2500).map(i -> 100 * i + random.nextInt(100)).toArray();
@@ -216,39 +193,17 @@ class CombinedRunsTest {
     }
 
     private byte[] atHome(List<byte[]> members) {
-        AtomicLong nanos = new AtomicLong();
-        HomeCombiner.Port port = new HomeCombiner(nanos::get, Long.MAX_VALUE).newPort(() -> {});
+        HomePiles home = Totals.newHome(Envelopes.nodeOf(ORIGIN), senderTag);
         for (byte[] call : members) {
             CallView view = new CallView().wrap(call, 0, call.length);
-            var member = new EnvelopeWriter.Call(
-                    ORIGIN,
-                    view.sequence(),
-                    Envelope.fingerprintOf(view),
-                    call,
-                    0,
-                    view.operationOffset(),
-                    view.argumentsOffset());
-            port.add(view, 0, HomeCombiner.partialOf(view), member, null);
+            Totals.add(home, ORIGIN, view.sequence(), view);
         }
-        nanos.set(Long.MAX_VALUE / 2);
-        ByteWriter out = new ByteWriter();
-        for (OpenCall due = port.nextDue(); due != null; due = port.nextDue()) {
-            due.sendFrom(ORIGIN, senderTag++);
-            int begun = Envelopes.beginCombined(out);
-            due.take(out);
-            Envelopes.end(out, begun);
-        }
-        return out.toArray();
+        senderTag += members.size();
+        return Payload.join(Totals.close(home)).toArray();
     }
 
     private static byte[] atPrimary(byte[]... runs) {
-        Recombiner recombiner = new Recombiner(() -> 0, Replies.NONE);
-        List.of(runs).forEach(run -> recombiner.add(0, run, 0, run.length));
-        ByteWriter out = new ByteWriter();
-        while (!recombiner.isEmpty()) {
-            recombiner.takeNext(out);
-        }
-        return out.toArray();
+        return Totals.addUp(List.of(runs), new PileMemory(1L << 30), () -> {});
     }
 
     private static byte[] singly(List<byte[]> calls) {

@@ -2,23 +2,16 @@ package io.muster.node.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.combine.HomeCombiner;
 import io.muster.node.flow.Credits.Fill;
-import io.muster.node.wire.CombinedView;
-import io.muster.node.wire.EnvelopeWriter;
-import io.muster.objects.core.Partial;
-import io.muster.objects.vectors.Pages;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
-import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -165,86 +158,6 @@ class RelayOverloadTest {
 
         run(900);
         assertThat(readers).allMatch(reader -> reader.statuses.equals(List.of(Status.OK)));
-    }
-
-    /** No real total is known to outgrow its estimate so far, so another relay of the node opens one that does. */
-    @Test
-    void aTotalThatWouldFitNoPacketIsDroppedAndItsMembersRunAllTheSame() {
-        HomeCombiner combiner = new HomeCombiner(() -> home.now * 1_000_000, 1L << 30);
-        home = new ScriptedHome(BUDGET, combiner);
-        byte[] first = merge(new ByteWriter(), 1).toArray();
-        CallView view = new CallView().wrap(first, 0, first.length);
-        combiner.newPort(() -> {})
-                .add(
-                        view,
-                        0,
-                        new Overgrown(HomeCombiner.partialOf(view).target()),
-                        new EnvelopeWriter.Call(1, 0, 0, first, 0, view.operationOffset(), view.argumentsOffset()),
-                        null);
-
-        Client member = new Client();
-        member.send(merge(new ByteWriter().u8(Frames.CALL).varint(1), 2));
-        new Client().send(merge(new ByteWriter().u8(Frames.CALL).varint(1), 3));
-        for (int turn = 0; turn < 100 && member.statuses.isEmpty(); turn++) {
-            run(50);
-            home.answerAll(Status.RESEND.result("")); // As a group does that has no record of it.
-        }
-        assertThat(home.largestSection).isBetween(1, CombinedView.MAX_BYTES);
-        assertThat(member.statuses).singleElement().extracting(Status::outcome).isEqualTo(Status.Outcome.SEND_AGAIN);
-
-        member.send(merge(new ByteWriter().u8(Frames.CALL).varint(2), 2));
-        for (int turn = 0; turn < 100 && member.statuses.size() == 1; turn++) {
-            run(50);
-            home.answerAll(DONE);
-        }
-        assertThat(member.statuses).endsWith(Status.OK);
-    }
-
-    private static ByteWriter merge(ByteWriter out, long client) {
-        CallHeader.generated(out, 0, CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT, client, 1, 1, 1, 0);
-        Values.write(Operation.begin(out, "map", "stats", "merge"), "key");
-        Values.write(out, new SplittableRandom(1).doubles(64).toArray());
-        return out;
-    }
-
-    /** It takes one more member, and then writes more than a packet holds. */
-    private static final class Overgrown implements Partial {
-        private final Object target;
-        private int members = 1;
-
-        Overgrown(Object target) {
-            this.target = target;
-        }
-
-        @Override
-        public Object target() {
-            return target;
-        }
-
-        @Override
-        public boolean absorb(Partial other, Pages pages) {
-            boolean takes = members == 1;
-            members = 2;
-            return takes;
-        }
-
-        @Override
-        public void retain(Pages pages) {}
-
-        @Override
-        public int members() {
-            return members;
-        }
-
-        @Override
-        public long bytes() {
-            return 1000;
-        }
-
-        @Override
-        public void writeTo(ByteWriter out) {
-            out.raw(new byte[CombinedView.MAX_BYTES]);
-        }
     }
 
     private List<Client> clients(int count) {

@@ -1,6 +1,6 @@
 package io.muster.node.relay;
 
-import io.muster.node.combine.HomeCombiner;
+import io.muster.node.combine.Totals;
 import io.muster.node.pile.PileMemory;
 import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
@@ -27,16 +27,12 @@ final class ScriptedHome implements RelayNode {
     int largestSection;
 
     ScriptedHome(long budgetBytes) {
-        this(budgetBytes, new HomeCombiner(() -> 0, 0));
-    }
-
-    ScriptedHome(long budgetBytes, HomeCombiner combiner) {
         relay = new Relay(
                 this,
                 0,
                 new int[] {0},
                 new RelayBudget(budgetBytes),
-                combiner,
+                Totals.newHome(0, 0),
                 new AttemptBatchers(() -> 0, new PileMemory(0), null),
                 new PathCounters(),
                 1000,

@@ -2,7 +2,9 @@ package io.muster.objects.core;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import java.util.BitSet;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One object's state. All its methods are called by one thread. */
 public interface LiveObject {
@@ -86,6 +88,10 @@ public interface LiveObject {
 
         /** The least that the round of such a call must hold before it can end. It is the same on every replica. */
         long bytesOfRound(ByteReader arguments);
+
+        /** A copy of the set of parties that have counted in a round, or null if no more can. */
+        @Nullable
+        BitSet countedParties(long round);
     }
 
     /** A state fixed at one instant. An object has at most one open at a time. */

@@ -28,6 +28,11 @@ public interface Partial {
         return null;
     }
 
+    /** Whether all that it can absorb have one layout, so that they lengthen it little. */
+    default boolean hasOneLayout() {
+        return false;
+    }
+
     /** About the most heap that absorbing the other would take beyond the {@link #bytes} of both. */
     default long growthOnAbsorbing(Partial other) {
         return 0;

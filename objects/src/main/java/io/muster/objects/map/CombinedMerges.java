@@ -174,6 +174,11 @@ final class CombinedMerges implements Partial {
     }
 
     @Override
+    public boolean hasOneLayout() {
+        return !isMergeAll;
+    }
+
+    @Override
     public int members() {
         return members;
     }

@@ -218,6 +218,11 @@ final class Contributions implements Partial, Contribution, RoundPart {
     }
 
     @Override
+    public boolean hasOneLayout() {
+        return true;
+    }
+
+    @Override
     public int members() {
         return members;
     }

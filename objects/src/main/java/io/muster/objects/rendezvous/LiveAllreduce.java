@@ -113,7 +113,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         return finished.forgottenBytes();
     }
 
-    /** A copy of the set of parties that have counted in a round, or null if no more can. */
+    @Override
     public @Nullable BitSet countedParties(long number) {
         OpenRound round = open.get(number);
         return abortMessage != null || isOver(number) ? null : round == null ? new BitSet() : round.counted();

@@ -2,7 +2,9 @@ package io.muster.state.api;
 
 import io.muster.protocol.CallView;
 import io.muster.state.core.Room;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a node can ask about a {@link GroupState}, on the thread that owns it. Nothing that is replicated changes. */
 public interface StateView {
@@ -19,6 +21,10 @@ public interface StateView {
     List<AbandonedBatch> abandonedBatches();
 
     List<Reminder> reminders();
+
+    /** A copy of the parties that have counted in a round of an allreduce, or null if no more can. Keys may collide, so it is a hint. */
+    @Nullable
+    BitSet countedParties(long namespace, long objectKey, long round);
 
     /** Whether this backup has paused the group, so that nothing but its clock has changed since. */
     boolean isPausedFor(long backup);

@@ -1,5 +1,6 @@
 package io.muster.state.apply;
 
+import io.muster.objects.core.LiveObject;
 import io.muster.protocol.CallView;
 import io.muster.state.api.AbandonedBatch;
 import io.muster.state.api.HalfDoneWorkers;
@@ -14,8 +15,11 @@ import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.Intent;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.RoundTimes;
+import io.muster.state.namespace.StoredObject;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a node's questions from the parts of a {@link StateMachine}. */
 record StateReport(
@@ -69,6 +73,18 @@ record StateReport(
             }
         }
         return due;
+    }
+
+    @Override
+    public @Nullable BitSet countedParties(long namespace, long objectKey, long round) {
+        if (namespaces.refusal(namespace) != null) {
+            return null;
+        }
+        NamespaceState space = namespaces.find(namespace);
+        if (space == null || !(space.objects.guess(objectKey) instanceof StoredObject object)) {
+            return new BitSet();
+        }
+        return object.live instanceof LiveObject.Collective collective ? collective.countedParties(round) : null;
     }
 
     @Override

@@ -12,8 +12,10 @@ import io.muster.objects.rendezvous.RefusedParty;
 import io.muster.protocol.ByteReader;
 import io.muster.simulation.check.Shortage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The real allreduce, which also tells the simulator what it does for want of room. No caller need ever hear of that. */
 final class WatchedAllreduces {
@@ -50,6 +52,11 @@ final class WatchedAllreduces {
             long bytes = real.bytes();
             real.apply(call);
             noteForgetting(forgotten, bytes, call);
+        }
+
+        @Override
+        public @Nullable BitSet countedParties(long round) {
+            return real.countedParties(round);
         }
 
         @Override

@@ -1,6 +1,6 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.node.status.PathEvent.SHARED_RESULTS_MISSED;
+import static io.muster.node.status.PathEvent.SHARED_RESULTS_PULLED;
 import static io.muster.node.status.PathEvent.SHARED_RESULTS_REUSED;
 import static io.muster.simulation.cluster.SimulatedNetwork.oneWay;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
@@ -62,7 +62,7 @@ class BulkStoriesTest extends CombiningStory {
 
         assertReturns(readers.getLast().call(TOTAL), large(1));
         assertReturns(first, large(1));
-        assertThat(counted(SHARED_RESULTS_MISSED)).isPositive();
+        assertThat(counted(SHARED_RESULTS_PULLED)).isPositive();
     }
 
     @Test

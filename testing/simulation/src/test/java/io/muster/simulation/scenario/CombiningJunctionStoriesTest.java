@@ -13,6 +13,7 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.cluster.SimulatedNetwork.Packet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +37,7 @@ class CombiningJunctionStoriesTest extends CombiningStory {
 
     @Test
     void homesResendTheirPartsOfWhatAJunctionLost() {
-        network.drop(oneWay(junction, a));
+        network.drop(oneWay(junction, a).and(CombiningJunctionStoriesTest::hasTotal));
         List<Answer> merges = mergeAndMeetAtTheJunction();
         junction.crash();
 
@@ -48,12 +49,16 @@ class CombiningJunctionStoriesTest extends CombiningStory {
 
     @Test
     void aJunctionsTotalThatComesAfterItsPartsAddsNothing() {
-        Cut late = network.hold(oneWay(junction, a));
+        Cut late = network.hold(oneWay(junction, a).and(CombiningJunctionStoriesTest::hasTotal));
         assertAllSucceed(mergeAndMeetAtTheJunction());
         late.heal();
         world.runFor(100 * MILLISECOND);
 
         assertReturns(send(TOTAL), times(workers.size()));
+    }
+
+    private static boolean hasTotal(Packet packet) {
+        return packet.bytes() != null && packet.bytes().length > 4 * times(1).elements().length;
     }
 
     private List<Answer> mergeAndMeetAtTheJunction() {

@@ -14,7 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Namespace;
 import io.muster.node.env.Lane;
-import io.muster.node.wire.CombinedView;
+import io.muster.node.pile.Pulls;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
@@ -72,7 +72,7 @@ class CombiningStoriesTest extends CombiningStory {
 
         assertAllSucceed(merges);
         assertThat(counted(CALLS_COMBINED)).isEqualTo(EACH);
-        assertThat(counted(COMBINED_CALLS_RESENT)).isPositive();
+        assertThat(counted(COMBINED_CALLS_RESENT)).isEqualTo(hadRun ? 0 : 1);
         assertThat(counted(MEMBERS_PROBED)).isZero();
         assertThat(counted(MEMBERS_SENT_BACK)).isZero();
         assertAllSucceed(callAll(workers, MERGE));
@@ -270,7 +270,7 @@ class CombiningStoriesTest extends CombiningStory {
         assertAllSucceed(together(() -> merges));
         assertThat(counted(COMBINED_CALLS_SENT)).isEqualTo(1);
         assertThat(counted(MEMBERS_SENT_BACK)).isZero();
-        assertThat(largestPacket[0]).isLessThan(CombinedView.MAX_BYTES);
+        assertThat(largestPacket[0]).isLessThan(Pulls.MOST_ANSWER_BYTES);
         SimulatedClient reader = workers.getFirst();
         assertReturns(
                 reader.follow(

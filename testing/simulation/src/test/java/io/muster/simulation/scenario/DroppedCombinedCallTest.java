@@ -15,10 +15,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A home with no room to keep a combined call through an outage lets it go. */
-class DroppedCombinedCallTest extends CombiningStory {
+class DroppedCombinedCallTest extends PileStory {
     @Override
     Setup setup() {
-        return new Setup(4).groups(1, 3).queuedBytes(1500);
+        return new Setup(4).groups(1, 3).queuedBytes(BYTES / 32);
     }
 
     @ParameterizedTest
@@ -26,14 +26,17 @@ class DroppedCombinedCallTest extends CombiningStory {
     void itsMemberFindsOutByAProbeWhetherItRan(boolean hadRun) {
         Machine home = cluster.machineOf(3);
         List<SimulatedClient> workers = workers(1, this::clientOnlyOf, home);
+        List<Answer> merges = callAll(workers, BULK_MERGE);
+        Cut total = network.hold(totalsFrom(home));
+        within(SECOND, () -> total.heldPackets() > 0);
         Cut outage = network.drop(packet -> home.equals(hadRun ? packet.to() : packet.from()));
-        List<Answer> merges = callAll(workers, MERGE);
+        total.heal();
         world.runFor(3 * SECOND);
         outage.heal();
 
         assertAllSucceed(merges);
         assertThat(counted(MEMBERS_PROBED)).isPositive();
         assertThat(counted(MEMBERS_SENT_BACK)).isEqualTo(hadRun ? 0 : 1);
-        assertReturns(send(TOTAL), times(1));
+        assertReturns(send(TOTAL), bulk(1));
     }
 }

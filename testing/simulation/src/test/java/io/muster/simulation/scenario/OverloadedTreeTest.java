@@ -37,7 +37,7 @@ class OverloadedTreeTest extends CombiningStory {
     }
 
     @Test
-    void totalsThatWerePutOffAreAddedUpAgain() {
+    void totalsAreAddedUpAndWaitWithoutBeingSentAgain() {
         Cut uncommitted =
                 network.hold(packet -> oneWay(a, b).or(oneWay(a, c)).test(packet) && packet.lane() != Lane.CONTROL);
         // Many short calls, since small totals may pass one long one, and from several nodes, since a relay lets in
@@ -49,18 +49,16 @@ class OverloadedTreeTest extends CombiningStory {
                     .call(ModelRequest.of("map", TOTAL.name(), "put", "filler " + key, filler));
         }
         world.runFor(20 * MILLISECOND);
+        Cut gathering = network.hold(packet -> packet.to().equals(junction));
         List<Answer> merges = callAll(workers, MERGE);
-        within(100 * MILLISECOND, () -> counted(COMBINED_CALLS_RESENT) > 0);
-
-        Cut gathering = network.hold(
-                packet -> packet.to().equals(junction) && packet.from().id() > junction.id());
-        uncommitted.heal();
-        world.runFor(60 * MILLISECOND);
-        long added = counted(COMBINED_CALLS_ADDED_AT_JUNCTION);
+        world.runFor(20 * MILLISECOND);
         gathering.heal();
+        assertNoAnswerFor(100 * MILLISECOND, merges.toArray(Answer[]::new));
+        uncommitted.heal();
 
         assertAllSucceed(merges);
-        assertThat(counted(COMBINED_CALLS_ADDED_AT_JUNCTION)).isGreaterThan(added);
+        assertThat(counted(COMBINED_CALLS_RESENT)).isZero();
+        assertThat(counted(COMBINED_CALLS_ADDED_AT_JUNCTION)).isOne();
         assertReturns(send(TOTAL), times(workers.size()));
     }
 }

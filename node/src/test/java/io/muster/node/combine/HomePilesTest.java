@@ -2,14 +2,15 @@ package io.muster.node.combine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.pile.Pulls;
 import io.muster.node.wire.CombinedView;
-import io.muster.node.wire.EnvelopeWriter;
 import io.muster.node.wire.Envelopes;
 import io.muster.objects.core.Partial;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.Payload;
 import io.muster.protocol.Values;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,29 +18,23 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class HomeCombinerTest {
-    private static final long HOUR = 3_600_000_000_000L;
-
-    private final AtomicLong nanos = new AtomicLong();
-    private final HomeCombiner combiner = new HomeCombiner(nanos::get, 1L << 30);
-    private final Queue<ByteWriter> sent = new ConcurrentLinkedQueue<>();
+class HomePilesTest {
+    private final HomePiles piles = Totals.newHome(0, 0);
+    private final Queue<Payload> sent = new ConcurrentLinkedQueue<>();
 
     @Test
     void callsWithDifferentKeysNeverAddUpToMoreThanALinkCarries() {
-        HomeCombiner.Port port = combiner.newPort(() -> {});
         double[] vector = IntStream.range(0, 1 << 17).mapToDouble(Math::sqrt).toArray();
-        for (int worker = 0; worker < 60; worker++) {
-            add(port, worker, call("merge-all", Map.of("key " + worker, vector)));
+        for (int worker = 0; worker < 140; worker++) {
+            Totals.add(piles, 0, worker, call("merge-all", Map.of("key " + worker, vector)));
         }
-        nanos.addAndGet(HOUR);
-        sendDue(port);
+        sent.addAll(Totals.close(piles));
 
-        assertThat(sent.stream().map(ByteWriter::size)).allMatch(size -> size <= CombinedView.MAX_BYTES);
-        assertThat(membersSent()).hasSize(60);
+        assertThat(sent.stream().map(Payload::length)).allMatch(size -> size <= Pulls.MOST_ANSWER_BYTES);
+        assertThat(membersSent()).hasSize(140);
     }
 
     @Test
@@ -50,16 +45,14 @@ class HomeCombinerTest {
         List<CompletableFuture<Void>> threads = IntStream.range(0, relays)
                 .mapToObj(relay -> CompletableFuture.runAsync(
                         () -> {
-                            HomeCombiner.Port port = combiner.newPort(() -> {});
                             CallView call = call("merge", "k", new double[64]);
                             for (int i = 0; i < each; i++) {
-                                add(port, relay * each + i, call);
-                                nanos.addAndGet(i % 700 == 0 ? HOUR : 0);
-                                sendDue(port);
+                                Totals.add(piles, 0, relay * each + i, call);
+                                if (i % 700 == 0) {
+                                    sent.addAll(Totals.close(piles));
+                                }
                             }
-                            nanos.addAndGet(HOUR);
-                            sendDue(port);
-                            assertThat(port.isEmpty()).isTrue();
+                            sent.addAll(Totals.close(piles));
                         },
                         task -> new Thread(task).start()))
                 .toList();
@@ -67,25 +60,11 @@ class HomeCombinerTest {
 
         assertThat(membersSent().stream().sorted().toList())
                 .isEqualTo(IntStream.range(0, relays * each).boxed().toList());
-        for (ByteWriter bytes : sent) {
-            CombinedView view = CombinedView.read(new ByteReader(bytes.toArray()));
+        for (Payload bytes : sent) {
+            CombinedView view = viewOf(bytes);
             ByteReader total = view.total();
             Partial partial = Combiners.of(like).read(total.array(), total.position(), total.remaining());
             assertThat(partial.members()).isEqualTo(tagsOf(bytes).size());
-        }
-    }
-
-    private static void add(HomeCombiner.Port port, int tag, CallView call) {
-        var member =
-                new EnvelopeWriter.Call(0, tag, 0, call.bytes(), 0, call.operationOffset(), call.argumentsOffset());
-        port.add(call, 0, HomeCombiner.partialOf(call), member, null);
-    }
-
-    private void sendDue(HomeCombiner.Port port) {
-        for (OpenCall due; (due = port.nextDue()) != null; ) {
-            ByteWriter out = new ByteWriter();
-            due.take(out);
-            sent.add(out);
         }
     }
 
@@ -93,10 +72,14 @@ class HomeCombinerTest {
         return sent.stream().flatMap(bytes -> tagsOf(bytes).stream()).toList();
     }
 
-    private static List<Integer> tagsOf(ByteWriter combined) {
+    private static CombinedView viewOf(Payload envelope) {
+        return CombinedView.read(
+                envelope.slice(Envelopes.HEADER_BYTES, envelope.length()).reader());
+    }
+
+    private static List<Integer> tagsOf(Payload combined) {
         List<Integer> tags = new ArrayList<>();
-        ByteReader run = CombinedView.read(new ByteReader(combined.array(), 0, combined.size()))
-                .members();
+        ByteReader run = viewOf(combined).members();
         for (Envelopes members = new Envelopes().wrap(run); members.next(); ) {
             tags.add((int) members.tag());
         }

@@ -1,0 +1,294 @@
+package io.muster.node.combine;
+
+import io.muster.node.env.NodeSettings;
+import io.muster.node.pile.Gatherings;
+import io.muster.node.pile.Gatherings.Source;
+import io.muster.node.pile.Pulls;
+import io.muster.node.status.PathCounters;
+import io.muster.node.status.PathEvent;
+import io.muster.node.wire.PileNotice;
+import io.muster.node.wire.PileNotice.Form;
+import io.muster.node.wire.PileVerdict;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * The piles that homes have offered or sent to one primary. It takes them target by target, from all homes at once, as fast
+ * as its log takes their sums. So the busier it is, the more is added up before it is logged.
+ */
+final class GroupOffers {
+    /** One is gathered while another is logged. */
+    private static final int BATCHES_UNDER_WAY = 2;
+
+    /** A smaller total costs the log less than its members do, which are better recorded while other homes still work. */
+    private static final int HELD_PART_OF_BULK = 4;
+
+    /** The next two count totals of the least bulk size. Piles that may yet grow are taken a few at a time. */
+    private static final int OPEN_BATCH_BULKS = 4;
+
+    /** Those that end a round gain nothing by waiting, so with less than this under way, they do not. */
+    private static final int ROUND_WINDOW_BULKS = 16;
+
+    /** A batch that a slow home has held up for this long no longer holds up the next. */
+    private static final long SLOW_GATHERING_MILLIS = 250;
+
+    final LedGroup group;
+    final HeldRounds rounds;
+
+    private final Gatherings gatherings;
+    private final NodeSettings settings;
+    private final PathCounters counters;
+    private final BiConsumer<OfferedPile.Id, PileVerdict> tell;
+    private final Map<OfferedPile.Id, OfferedPile> known = new HashMap<>();
+    private final List<OfferedPile> awaitingFleet = new ArrayList<>(0);
+    private final Line small = new Line();
+    private final Line bulk = new Line();
+
+    GroupOffers(
+            LedGroup group,
+            Gatherings gatherings,
+            NodeSettings settings,
+            PathCounters counters,
+            BiConsumer<OfferedPile.Id, PileVerdict> tell) {
+        this.group = group;
+        this.gatherings = gatherings;
+        this.settings = settings;
+        this.counters = counters;
+        this.tell = tell;
+        rounds = new HeldRounds(
+                group, this::enqueue, pile -> tell.accept(pile.id, PileVerdict.NEW_PARTY), settings.queuedBytes());
+    }
+
+    boolean isIdle() {
+        return known.isEmpty() && rounds.isEmpty() && small.underWay.isEmpty() && bulk.underWay.isEmpty();
+    }
+
+    /** Returns false for a probe that only the group can answer. */
+    boolean takes(int home, PileNotice notice, long now) {
+        OfferedPile.Id id = new OfferedPile.Id(home, notice.id());
+        OfferedPile pile = known.get(id);
+        if (pile != null) {
+            onReminder(pile, notice, now);
+        } else if (notice.form() == Form.PROBE) {
+            return false;
+        } else {
+            pile = new OfferedPile(id, notice);
+            known.put(id, pile);
+            if (notice.parties() != null && !pile.goesApart) {
+                rounds.add(pile);
+            } else if (notice.share().endsRound() && notice.bytes() >= settings.bulkTotalBytes() / HELD_PART_OF_BULK) {
+                awaitingFleet.add(pile);
+            } else {
+                enqueue(pile);
+            }
+        }
+        return true;
+    }
+
+    /** The group has answered a total or a probe. */
+    void onAnswered(OfferedPile.Id id) {
+        OfferedPile pile = known.get(id);
+        if (pile != null && pile.isLogged) {
+            forget(pile);
+        }
+    }
+
+    void turn(long now, boolean fleetIsComing) {
+        if (!fleetIsComing) {
+            awaitingFleet.forEach(this::enqueue);
+            awaitingFleet.clear();
+        }
+        if (!rounds.isEmpty()) {
+            rounds.turn(now);
+        }
+        small.beginBatches(now);
+        bulk.beginBatches(now);
+    }
+
+    /** The term is over. The homes will turn to the next primary. */
+    void close() {
+        List.copyOf(small.underWay).forEach(Batch::end);
+        List.copyOf(bulk.underWay).forEach(Batch::end);
+    }
+
+    private void onReminder(OfferedPile pile, PileNotice notice, long now) {
+        tell.accept(pile.id, PileVerdict.NOTED);
+        if (notice.form() == Form.OFFER && pile.notice.form() == Form.OFFER) {
+            pile.notice = notice;
+            if (notice.parties() != null) {
+                rounds.onChanged(pile, now);
+            }
+        }
+    }
+
+    private void enqueue(OfferedPile pile) {
+        Line line = pile.notice.bytes() < settings.bulkTotalBytes() ? small : bulk;
+        pile.queuedBytes = pile.notice.bytes();
+        line.waitingBytes += pile.queuedBytes;
+        line.waiting
+                .computeIfAbsent(pile.goesApart ? pile : pile.notice.targetHash(), _ -> new ArrayList<>())
+                .add(pile);
+    }
+
+    private void forget(OfferedPile pile) {
+        if (known.remove(pile.id, pile) && pile.notice.parties() != null) {
+            rounds.forget(pile);
+        }
+    }
+
+    private static long bytesOf(List<OfferedPile> piles) {
+        long bytes = 0;
+        for (OfferedPile pile : piles) {
+            bytes += pile.queuedBytes;
+        }
+        return bytes;
+    }
+
+    /** Small totals and bulk ones each have their own, so that the first never wait for the second. */
+    private final class Line {
+        /** By their target's hash. One that goes apart is its own key. */
+        final SequencedMap<Object, List<OfferedPile>> waiting = new LinkedHashMap<>();
+
+        final List<Batch> underWay = new ArrayList<>();
+        long waitingBytes;
+
+        void beginBatches(long now) {
+            while (!waiting.isEmpty() && hasRoom(now)) {
+                Batch batch = new Batch(this, now);
+                underWay.add(batch);
+                boolean goesApart = isApartNext();
+                long most = Math.min(
+                        settings.heavyBytes() / 2,
+                        endsRoundNext()
+                                ? waitingBytes
+                                : Math.max(waitingBytes / 4, OPEN_BATCH_BULKS * settings.bulkTotalBytes()));
+                do {
+                    batch.add(waiting.pollFirstEntry().getValue());
+                } while (!goesApart
+                        && !waiting.isEmpty()
+                        && !isApartNext()
+                        && batch.bytes + bytesOf(waiting.firstEntry().getValue()) <= most);
+                waitingBytes -= batch.bytes;
+                batch.gather();
+            }
+        }
+
+        private boolean isApartNext() {
+            return waiting.firstEntry().getKey() instanceof OfferedPile;
+        }
+
+        private boolean endsRoundNext() {
+            return waiting.firstEntry().getValue().getFirst().notice.share().endsRound();
+        }
+
+        private boolean hasRoom(long now) {
+            int count = 0;
+            long bytes = 0;
+            for (Batch batch : underWay) {
+                count += batch.unapplied > 0 || now - batch.beganAt < SLOW_GATHERING_MILLIS ? 1 : 0;
+                bytes += batch.bytes;
+            }
+            return count < BATCHES_UNDER_WAY
+                    || (endsRoundNext() && bytes < ROUND_WINDOW_BULKS * settings.bulkTotalBytes());
+        }
+    }
+
+    /** What a batch asks of one home. */
+    private static final class Order {
+        final ByteWriter ids = new ByteWriter();
+        long bytes;
+    }
+
+    /** Some targets' piles, which are pulled, added up and logged together. */
+    private final class Batch {
+        final long beganAt;
+        long bytes;
+        int unapplied;
+
+        private final Line line;
+        private final List<OfferedPile> piles = new ArrayList<>();
+        private final List<Payload> atHand = new ArrayList<>();
+        private final Map<Integer, Order> orders = new LinkedHashMap<>();
+        private Runnable freeRoom = () -> {};
+
+        Batch(Line line, long beganAt) {
+            this.line = line;
+            this.beganAt = beganAt;
+        }
+
+        void add(List<OfferedPile> ofTarget) {
+            piles.addAll(ofTarget);
+            bytes += bytesOf(ofTarget);
+            Map<Integer, Integer> counts = new HashMap<>();
+            for (OfferedPile pile : ofTarget) {
+                int ofHome = counts.merge(pile.id.home(), 1, Integer::sum);
+                if (pile.notice.form() == Form.TOTAL) {
+                    atHand.add(pile.notice.envelope());
+                } else {
+                    Order order = orders.computeIfAbsent(pile.id.home(), _ -> new Order());
+                    order.ids.i64(pile.id.pile());
+                    // A home adds up its piles of a round, and their sum is seldom longer than two.
+                    order.bytes += ofHome <= 2 || pile.notice.parties() == null ? pile.notice.bytes() : 0;
+                }
+            }
+            counters.add(PathEvent.COMBINED_CALLS_ADDED_AT_PRIMARY, counts.size() - 1);
+        }
+
+        void gather() {
+            List<Source> sources = new ArrayList<>(orders.size());
+            orders.forEach((home, order) -> sources.add(new Source(home, order.ids.toArray(), order.bytes)));
+            freeRoom = gatherings.gather(Pulls.Service.TOTALS, sources, atHand, this::log);
+        }
+
+        private void log(Payload run, List<Source> missing) {
+            if (!line.underWay.contains(this) || !group.isStillLed()) {
+                end();
+                return;
+            }
+            // An entry that fits no packet would stop the group.
+            boolean fits = IntStream.range(0, run.chunkCount())
+                    .allMatch(chunk -> run.chunk(chunk).remaining() <= Pulls.MOST_ANSWER_BYTES);
+            boolean isTaken = fits;
+            for (int chunk = 0; chunk < run.chunkCount() && isTaken; chunk++) {
+                isTaken = group.log(Payload.of(run.chunk(chunk)), this::onApplied);
+                unapplied += isTaken ? 1 : 0;
+            }
+            for (OfferedPile pile : piles) {
+                pile.isLogged = true;
+                if (!isTaken || isAmong(missing, pile)) {
+                    forget(pile);
+                    tell.accept(pile.id, fits ? PileVerdict.LATER : PileVerdict.WANTED_APART);
+                }
+            }
+            if (unapplied == 0) {
+                end();
+            }
+        }
+
+        private static boolean isAmong(List<Source> missing, OfferedPile pile) {
+            return !missing.isEmpty()
+                    && pile.notice.form() == Form.OFFER
+                    && missing.stream().anyMatch(source -> source.node() == pile.id.home());
+        }
+
+        private void onApplied() {
+            if (--unapplied == 0) {
+                end();
+            }
+        }
+
+        void end() {
+            line.underWay.remove(this);
+            piles.forEach(GroupOffers.this::forget);
+            freeRoom.run();
+        }
+    }
+}

@@ -1,0 +1,239 @@
+package io.muster.node.combine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.muster.node.wire.CallSection;
+import io.muster.node.wire.Envelopes;
+import io.muster.node.wire.PileNotice.Parties;
+import io.muster.node.wire.PileNotice.RoundKey;
+import io.muster.protocol.CallView;
+import io.muster.state.api.StateView;
+import io.muster.state.records.Envelope;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leaves the piles of a group's allreduces at their homes until they cover all the parties that a round lacks, so that the
+ * round logs one total however far apart its parties come. Any other call on the object first has them logged.
+ */
+final class HeldRounds {
+    /** It only waits for the round's result, as the held calls do. */
+    private static final byte[] TOTAL = "total".getBytes(UTF_8);
+
+    private static final int BYTES_PER_FOLLOWER = 256;
+
+    private final LedGroup group;
+    private final Consumer<OfferedPile> release;
+    private final Consumer<OfferedPile> tellNew;
+    private final long mostFollowingBytes;
+    private final Map<RoundKey, Round> rounds = new LinkedHashMap<>();
+    private final List<Follower> followers = new ArrayList<>(0);
+    private long followingBytes;
+    private long lastSerial;
+
+    /** What waits until an object's piles up to this serial number have been applied. */
+    private record Follower(long objectKey, long serial, long bytes, Runnable go) {}
+
+    private static final class Round {
+        final RoundKey key;
+        final int size;
+
+        /** Those that are yet to be compared with the state, and whether each has been taken for a repeat before. */
+        final SequencedMap<OfferedPile, Boolean> unjudged = new LinkedHashMap<>();
+
+        /** The others, held or on their way, with their serial numbers. No two have a party in common. */
+        final SequencedMap<OfferedPile, Long> accepted = new LinkedHashMap<>();
+
+        final List<OfferedPile> held = new ArrayList<>();
+
+        /** The parties of the accepted, or null if they must be worked out again. */
+        @Nullable
+        BitSet offered;
+
+        long dueAt = Long.MAX_VALUE;
+        long judgedAtIndex = -1;
+
+        Round(RoundKey key, int size) {
+            this.key = key;
+            this.size = size;
+        }
+
+        BitSet offered() {
+            if (offered == null) {
+                BitSet all = new BitSet();
+                accepted.keySet().forEach(pile -> all.or(partiesOf(pile).present()));
+                offered = all;
+            }
+            return offered;
+        }
+    }
+
+    HeldRounds(LedGroup group, Consumer<OfferedPile> release, Consumer<OfferedPile> tellNew, long mostFollowingBytes) {
+        this.group = group;
+        this.release = release;
+        this.tellNew = tellNew;
+        this.mostFollowingBytes = mostFollowingBytes;
+    }
+
+    boolean isEmpty() {
+        return rounds.isEmpty() && followers.isEmpty();
+    }
+
+    void add(OfferedPile pile) {
+        roundOf(pile).unjudged.put(pile, false);
+    }
+
+    /** It has been offered again, perhaps with more parties or less patience. */
+    void onChanged(OfferedPile pile, long now) {
+        Round round = rounds.get(partiesOf(pile).round());
+        if (round != null && round.accepted.containsKey(pile)) {
+            note(round, pile, now);
+        }
+    }
+
+    void forget(OfferedPile pile) {
+        Round round = rounds.get(partiesOf(pile).round());
+        if (round != null && round.accepted.remove(pile) != null) {
+            round.offered = null;
+        }
+    }
+
+    /** Passes on the calls at once, apart from those on an object with piles, which follow them. */
+    void sift(CallSection calls, Consumer<CallSection> passOn) {
+        Envelope envelope = new Envelope();
+        int start = calls.offset();
+        Long awaited = null;
+        for (Envelopes run = new Envelopes().wrap(calls.bytes(), start, calls.length()); run.next(); ) {
+            Long next = run.isCombined() ? null : heldObjectOf(run.parseInto(envelope));
+            if (!Objects.equals(next, awaited)) {
+                passOn(calls.slice(start, run.start()), awaited, passOn);
+                start = run.start();
+                awaited = next;
+            }
+        }
+        passOn(calls.slice(start, calls.offset() + calls.length()), awaited, passOn);
+    }
+
+    void turn(long now) {
+        for (Follower follower : List.copyOf(followers)) {
+            if (rounds.values().stream().noneMatch(round -> isAhead(round, follower))) {
+                followers.remove(follower);
+                followingBytes -= follower.bytes;
+                follower.go.run();
+            }
+        }
+        for (Round round : rounds.values()) {
+            StateView view =
+                    round.unjudged.isEmpty() && round.judgedAtIndex == group.appliedIndex() ? null : group.view();
+            if (view != null) {
+                RoundKey key = round.key;
+                judge(round, view.countedParties(key.namespace(), key.objectKey(), key.round()), now);
+            }
+            if (now >= round.dueAt) {
+                release(round);
+            }
+        }
+        rounds.values().removeIf(round -> round.unjudged.isEmpty() && round.accepted.isEmpty());
+    }
+
+    /** With no counted parties, the round is over. */
+    private void judge(Round round, @Nullable BitSet counted, long now) {
+        int firstNew = round.held.size();
+        List<OfferedPile> repeats = new ArrayList<>(0);
+        round.unjudged.forEach((pile, hasWaited) -> {
+            BitSet present = partiesOf(pile).present();
+            if (counted == null || present.intersects(counted) || (hasWaited && present.intersects(round.offered()))) {
+                pile.goesApart = true;
+                release.accept(pile);
+            } else if (present.intersects(round.offered())) {
+                repeats.add(pile);
+            } else {
+                round.accepted.put(pile, ++lastSerial);
+                round.held.add(pile);
+                note(round, pile, now);
+            }
+        });
+        round.unjudged.clear();
+        // The first copy's home may be dead, and then the repeat is new after all.
+        repeats.forEach(pile ->
+                follow(round.key.objectKey(), 0, () -> roundOf(pile).unjudged.put(pile, true)));
+        round.judgedAtIndex = group.appliedIndex();
+        if (counted != null) {
+            counted.or(round.offered());
+        }
+        if (counted == null || counted.nextClearBit(0) >= round.size) {
+            release(round);
+        }
+        round.held.stream()
+                .skip(firstNew)
+                .filter(pile -> partiesOf(pile).asksIfNew())
+                .forEach(tellNew);
+    }
+
+    /** A party that comes for a round of another size fails it, which the others should hear at once. */
+    private static void note(Round round, OfferedPile pile, long now) {
+        Parties parties = partiesOf(pile);
+        round.offered().or(parties.present());
+        round.dueAt = Math.min(round.dueAt, now + (parties.count() == round.size ? parties.patienceMillis() : 0));
+        round.judgedAtIndex = -1;
+    }
+
+    private void release(Round round) {
+        round.held.forEach(release);
+        round.held.clear();
+        round.dueAt = Long.MAX_VALUE;
+    }
+
+    private void passOn(CallSection calls, @Nullable Long objectKey, Consumer<CallSection> passOn) {
+        if (objectKey != null && followingBytes < mostFollowingBytes) {
+            CallSection kept = calls.compact();
+            follow(objectKey, BYTES_PER_FOLLOWER + kept.length(), () -> passOn.accept(kept));
+        } else if (calls.length() > 0) {
+            passOn.accept(calls);
+        }
+    }
+
+    private void follow(long objectKey, long bytes, Runnable go) {
+        rounds.values().stream()
+                .filter(round -> round.key.objectKey() == objectKey)
+                .forEach(this::release);
+        followers.add(new Follower(objectKey, lastSerial, bytes, go));
+        followingBytes += bytes;
+    }
+
+    private static boolean isAhead(Round round, Follower follower) {
+        return round.key.objectKey() == follower.objectKey
+                && !round.accepted.isEmpty()
+                && round.accepted.firstEntry().getValue() <= follower.serial;
+    }
+
+    private @Nullable Long heldObjectOf(Envelope envelope) {
+        CallView call = envelope.call();
+        if (call.isSystem() || call.method().is(TOTAL)) {
+            return null;
+        }
+        for (RoundKey key : rounds.keySet()) {
+            if (key.namespace() == call.namespace() && key.objectKey() == envelope.objectKey()) {
+                return key.objectKey();
+            }
+        }
+        return null;
+    }
+
+    private Round roundOf(OfferedPile pile) {
+        Parties parties = partiesOf(pile);
+        return rounds.computeIfAbsent(parties.round(), key -> new Round(key, parties.count()));
+    }
+
+    private static Parties partiesOf(OfferedPile pile) {
+        return requireNonNull(pile.notice.parties());
+    }
+}

@@ -1,0 +1,25 @@
+package io.muster.node.combine;
+
+import io.muster.node.wire.PileNotice;
+
+/** What a primary knows of a home's pile, from its offer until its total has been applied. */
+final class OfferedPile {
+    final Id id;
+
+    /** The latest, since a pile grows until it is pulled. */
+    PileNotice notice;
+
+    /** Its size when it joined a line. */
+    long queuedBytes;
+
+    boolean goesApart;
+    boolean isLogged;
+
+    record Id(int home, long pile) {}
+
+    OfferedPile(Id id, PileNotice notice) {
+        this.id = id;
+        this.notice = notice;
+        goesApart = notice.goesApart();
+    }
+}

@@ -1,0 +1,478 @@
+package io.muster.node.combine;
+
+import io.muster.node.combine.HomePiles.News;
+import io.muster.node.env.NodeClock;
+import io.muster.node.pile.Adders;
+import io.muster.node.pile.Pulls;
+import io.muster.node.status.PathCounters;
+import io.muster.node.status.PathEvent;
+import io.muster.node.wire.CallSection;
+import io.muster.node.wire.Envelopes;
+import io.muster.node.wire.FleetShare;
+import io.muster.node.wire.PileNotice;
+import io.muster.node.wire.PileNotice.Form;
+import io.muster.node.wire.PileVerdict;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees a node's {@link HomePiles} to their groups. A pile is due once its cohort is back, or else once the pile before it
+ * is settled. A small one is then sent, and any other is offered, and stays open until it is pulled. No total goes twice
+ * unless its group has said that its members have not run. Owned by the node thread.
+ */
+public final class PileSender {
+    private static final int MOST_HEAD_BYTES = 128;
+    private static final long SCAN_MILLIS = 10;
+    private static final long SLOW_MILLIS = 100;
+
+    /** Known losses are dealt with at once. An offer or a probe guards against the rest, at gaps that double. */
+    private static final long FIRST_REMINDER_MILLIS = 1000;
+
+    private static final long LAST_REMINDER_MILLIS = 4000;
+
+    /** While memory is short, a group that is silent for this long loses its piles, or it would stop the others. */
+    private static final long GIVE_UP_MILLIS = 1500;
+
+    /** The node's ways to the groups. */
+    public interface Routes {
+        int groupOf(int slot);
+
+        void forward(CallSection notices);
+
+        /** These groups are slow to answer, and may have other primaries. */
+        void check(int[] groups);
+
+        /** How much a group can take unasked from each node. It is 0 where junctions should add it up, which takes a pull. */
+        long unaskedBytes();
+    }
+
+    private enum Stage {
+        /** For its cohort, for the pile before it, or for an adder. */
+        WAITING,
+        /** It has a copy, whose record is being looked for. */
+        PROBING,
+        OFFERING,
+        SENT
+    }
+
+    private static final class Trip {
+        final HomePile pile;
+        Stage stage = Stage.WAITING;
+        boolean isDoubtful;
+        boolean isHurried;
+        boolean goesApart;
+        boolean wasSent;
+
+        /** Its primary may be holding the offer, and would overlook the parties of a total that came unasked. */
+        boolean wasOffered;
+
+        int group;
+        FleetShare share = FleetShare.NONE;
+        long unaskedBytes;
+        long dueAt;
+        long remindAt;
+        long reminderGap = FIRST_REMINDER_MILLIS;
+
+        /** Since when its group has been silent or has put it off, or 0. */
+        long stuckSince;
+
+        final List<Trip> successors = new ArrayList<>(0);
+
+        Trip(HomePile pile) {
+            this.pile = pile;
+        }
+
+        PileNotice notice(Form form, Payload envelope, PileNotice.@Nullable Parties parties) {
+            return new PileNotice(form, pile.id, pile.targetHash, goesApart, pile.bytes(), envelope, share, parties);
+        }
+    }
+
+    private record Awaited(List<HomePile> piles, Runnable then) {}
+
+    private final HomePiles piles;
+    private final Routes routes;
+    private final Adders adders;
+    private final NodeClock clock;
+    private final PathCounters counters;
+    private final Long2ObjectMap<Trip> trips = new Long2ObjectLinkedOpenHashMap<>();
+    private final Map<Cohort, Deque<Trip>> held = new LinkedHashMap<>();
+    private final Set<Trip> toTell = new LinkedHashSet<>();
+
+    /** For each group, what has been sent without its asking and is not settled. */
+    private final Int2LongOpenHashMap unaskedBytes = new Int2LongOpenHashMap();
+
+    private final List<Awaited> awaited = new ArrayList<>(0);
+    private long nextScanAt;
+    private long nanosUntilDue = Long.MAX_VALUE;
+
+    public PileSender(HomePiles piles, Routes routes, Adders adders, NodeClock clock, PathCounters counters) {
+        this.piles = piles;
+        this.routes = routes;
+        this.adders = adders;
+        this.clock = clock;
+        this.counters = counters;
+    }
+
+    public void turn() {
+        takeNews();
+        nanosUntilDue = Long.MAX_VALUE;
+        if (trips.isEmpty() && awaited.isEmpty()) {
+            return;
+        }
+        held.entrySet().removeIf(line -> release(line.getKey(), line.getValue()));
+        if (clock.now() >= nextScanAt) {
+            nextScanAt = clock.now() + SCAN_MILLIS + trips.size() / 100;
+            scan(clock.now());
+        }
+        if (!toTell.isEmpty()) {
+            tellGroups();
+        }
+        while (!awaited.isEmpty() && awaited.getFirst().piles.stream().allMatch(HomePile::isSettled)) {
+            awaited.removeFirst().then.run();
+        }
+    }
+
+    /** As of the last turn. */
+    public long nanosUntilDue() {
+        return toTell.isEmpty() ? nanosUntilDue : 0;
+    }
+
+    /** Ends every hold, here and at the primaries. The task runs once the piles that there are now have been settled. */
+    public void sendAll(Runnable then) {
+        takeNews();
+        held.values().forEach(line -> line.forEach(this::offer));
+        held.clear();
+        trips.values().forEach(this::hurry);
+        awaited.add(new Awaited(trips.values().stream().map(trip -> trip.pile).toList(), then));
+    }
+
+    /** The group has a new primary, or the link to it was broken. */
+    public void remind(int group) {
+        for (Trip trip : trips.values()) {
+            if (trip.group == group && trip.stage != Stage.WAITING) {
+                toTell.add(trip);
+            }
+        }
+    }
+
+    public void onVerdicts(ByteReader in) {
+        while (in.hasMore()) {
+            Trip trip = trips.get(in.i64());
+            PileVerdict verdict = PileVerdict.read(in);
+            if (trip != null && trip.stage != Stage.WAITING) {
+                onVerdict(trip, verdict);
+            }
+        }
+    }
+
+    /** A primary or its junction pulls the piles with these ids. Those that have gone are left out. */
+    public void serve(byte[] ids, Consumer<@Nullable Payload> answer) {
+        List<Trip> pulled = new ArrayList<>();
+        long bytes = 0;
+        for (ByteReader in = new ByteReader(ids); in.hasMore(); ) {
+            Trip trip = trips.get(in.i64());
+            if (trip != null) {
+                trip.stage = Stage.SENT;
+                trip.stuckSince = 0;
+                trip.remindAt = clock.now() + trip.reminderGap;
+                pulled.add(trip);
+                bytes += trip.pile.bytes();
+            }
+        }
+        adders.run(
+                bytes,
+                () -> {
+                    answer.accept(close(pulled));
+                    return pulled;
+                },
+                _ -> pulled.forEach(this::onPulled));
+    }
+
+    /** The primary would add up those of one target anyway. */
+    private static Payload close(List<Trip> pulled) {
+        Map<HomePile.Kin, HomePile> firsts = new HashMap<>();
+        for (Trip trip : pulled) {
+            HomePile pile = trip.pile;
+            if (!pile.isClosed()) {
+                HomePile first =
+                        firsts.putIfAbsent(new HomePile.Kin(pile.kin.target(), null, pile.kin.areCopies()), pile);
+                if (first != null && pile.isOfRound()) {
+                    pile.addTo(first);
+                }
+            }
+        }
+        return Payload.join(pulled.stream().map(trip -> trip.pile.close()).toList());
+    }
+
+    private void onPulled(Trip trip) {
+        // The members of a sum that has outgrown a packet find no record, and in the end travel alone.
+        if (trip.pile.isAddedToAnother() || trip.pile.bytes() > Pulls.MOST_ANSWER_BYTES) {
+            end(trip);
+        } else {
+            counters.count(PathEvent.COMBINED_CALLS_PULLED);
+            countSent(trip);
+        }
+    }
+
+    private void takeNews() {
+        for (News next; (next = piles.news.poll()) != null; ) {
+            Trip trip = trips.get(next.pile().id);
+            if (trip == null && !next.pile().isClosed()) {
+                begin(next);
+            } else if (trip != null && trip.stage == Stage.OFFERING) {
+                toTell.add(trip);
+            }
+        }
+    }
+
+    private void begin(News opened) {
+        Trip trip = new Trip(opened.pile());
+        trips.put(trip.pile.id, trip);
+        trip.isDoubtful = opened.isDoubtful();
+        Cohort cohort = trip.pile.kin.cohort();
+        if (trip.pile.kin.areCopies()) {
+            offer(trip);
+            trip.stage = Stage.PROBING;
+        } else if (cohort != null) {
+            held.computeIfAbsent(cohort, _ -> new ArrayDeque<>()).add(trip);
+        } else {
+            follow(trip, opened.before());
+        }
+    }
+
+    /** So a key's piles grow with its load and with the time that its group takes, and a lone call does not wait. */
+    private void follow(Trip trip, @Nullable HomePile before) {
+        Trip ahead = before != null && before.isClosed() ? trips.get(before.id) : null;
+        if (ahead == null) {
+            offer(trip);
+        } else {
+            ahead.successors.add(trip);
+        }
+    }
+
+    private boolean release(Cohort cohort, Deque<Trip> line) {
+        for (long now = clock.nanos(); !line.isEmpty(); offer(line.remove())) {
+            long left = piles.memory.isShort() ? 0 : cohort.nanosLeft(line.element().pile.openedAt, now);
+            if (left > 0) {
+                nanosUntilDue = Math.min(nanosUntilDue, left);
+                return false;
+            }
+            line.element().share = cohort.share();
+        }
+        return true;
+    }
+
+    private void offer(Trip trip) {
+        trip.dueAt = trip.stage == Stage.WAITING ? clock.now() : trip.dueAt;
+        trip.stage = Stage.OFFERING;
+        toTell.add(trip);
+    }
+
+    private void hurry(Trip trip) {
+        if (!trip.isHurried && trip.stage == Stage.OFFERING && trip.pile.isOfRound()) {
+            toTell.add(trip);
+        }
+        trip.isHurried = true;
+    }
+
+    private void onVerdict(Trip trip, PileVerdict verdict) {
+        long now = clock.now();
+        trip.stuckSince = verdict != PileVerdict.LATER ? 0 : trip.stuckSince == 0 ? now : trip.stuckSince;
+        switch (verdict) {
+            case SETTLED -> {
+                if (!trip.pile.wasResent() && !trip.pile.isOfRound()) {
+                    piles.cohorts.observeTrip(now - trip.dueAt);
+                }
+                end(trip);
+            }
+            case WANTED, WANTED_APART -> {
+                trip.goesApart |= verdict == PileVerdict.WANTED_APART;
+                boolean asksIfNew = trip.pile.isOfRound() && trip.pile.bytes() >= adders.bulkBytes();
+                if (trip.stage == Stage.PROBING && !asksIfNew) {
+                    trip.stage = Stage.WAITING;
+                    toTell.remove(trip);
+                    joinKin(trip);
+                } else {
+                    offer(trip);
+                }
+            }
+            case LATER ->
+                trip.remindAt = now + Math.clamp((now - trip.stuckSince) / 2, SCAN_MILLIS, FIRST_REMINDER_MILLIS / 2);
+            case NEW_PARTY -> {
+                if (trip.isDoubtful && trip.stage == Stage.OFFERING) {
+                    joinKin(trip);
+                }
+            }
+            case NOTED -> {}
+        }
+    }
+
+    /** Its call is no repeat, so it is added to the open pile of its kin, or becomes that. */
+    private void joinKin(Trip trip) {
+        trip.isDoubtful = false;
+        HomePile pile = trip.pile;
+        HomePile open = piles.latest.get(pile.kin);
+        if (open == null || open.isClosed()) {
+            becomeLatest(trip);
+            return;
+        }
+        adders.run(pile.bytes() + open.bytes(), () -> pile.addTo(open), added -> {
+            if (added) {
+                piles.noteParties(open);
+                end(trip);
+            } else {
+                becomeLatest(trip);
+            }
+        });
+    }
+
+    private void becomeLatest(Trip trip) {
+        HomePile before = trip.pile.isClosed() ? null : piles.latest.put(trip.pile.kin, trip.pile);
+        if (trip.stage == Stage.WAITING) {
+            follow(trip, before);
+        }
+    }
+
+    private void end(Trip trip) {
+        if (trips.remove(trip.pile.id) != null) {
+            trip.pile.settle();
+            piles.latest.remove(trip.pile.kin, trip.pile);
+            toTell.remove(trip);
+            setUnasked(trip, 0);
+            trip.successors.forEach(this::offer);
+        }
+    }
+
+    private void scan(long now) {
+        boolean isShort = piles.memory.isShort();
+        IntSet slowGroups = new IntOpenHashSet(0);
+        for (Trip trip : List.copyOf(trips.values())) {
+            if (trip.stage == Stage.WAITING || toTell.contains(trip)) {
+                continue;
+            }
+            if (isShort && trip.stuckSince != 0 && now - trip.stuckSince >= GIVE_UP_MILLIS) {
+                trip.pile.noteResent(); // It may yet run. Its members find out by themselves.
+                end(trip);
+                continue;
+            }
+            if (isShort) {
+                hurry(trip);
+            }
+            if (now - trip.dueAt >= SLOW_MILLIS || trip.stuckSince != 0) {
+                slowGroups.add(trip.group);
+            }
+            if (now >= trip.remindAt || trip.group != routes.groupOf(trip.pile.slot)) {
+                trip.reminderGap = trip.stuckSince == 0
+                        ? Math.min(2 * trip.reminderGap, LAST_REMINDER_MILLIS)
+                        : FIRST_REMINDER_MILLIS;
+                trip.stuckSince = trip.stuckSince == 0 ? now : trip.stuckSince;
+                toTell.add(trip);
+            }
+        }
+        routes.check(slowGroups.toIntArray());
+    }
+
+    private void tellGroups() {
+        Int2ObjectMap<List<Trip>> byGroup = new Int2ObjectLinkedOpenHashMap<>(2);
+        for (Trip trip : toTell) {
+            setUnasked(trip, 0);
+            trip.group = routes.groupOf(trip.pile.slot);
+            trip.remindAt = clock.now() + trip.reminderGap;
+            byGroup.computeIfAbsent(trip.group, _ -> new ArrayList<>()).add(trip);
+        }
+        toTell.clear();
+        byGroup.forEach(this::tell);
+    }
+
+    private void tell(int group, List<Trip> due) {
+        ByteWriter notices = new ByteWriter(0);
+        List<Trip> sent = new ArrayList<>(due.size());
+        long bytes = 0;
+        for (Trip trip : due) {
+            if (maySendUnasked(trip)) {
+                trip.stage = Stage.SENT;
+                setUnasked(trip, trip.pile.bytes());
+                countSent(trip);
+                sent.add(trip);
+                bytes += trip.unaskedBytes;
+            } else {
+                noticeOf(trip).write(notices);
+            }
+        }
+        forward(group, notices);
+        int capacity = Math.toIntExact(bytes + (long) MOST_HEAD_BYTES * sent.size());
+        adders.run(bytes, () -> encode(sent, new ByteWriter(capacity)), totals -> forward(group, totals));
+    }
+
+    /** While its group is busy, a pile that could still grow is better offered. */
+    private boolean maySendUnasked(Trip trip) {
+        long most =
+                trip.share.endsRound() ? routes.unaskedBytes() : Math.min(routes.unaskedBytes(), adders.bulkBytes());
+        return trip.stage == Stage.OFFERING
+                && !trip.isDoubtful
+                && !trip.wasOffered
+                && trip.pile.bytes() < adders.bulkBytes()
+                && unaskedBytes.get(trip.group) < most;
+    }
+
+    private static ByteWriter encode(List<Trip> sent, ByteWriter out) {
+        for (Trip trip : sent) {
+            Payload envelope = trip.pile.close();
+            trip.notice(Form.TOTAL, envelope, null).write(out);
+        }
+        return out;
+    }
+
+    private void forward(int group, ByteWriter notices) {
+        if (!notices.isEmpty()) {
+            routes.forward(new CallSection(group, Envelopes.Kind.COMBINED, notices.array(), 0, notices.size()));
+        }
+    }
+
+    private static PileNotice noticeOf(Trip trip) {
+        HomePile pile = trip.pile;
+        if (trip.stage == Stage.SENT) {
+            pile.noteResent();
+        }
+        if (trip.stage != Stage.OFFERING) {
+            return trip.notice(Form.PROBE, pile.probe(), null);
+        }
+        trip.wasOffered = true;
+        pile.isNews = false; // Before the parties are read, so that none is missed.
+        return trip.notice(Form.OFFER, Payload.EMPTY, pile.parties(trip.isHurried, trip.isDoubtful));
+    }
+
+    private void countSent(Trip trip) {
+        counters.count(trip.wasSent ? PathEvent.COMBINED_CALLS_RESENT : PathEvent.COMBINED_CALLS_SENT);
+        if (trip.wasSent) {
+            trip.pile.noteResent();
+        }
+        trip.wasSent = true;
+    }
+
+    private void setUnasked(Trip trip, long bytes) {
+        if (bytes != trip.unaskedBytes) {
+            unaskedBytes.addTo(trip.group, bytes - trip.unaskedBytes);
+            trip.unaskedBytes = bytes;
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.muster.node.wire;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a home tells a primary of one of its piles. A section of {@link Envelopes.Kind#COMBINED} is a run of these.
+ *
+ * @param goesApart whether it has spoiled a sum, and must not be added to others again
+ * @param bytes about how long its combined call is
+ * @param envelope empty in an offer
+ */
+public record PileNotice(
+        Form form,
+        long id,
+        int targetHash,
+        boolean goesApart,
+        long bytes,
+        Payload envelope,
+        FleetShare share,
+        @Nullable Parties parties) {
+    /** What it brings. */
+    public enum Form {
+        /** A small combined call. */
+        TOTAL,
+        /** Nothing: the primary pulls the combined call when it has room. */
+        OFFER,
+        /** The members alone, to find out whether they have run. */
+        PROBE
+    }
+
+    /** One round of one allreduce. */
+    public record RoundKey(long namespace, long objectKey, long round) {}
+
+    /**
+     * Who has contributed to an offered pile.
+     *
+     * @param count of the whole round
+     * @param patienceMillis for how long the primary may leave the pile at its home
+     * @param asksIfNew whether the home would add it to another pile, if its party has not counted
+     */
+    public record Parties(RoundKey round, int count, BitSet present, long patienceMillis, boolean asksIfNew) {}
+
+    private static final List<Form> FORMS = List.of(Form.values());
+
+    /** The bytes must not change. */
+    public static PileNotice read(ByteReader in) {
+        Form form = FORMS.get(in.upTo(FORMS.size() - 1));
+        long id = in.i64();
+        int targetHash = in.i32();
+        boolean goesApart = in.bool();
+        long bytes = in.varint();
+        int length = in.count();
+        Payload envelope = Payload.of(in.array(), in.skip(length), length);
+        return new PileNotice(
+                form,
+                id,
+                targetHash,
+                goesApart,
+                bytes,
+                envelope,
+                FleetShare.read(in),
+                in.bool() ? readParties(in) : null);
+    }
+
+    public void write(ByteWriter out) {
+        out.varint(FORMS.indexOf(form)).i64(id).i32(targetHash).bool(goesApart).varint(bytes);
+        envelope.writeTo(out.varint(envelope.length()));
+        share.write(out);
+        out.bool(parties != null);
+        if (parties != null) {
+            RoundKey round = parties.round;
+            out.i64(round.namespace).i64(round.objectKey).varint(round.round);
+            out.varint(parties.count).varint(parties.present.cardinality());
+            parties.present.stream().forEach(out::varint);
+            out.varint(parties.patienceMillis).bool(parties.asksIfNew);
+        }
+    }
+
+    private static Parties readParties(ByteReader in) {
+        RoundKey round = new RoundKey(in.i64(), in.i64(), in.varint());
+        int count = in.natural();
+        BitSet present = new BitSet();
+        for (int left = in.count(); left > 0; left--) {
+            present.set(in.upTo(count - 1));
+        }
+        return new Parties(round, count, present, in.varint(), in.bool());
+    }
+}

@@ -1,0 +1,171 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.node.status.PathEvent.CALLS_COMBINED;
+import static io.muster.node.status.PathEvent.COMBINED_CALLS_PULLED;
+import static io.muster.node.status.PathEvent.COMBINED_CALLS_RESENT;
+import static io.muster.node.status.PathEvent.MEMBERS_SENT_BACK;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.client.MusterException;
+import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.ModelRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An allreduce whose parties use D and E in turn, which hold no replica. */
+class HeldRoundStoriesTest extends PileStory {
+    private static final int PARTIES = 10;
+    private static final String NAME = TAG + "gradient";
+
+    private final Machine d = cluster.machineOf(3);
+    private final Machine e = cluster.machineOf(4);
+    private final List<Answer> totals = new ArrayList<>();
+
+    @Override
+    Setup setup() {
+        return new Setup(5).groups(1, 3).queuedBytes(BYTES);
+    }
+
+    @Test
+    void aRoundSpreadOverFiveSecondsLogsOneTotal() {
+        for (int party = 0; party < PARTIES - 1; party++) {
+            arrive(party, party + 1);
+            world.runFor(550 * MILLISECOND);
+        }
+        assertThat(d.running().node().pileBytes())
+                .as("one pile for five parties")
+                .isLessThan(2 * BYTES);
+
+        finishFrom(PARTIES - 1);
+        assertThat(totalsLogged()).isOne();
+        assertThat(counted(COMBINED_CALLS_PULLED)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPartyThatIsRunAgainFollowsAloneAndSpoilsNoPile(boolean atItsFirstHome) {
+        arrive(0, 4);
+        totals.add(clientOnlyOf(atItsFirstHome ? d : e).call(reduce(0)));
+        world.runFor(100 * MILLISECOND);
+
+        finishFrom(4);
+        assertThat(counted(MEMBERS_SENT_BACK)).isZero();
+        assertThat(counted(COMBINED_CALLS_RESENT)).isZero();
+    }
+
+    @Test
+    void aPartyThatHasCountedIsNotAddedToAPile() {
+        resultOf(clientOnlyOf(d).call(contribution("contribute", 0, 0)));
+        arrive(1, 4);
+        totals.add(clientOnlyOf(d).call(reduce(0)));
+        world.runFor(100 * MILLISECOND);
+
+        finishFrom(4);
+        assertThat(counted(MEMBERS_SENT_BACK)).isZero();
+    }
+
+    @Test
+    void anyOtherCallOnTheObjectSeesTheHeldParties() {
+        arrive(0, 3);
+        assertThat(counted(COMBINED_CALLS_PULLED)).isZero();
+
+        assertThat(valueOf(clientOnlyOf(b).muster().allreduce(NAME, PARTIES).statusAsync()))
+                .containsEntry("waiting", 3L);
+        finishFrom(3);
+    }
+
+    @Test
+    void aLastPartyThatDoesNotWaitEndsTheRoundAtOnce() {
+        arrive(0, PARTIES - 1);
+        within(50 * MILLISECOND, clientOnlyOf(b).call(contribution("contribute", PARTIES - 1, 0))::isGiven);
+        finishFrom(PARTIES);
+    }
+
+    @Test
+    void aWaitLimitIsPutOffByASixteenthAtMost() {
+        SimulatedClient hasty = clientOnlyOf(d);
+        CompletableFuture<long[]> total = hasty.muster()
+                .withWaitLimit(Duration.ofMillis(1600))
+                .allreduce(NAME, PARTIES)
+                .reduceAsync(0, 0, bulk(1).elements());
+        within(150 * MILLISECOND, () -> counted(COMBINED_CALLS_PULLED) == 1);
+        within(1700 * MILLISECOND, total::isDone);
+        assertThat(((MusterException) total.exceptionNow()).status()).isEqualTo(Status.WAIT_LIMIT);
+    }
+
+    @Test
+    void noPileIsHeldForMoreThanTenSeconds() {
+        arrive(0, 2);
+        world.runFor(9 * SECOND);
+        assertThat(counted(COMBINED_CALLS_PULLED)).isZero();
+        within(SECOND, () -> counted(COMBINED_CALLS_PULLED) == 2);
+        finishFrom(2);
+    }
+
+    @Test
+    void aHomeThatIsShortOfRoomHasItsPilesPulled() {
+        int rounds = 60; // It has room for 32.
+        IntStream.range(0, rounds).forEach(round -> clientOnlyOf(d).call(contribution("reduce", 0, round)));
+        within(SECOND, () -> counted(CALLS_COMBINED) == rounds);
+        assertThat(counted(MEMBERS_SENT_BACK)).isZero();
+        world.runFor(SECOND);
+    }
+
+    @Test
+    void theNextPrimaryGoesOnHolding() {
+        arrive(0, 4);
+        a.crash();
+        world.runFor(2 * SECOND);
+        assertThat(counted(COMBINED_CALLS_PULLED)).isZero();
+
+        finishFrom(4);
+        assertThat(counted(COMBINED_CALLS_PULLED)).isEqualTo(2);
+    }
+
+    @Test
+    void thePartiesOfADeadHomeAreAddedUpAtTheirNextOnes() {
+        IntStream.range(0, 4).forEach(party -> totals.add(clientOf(d).call(reduce(party))));
+        world.runFor(100 * MILLISECOND);
+        d.crash();
+        world.runFor(2 * SECOND);
+        IntStream.range(4, PARTIES).forEach(party -> totals.add(clientOf(e).call(reduce(party))));
+
+        finishFrom(PARTIES);
+        assertThat(totalsLogged()).isOne();
+        assertThat(counted(MEMBERS_SENT_BACK)).isZero();
+    }
+
+    private void arrive(int from, int to) {
+        for (int party = from; party < to; party++) {
+            totals.add(clientOnlyOf(party % 2 == 0 ? d : e).call(reduce(party)));
+            world.runFor(20 * MILLISECOND);
+        }
+    }
+
+    private void finishFrom(int party) {
+        arrive(party, PARTIES);
+        within(100 * MILLISECOND, () -> totals.stream().allMatch(Answer::isGiven));
+        totals.forEach(total -> assertReturns(total, bulk(PARTIES)));
+        world.runFor(200 * MILLISECOND);
+    }
+
+    private static ModelRequest reduce(int party) {
+        return contribution("reduce", party, 0);
+    }
+
+    private static ModelRequest contribution(String method, int party, int round) {
+        return ModelRequest.of("allreduce", NAME, method, PARTIES, party, round, "sum", bulk(1));
+    }
+}
