@@ -52,7 +52,7 @@ final class BlockValue implements AutoCloseable {
         }
         long[] marks = new long[(length + Long.SIZE - 1) / Long.SIZE];
         for (Term term : terms) {
-            int[] places = term.block(bench.view).places();
+            int[] places = bench.decode(term).places();
             for (int i = 0; i < term.count(); i++) {
                 marks[places[i] >> 6] |= 1L << places[i];
             }
@@ -68,7 +68,7 @@ final class BlockValue implements AutoCloseable {
         }
         DenseBlock few = new DenseBlock(type, count, bench.pages);
         for (Term term : terms) {
-            Block block = term.block(bench.view);
+            Block block = bench.decode(term);
             int[] ranks = block.places();
             for (int i = 0; i < term.count(); i++) {
                 ranks[i] = marksBefore[ranks[i] >> 6] + Long.bitCount(marks[ranks[i] >> 6] & ((1L << ranks[i]) - 1));

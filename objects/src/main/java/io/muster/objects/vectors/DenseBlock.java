@@ -29,14 +29,16 @@ final class DenseBlock {
         this.type = type;
         this.length = length;
         chunks = new Chunk[Chunk.countOf(length)];
-        Arrays.setAll(chunks, index -> Chunk.zeros(type, Chunk.lengthOf(length, index), pages));
+        for (int index = 0; index < chunks.length; index++) {
+            chunks[index] = Chunk.zeros(type, Chunk.lengthOf(length, index), pages);
+        }
     }
 
     /** It will not change the chunks. */
     DenseBlock(ElementType type, int length, List<Chunk> contents) {
         this.type = type;
         this.length = length;
-        chunks = contents.toArray(Chunk[]::new);
+        chunks = contents.toArray(new Chunk[contents.size()]);
         shared = -1;
         for (Chunk chunk : chunks) {
             isLayered |= chunk instanceof FloatingChunk floating && !floating.isPlain();
@@ -90,7 +92,7 @@ final class DenseBlock {
     }
 
     void merge(Term term, Workbench bench) {
-        Block block = term.block(bench.view);
+        Block block = term.isDense() ? term.block() : bench.decode(term);
         merge(term, block, term.isDense() ? null : block.places(), bench);
     }
 

@@ -1,7 +1,9 @@
 package io.muster.objects.vectors;
 
+import io.muster.protocol.LittleEndian;
 import io.muster.protocol.Block;
 import io.muster.protocol.ElementType;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ public final class FloatingChunk extends Chunk {
     private static final int USUAL_DEPTH = 2;
     private static final Layer[] NO_LAYERS = {};
 
+    /** Covers the rounding of the bounds themselves. */
+    private static final double MARGIN = 1 + 0x1p-40;
+
     private final ElementType type;
     private final Pages pages;
     private final double[] first;
@@ -37,6 +42,12 @@ public final class FloatingChunk extends Chunk {
 
     /** False only if there is no excess, and the first layer is finite and far from overflow. */
     private boolean mayHoldLarge;
+
+    // Bounds that can prove that the second layer takes the next errors exactly, which saves half of the work. They are not
+    // saved, since the layers come out the same without them. Every sum and error is a multiple of the unit, unless that is 0.
+    private double unit = Double.POSITIVE_INFINITY;
+    private double mostInFirst;
+    private double mostInSecond;
 
     FloatingChunk(ElementType type, int length, Pages pages) {
         this.type = type;
@@ -70,13 +81,6 @@ public final class FloatingChunk extends Chunk {
         return second == null && excess == null;
     }
 
-    /** Whether its value says all that there is. Floats may have begun as a total whose errors were all zero. */
-    boolean isRounded() {
-        return isPlain()
-                && (type == ElementType.FLOAT64
-                        || Arrays.stream(first).allMatch(sum -> !(sum < (float) sum || sum > (float) sum)));
-    }
-
     /** At least its length of elements, which must only be read. Which NaN a sum yields differs between machines, so it gives one. */
     public double[] layer(int layer) {
         if (!has(layer)) {
@@ -99,13 +103,27 @@ public final class FloatingChunk extends Chunk {
      * @param layer where a sum takes them in
      */
     public void merge(@Nullable Merge merge, int layer, double[] given, Workbench bench) {
+        merge(merge, layer, given, Range.of(given, layer == 0 ? first.length : 0), bench);
+    }
+
+    private void merge(@Nullable Merge merge, int layer, double[] given, Range range, Workbench bench) {
         changedBy(merge);
-        mayHoldLarge |= layer == 0 && holdsLarge(given, bench.otherDoublePage, first.length);
+        mayHoldLarge |= layer == 0 && !ShortSum.isOrdinary(range.most());
+        unit = layer < USUAL_DEPTH && !mayHoldLarge ? Math.min(unit, range.unit()) : 0;
+        mostInFirst = (mostInFirst + (layer == 0 ? range.most() : 0)) * MARGIN;
+        mostInSecond = (mostInSecond + (layer == 0 ? Math.ulp(mostInFirst) : range.most())) * MARGIN;
         if (merge == null) {
             System.arraycopy(given, 0, first, 0, first.length);
+        } else if (merge == Merge.SUM && mostInSecond < unit * 0x1p52) {
+            if (layer == 0) {
+                addWithinBounds(first, second(), given);
+            } else {
+                addPlainly(second(), given);
+            }
         } else if (merge == Merge.SUM) {
             add(layer, given);
         } else {
+            unit = 0;
             roundInPlace(bench);
             if (merge == Merge.MIN) {
                 min(first, given);
@@ -119,12 +137,14 @@ public final class FloatingChunk extends Chunk {
     public void set(int place, double value) {
         changedBy(null);
         mayHoldLarge |= !ShortSum.isOrdinary(value);
+        unit = 0;
         first[place] = value;
     }
 
     /** Adds to one element of a layer. */
     public void add(int layer, int place, double added) {
         changedBy(Merge.SUM);
+        unit = 0;
         double[] errors = second();
         if (layer == 0) {
             double held = first[place];
@@ -174,6 +194,9 @@ public final class FloatingChunk extends Chunk {
                 : Arrays.stream(lower).map(Layer::copy).toArray(Layer[]::new);
         copy.excess = excess == null ? null : excess.copy();
         copy.mayHoldLarge = mayHoldLarge;
+        copy.unit = unit;
+        copy.mostInFirst = mostInFirst;
+        copy.mostInSecond = mostInSecond;
         copy.changedBy(null);
         return copy;
     }
@@ -201,13 +224,20 @@ public final class FloatingChunk extends Chunk {
 
     @Override
     void merge(Term term, Block dense, int from, Workbench bench) {
+        noteType(term);
+        byte[] bytes = dense.bytes();
+        int at = dense.valuesAt() + from * dense.width();
+        ByteBuffer elements = LittleEndian.view(bytes, at, first.length * dense.width());
+        Range range;
         if (dense.width() == Float.BYTES) {
-            dense.unpackRangeTo(bench.floatPage, from, first.length);
+            range = Range.ofFloats(bytes, at, first.length);
+            elements.asFloatBuffer().get(bench.floatPage, 0, first.length);
             widen(bench.floatPage, bench.doublePage, first.length);
         } else {
-            dense.unpackRangeTo(bench.doublePage, from, first.length);
+            range = Range.ofDoubles(bytes, at, first.length);
+            elements.asDoubleBuffer().get(bench.doublePage, 0, first.length);
         }
-        merge(term.merge(), term.layer(), bench.doublePage, bench);
+        merge(term.merge(), term.layer(), bench.doublePage, range, bench);
     }
 
     @Override
@@ -226,6 +256,7 @@ public final class FloatingChunk extends Chunk {
         double[] values = (double[]) given;
         int layer = term.layer();
         if (term.merge() == null) {
+            noteType(term);
             for (int i = from; i < to; i++) {
                 set(places[i] & PLACE_MASK, values[i]);
             }
@@ -291,16 +322,21 @@ public final class FloatingChunk extends Chunk {
         }
     }
 
+    /** A sum of floats that comes as doubles has yet to be rounded, even if it has no errors. */
+    private void noteType(Term term) {
+        if (term.array().layout().type().width() > type.width()) {
+            second();
+        }
+    }
+
     private void roundInPlace(Workbench bench) {
         if (!isPlain()) {
             roundTo(first, 0, bench);
             second = null;
             lower = NO_LAYERS;
             excess = null;
-        } else if (type == ElementType.FLOAT32) {
-            Rounding.toFloats(first, first.length);
+            mayHoldLarge |= !ShortSum.isOrdinary(Range.of(first, first.length).most());
         }
-        mayHoldLarge |= holdsLarge(first, bench.otherDoublePage, first.length);
     }
 
     private double[] second() {
@@ -349,12 +385,13 @@ public final class FloatingChunk extends Chunk {
                 : elements;
     }
 
-    /** Whether any is not {@link ShortSum#isOrdinary}. Only those overflow here, and a loop that branched would not be vectorised. */
-    private static boolean holdsLarge(double[] given, double[] probes, int length) {
-        for (int i = 0, end = Math.min(length, Math.min(given.length, probes.length)); i < end; i++) {
-            probes[i] = given[i] * 0x1p63 * 0.0 + 0.0;
+    private static void addWithinBounds(double[] sums, double[] errors, double[] added) {
+        for (int i = 0, end = Math.min(sums.length, Math.min(errors.length, added.length)); i < end; i++) {
+            double a = sums[i];
+            double b = added[i];
+            sums[i] = a + b;
+            errors[i] += errorOfSum(a, b);
         }
-        return Layer.nextNotZero(probes, 0, length) < length;
     }
 
     /** Leaves what the two layers cannot hold in place of what was added. */

@@ -52,7 +52,7 @@ final class MergedBlock {
         this.bound = bound;
         type = layout.type();
         length = layout.lengthOfBlock(index);
-        mostKeptBytes = LEAST_KEPT_BYTES + DenseBlock.layerBytes(length) + index % STAGGER * (length / 4);
+        mostKeptBytes = !layout.isPacked() ? 0 : LEAST_KEPT_BYTES + DenseBlock.layerBytes(length) + index % STAGGER * (length / 4);
     }
 
     long bytes() {
@@ -105,23 +105,30 @@ final class MergedBlock {
     }
 
     /** Whether integers whose magnitudes add up to this can be added in any order, with no overflow on the way. */
-    boolean hasRoomFor(long added, Workbench bench) {
+    boolean hasRoomFor(long added) {
         if (bound > type.max() - added) {
-            bound = elements(bench).magnitude();
+            bound = elements().magnitude();
         }
         return bound <= type.max() - added;
     }
 
     /** The first element at which adding a term with this bound would overflow, or -1. */
-    int firstOverflow(Term term, long added, Workbench bench) {
+    int firstOverflow(Term term, long added) {
         // Looking at every element is worth it only if the exact check would do so too.
-        boolean fits = (term.isDense() || folded == null) ? hasRoomFor(added, bench) : bound <= type.max() - added;
-        return fits ? -1 : elements(bench).firstOverflow(term.block(bench.view));
+        boolean fits = (term.isDense() || folded == null) ? hasRoomFor(added) : bound <= type.max() - added;
+        if (fits) {
+            return -1;
+        }
+        try (Workbench bench = Workbench.ofThread()) {
+            return elements().firstOverflow(bench.decode(term));
+        }
     }
 
     /** They must only be read. */
-    DenseBlock elements(Workbench bench) {
-        return folded == null ? sumOfTerms(Pages.FRESH, bench) : folded;
+    DenseBlock elements() {
+        try (Workbench bench = Workbench.ofThread()) {
+            return folded == null ? sumOfTerms(Pages.FRESH, bench) : folded;
+        }
     }
 
     void writeRounded(Packer packer, Workbench bench) {
@@ -133,7 +140,7 @@ final class MergedBlock {
     /** Writes the fewest terms that have its exact value. */
     void writeTotal(ByteWriter out, Workbench bench) {
         if (terms.size() == 1 && terms.get(0).merge() == null) {
-            terms.get(0).writeTo(out, bench.view);
+            terms.get(0).writeTo(out);
             return;
         }
         try (BlockValue value = value(bench)) {
@@ -165,7 +172,7 @@ final class MergedBlock {
 
     void save(ByteWriter out, int record, Workbench bench) {
         if (folded == null) {
-            terms.get(record).writeTo(out.u8(TERM), bench.view);
+            terms.get(record).writeTo(out.u8(TERM));
         } else {
             BlockValue.of(folded.only(record), bench)
                     .writeTerms(out.u8(folded.isLayered() ? LAYERED : PLAIN).u8(record));
@@ -177,21 +184,21 @@ final class MergedBlock {
     void restore(ByteReader in, Workbench bench) {
         int form = in.upTo(LAYERED);
         if (form == TERM) {
-            takeIn(Term.readAll(in, type, length, bench.view), bench);
+            takeIn(Term.readAll(in, type, length), bench);
         } else {
             int chunk = in.upTo(Chunk.countOf(length) - 1);
-            List<Term> layers = Term.readAll(in, type, Chunk.lengthOf(length, chunk), bench.view);
+            List<Term> layers = Term.readAll(in, type, Chunk.lengthOf(length, chunk));
             fold(Pages.FRESH, bench).restore(chunk, layers, form == LAYERED, bench);
         }
         bound = Long.MAX_VALUE;
     }
 
     /** Steps over the same, and returns the heap that restoring it would take. */
-    static long weigh(ByteReader in, ElementType type, int length, Workbench bench) {
+    static long weigh(ByteReader in, ElementType type, int length) {
         int layers = in.upTo(LAYERED);
         int elements = layers == TERM ? length : Chunk.lengthOf(length, in.upTo(Chunk.countOf(length) - 1));
         long bytes = (long) layers * DenseBlock.layerBytes(elements);
-        for (Term term : Term.readAll(in, type, elements, bench.view)) {
+        for (Term term : Term.readAll(in, type, elements)) {
             bytes += layers == TERM
                     ? HEAP_BYTES_WHEN_EMPTY + term.weight()
                     : term.layer() > 1 ? term.lowerLayerBytes() : 0;
@@ -247,7 +254,7 @@ final class MergedBlock {
             if (folded != null) {
                 folded.merge(term, bench);
             } else if (term.count() > 0 || terms.isEmpty() || !term.equals(terms.get(terms.size() - 1))) {
-                Term kept = term.copy(bench.view);
+                Term kept = term.copy();
                 terms = terms.isEmpty() ? new ArrayList<>(2) : terms;
                 terms.add(kept);
                 termBytes += kept.weight();

@@ -67,11 +67,8 @@ public final class PackedAccumulator extends Accumulator {
     /** The heap that {@link #readLaterPiece} would add. */
     public static long weighLaterPiece(Layout layout, ByteReader in) {
         long bytes = emptyBytes(layout);
-        try (Workbench bench = Workbench.ofThread()) {
-            while (in.hasMore()) {
-                bytes += MergedBlock.weigh(
-                        in, layout.type(), layout.lengthOfBlock(in.upTo(layout.blockCount() - 1)), bench);
-            }
+        while (in.hasMore()) {
+            bytes += MergedBlock.weigh(in, layout.type(), layout.lengthOfBlock(in.upTo(layout.blockCount() - 1)));
         }
         return bytes;
     }
@@ -153,9 +150,7 @@ public final class PackedAccumulator extends Accumulator {
 
     @Override
     public List<Chunk> chunksOf(int block) {
-        try (Workbench bench = Workbench.ofThread()) {
-            return blockAt(block).elements(bench).chunks();
-        }
+        return blockAt(block).elements().chunks();
     }
 
     @Override

@@ -54,7 +54,7 @@ final class Rounding {
         }
     }
 
-    static void toFloats(double[] values, int length) {
+    private static void toFloats(double[] values, int length) {
         for (int i = 0, end = Math.min(length, values.length); i < end; i++) {
             values[i] = (float) values[i];
         }

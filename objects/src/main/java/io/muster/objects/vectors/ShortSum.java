@@ -28,10 +28,10 @@ public final class ShortSum {
         this.hasExcess = hasExcess;
     }
 
-    /** From a chunk that is not rounded. */
+    /** From a chunk that is not plain. */
     static ShortSum of(Layout layout, FloatingChunk sum) {
         int length = layout.length();
-        int depth = Math.max(2, sum.depth());
+        int depth = sum.depth();
         boolean hasExcess = sum.has(FloatingChunk.EXCESS);
         double[] cells = new double[length * (depth + (hasExcess ? 1 : 0))];
         for (int layer = 0; layer * length < cells.length; layer++) {

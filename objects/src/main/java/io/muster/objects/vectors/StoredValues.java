@@ -52,7 +52,7 @@ public final class StoredValues {
         if (layout.tag() == Values.LONGS) {
             return ((IntegerChunk) only).values();
         }
-        return only instanceof FloatingChunk sum && !sum.isRounded() ? ShortSum.of(layout, sum) : merged.encodeResult();
+        return only instanceof FloatingChunk sum && !sum.isPlain() ? ShortSum.of(layout, sum) : merged.encodeResult();
     }
 
     /** Whether it is a packed array or a sparse vector that has not been merged into. */

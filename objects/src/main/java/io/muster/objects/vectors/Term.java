@@ -31,8 +31,8 @@ record Term(@Nullable Merge merge, int layer, PackedArray array, int index, int 
     /** Stands for an empty block of any type and length. */
     private static final PackedArray ZEROS = alone(Layout.of(ElementType.INT64, Chunk.LENGTH), 1, Packer::addEmpty);
 
-    static Term of(@Nullable Merge merge, int layer, PackedArray array, int index, Block view) {
-        Block block = array.block(index, view);
+    static Term of(@Nullable Merge merge, int layer, PackedArray array, int index) {
+        Block block = array.block(index, new Block());
         return block.isEmpty()
                 ? new Term(merge, layer, ZEROS, 0, 0, 1, false)
                 : new Term(merge, layer, array, index, block.count(), block.size(), block.isDense());
@@ -48,17 +48,17 @@ record Term(@Nullable Merge merge, int layer, PackedArray array, int index, int 
     }
 
     /** Reads the terms of one block of a sum up to {@link #END}, where they lie. */
-    static List<Term> readAll(ByteReader in, ElementType type, int length, Block view) {
+    static List<Term> readAll(ByteReader in, ElementType type, int length) {
         List<Term> terms = new ArrayList<>(2);
         for (int code = in.u8(); code != END; code = in.u8()) {
-            Term term = of(code == FIRST ? null : Merge.of(code), in.u8(), PackedArray.read(in), type, length, view);
+            Term term = of(code == FIRST ? null : Merge.of(code), in.u8(), PackedArray.read(in), type, length);
             terms.add(term);
         }
         return terms;
     }
 
     private static Term of(
-            @Nullable Merge merge, int layer, PackedArray array, ElementType type, int length, Block view) {
+            @Nullable Merge merge, int layer, PackedArray array, ElementType type, int length) {
         boolean isFloating = type.isFloating();
         Layout given = array.layout();
         boolean fits = given.length() == length && given.type().isFloating() == isFloating;
@@ -67,11 +67,11 @@ record Term(@Nullable Merge merge, int layer, PackedArray array, int index, int 
                 || (layer > 0 && (merge != Merge.SUM || !isFloating))) {
             throw new MalformedException(given + " cannot be a term of " + length + " elements of " + type);
         }
-        return of(merge, layer, array, 0, view);
+        return of(merge, layer, array, 0);
     }
 
-    Block block(Block view) {
-        return array.block(index, view);
+    Block block() {
+        return array.block(index, new Block());
     }
 
     /** As it is merged when the sum that it begins is. */
@@ -80,12 +80,12 @@ record Term(@Nullable Merge merge, int layer, PackedArray array, int index, int 
     }
 
     /** The same in bytes of its own. */
-    Term copy(Block view) {
-        return count == 0 ? this : of(merge, layer, alone(layout(), size, packer -> packer.add(block(view))), 0, view);
+    Term copy() {
+        return count == 0 ? this : of(merge, layer, alone(layout(), size, packer -> packer.add(block())), 0);
     }
 
-    void writeTo(ByteWriter out, Block view) {
-        new Packer(begin(out, merge, layer), layout()).add(block(view));
+    void writeTo(ByteWriter out) {
+        new Packer(begin(out, merge, layer), layout()).add(block());
     }
 
     /** The heap that a copy takes. */

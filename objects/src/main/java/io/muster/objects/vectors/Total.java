@@ -63,9 +63,8 @@ public final class Total implements Addend {
         int start = in.position();
         Layout layout = PackedAccumulator.readHead(in);
         List<List<Term>> blocks = new ArrayList<>(1);
-        try (Workbench bench = Workbench.ofThread()) {
             for (int index = 0; index < layout.blockCount(); index++) {
-                List<Term> terms = Term.readAll(in, layout.type(), layout.lengthOfBlock(index), bench.view);
+                List<Term> terms = Term.readAll(in, layout.type(), layout.lengthOfBlock(index));
                 for (int i = 0; i < terms.size(); i++) {
                     if (i == 0 ? terms.get(i).merge() != null : terms.get(i).layer() == 0 || merge != Merge.SUM) {
                         throw new MalformedException("a total's block is one term and its rounding errors");
@@ -73,7 +72,6 @@ public final class Total implements Addend {
                 }
                 blocks.add(terms);
             }
-        }
         return new Total(merge, layout, magnitude, null, blocks, in.position() - start);
     }
 
@@ -104,6 +102,8 @@ public final class Total implements Addend {
             return PackedAccumulator.of(layout, old::chunksOf);
         } else if (stored instanceof ShortSum sum) {
             return sum.toAccumulator();
+        } else if (stored instanceof long[] longs) {
+            return PackedAccumulator.of(layout, only -> List.of(new IntegerChunk(longs.clone())));
         }
         PackedArray value = PackedArray.read(CommonResults.valueOf(StoredValues.result(stored)));
         if (StoredValues.omitsZeros(stored)) {
@@ -112,7 +112,7 @@ public final class Total implements Addend {
         try (Workbench bench = Workbench.ofThread()) {
             return PackedAccumulator.of(layout, index -> {
                 DenseBlock block = new DenseBlock(layout.type(), layout.lengthOfBlock(index), Pages.FRESH);
-                block.merge(Term.of(null, 0, value, index, bench.view), bench);
+                block.merge(Term.of(null, 0, value, index), bench);
                 return block.chunks();
             });
         }
@@ -137,21 +137,19 @@ public final class Total implements Addend {
         PackedAccumulator sum =
                 opened == null ? new PackedAccumulator(layout, Pages.FRESH) : (PackedAccumulator) opened;
         long bound = bound();
-        try (Workbench bench = Workbench.ofThread()) {
             for (int index = 0; index < layout.blockCount(); index++) {
                 if (magnitude > 0 && !asOne) {
-                    if (!sum.blockAt(index).hasRoomFor(magnitude, bench)) {
+                    if (!sum.blockAt(index).hasRoomFor(magnitude)) {
                         throw Addend.overflowInSomeOrder(key);
                     }
                 } else if (!isEmpty(index)) {
                     int place = sum.blockAt(index)
-                            .firstOverflow(termsOf(index, merge, bench).get(0), bound, bench);
+                            .firstOverflow(termsOf(index, merge).get(0), bound);
                     if (place >= 0) {
                         throw Addend.overflowAt(index * layout.blockLength() + place, layout, key);
                     }
                 }
             }
-        }
     }
 
     @Override
@@ -233,13 +231,11 @@ public final class Total implements Addend {
             return 0;
         }
         long bytes = 0;
-        try (Workbench bench = Workbench.ofThread()) {
             for (int index = 0; index < layout.blockCount(); index++) {
-                for (Term term : termsOf(index, merge, bench)) {
+                for (Term term : termsOf(index, merge)) {
                     bytes += term.lowerLayerBytes();
                 }
             }
-        }
         return bytes;
     }
 
@@ -251,13 +247,11 @@ public final class Total implements Addend {
 
     private long roomIn(PackedAccumulator sum, @Nullable Merge by) {
         long room = 0;
-        try (Workbench bench = Workbench.ofThread()) {
             for (int index = 0; index < layout.blockCount(); index++) {
                 if (!isEmpty(index) || sum.feelsZeros(index, by)) {
-                    room += sum.roomFor(index, termsOf(index, by, bench));
+                    room += sum.roomFor(index, termsOf(index, by));
                 }
             }
-        }
         return room;
     }
 
@@ -266,7 +260,7 @@ public final class Total implements Addend {
         try (Workbench bench = Workbench.ofThread()) {
             for (int index = 0; index < layout.blockCount(); index++) {
                 if (!isEmpty(index) || sum.feelsZeros(index, by)) {
-                    sum.merge(index, termsOf(index, by, bench), bound, bench);
+                    sum.merge(index, termsOf(index, by), bound, bench);
                 }
             }
         }
@@ -276,11 +270,11 @@ public final class Total implements Addend {
         return operand == null ? blocks.get(index).isEmpty() : operand.isEmpty(index);
     }
 
-    private List<Term> termsOf(int index, @Nullable Merge by, Workbench bench) {
+    private List<Term> termsOf(int index, @Nullable Merge by) {
         if (isEmpty(index)) {
             return List.of(Term.zeros(by));
         } else if (operand != null) {
-            return List.of(Term.of(by, 0, operand, index, bench.view));
+            return List.of(Term.of(by, 0, operand, index));
         }
         List<Term> terms = new ArrayList<>(blocks.get(index));
         terms.set(0, terms.get(0).mergedBy(by));

@@ -11,7 +11,6 @@ public final class Workbench implements AutoCloseable {
     /** Two layers of one block. */
     private static final int SPARE_BYTES = 1 << 20;
 
-    final Block view = new Block();
     final Pages pages = new Pages(SPARE_BYTES);
 
     // Each has a chunk's length.
@@ -20,6 +19,7 @@ public final class Workbench implements AutoCloseable {
     final float[] floatPage = new float[Chunk.LENGTH];
     final long[] longPage = new long[Chunk.LENGTH];
 
+    private final Block view = new Block();
     private double[] doubles = {};
     private long[] longs = {};
 
@@ -32,6 +32,11 @@ public final class Workbench implements AutoCloseable {
             OF_THREAD.set(new SoftReference<>(bench));
         }
         return bench;
+    }
+
+    /** A view with room for the term's places and values. Pointing an old object at a new one is slow, so use it only for those. */
+    Block decode(Term term) {
+        return term.array().block(term.index(), view);
     }
 
     /** For a block's elements. */
@@ -52,7 +57,9 @@ public final class Workbench implements AutoCloseable {
     /** Lets go of the bytes that were read last. */
     @Override
     public void close() {
-        view.release();
+        if (!view.isEmpty()) {
+            view.release();
+        }
     }
 
     private static int powerOfTwo(int least) {
