@@ -3,6 +3,7 @@ package io.muster.objects.compat;
 import io.muster.protocol.Block;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CrcPair;
 import io.muster.protocol.ElementType;
 import io.muster.protocol.Layout;
 import io.muster.protocol.Limits;
@@ -48,6 +49,13 @@ public final class OldArrays {
             sink.accept(bytes, old.copiedUpTo, end - old.copiedUpTo);
         }
         return old.copiedUpTo > start;
+    }
+
+    /** What an allreduce knew these bytes by, in which values follow a head. It is 0 if they had no other spelling. */
+    public static long checksumOf(ByteReader in, int headBytes) {
+        CrcPair sum = new CrcPair();
+        sum.add(in.array(), in.position(), headBytes);
+        return spell(in.array(), in.position() + headBytes, in.position() + in.remaining(), sum::add) ? sum.value() : 0;
     }
 
     private void replace(byte[] bytes, int at, PackedArray array) {

@@ -37,6 +37,9 @@ sealed interface Contribution permits Contributions, PartyValue {
     /** Tells a repeat of a party's contribution from another one, but for one chance in 2^64. */
     long fingerprint(int member);
 
+    /** The first member's fingerprint if a client that packed no arrays had sent it, or {@link #NO_FINGERPRINT}. */
+    long unpackedFingerprint();
+
     /** Of the bytes from {@code start} up to the reader's place. */
     static long fingerprintOf(ByteReader in, int start) {
         long both = CrcPair.of(in.array(), start, in.position() - start);

@@ -3,6 +3,7 @@ package io.muster.objects.rendezvous;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.objects.compat.LogRules;
+import io.muster.objects.compat.OldArrays;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Partial;
@@ -65,6 +66,9 @@ final class Contributions implements Partial, Contribution, RoundPart {
 
     private int members;
 
+    /** A lone call's vector, while that is applied. */
+    private @Nullable ByteReader vector;
+
     /** All that the calls have in common. */
     record Target(long round, int parties, Merge merge, Layout layout, boolean waits) {}
 
@@ -87,7 +91,9 @@ final class Contributions implements Partial, Contribution, RoundPart {
         arguments.end();
         arguments.checkFits(merge, operand.layout());
         Target target = new Target(round, parties, merge, operand.layout(), waits);
-        return new Contributions(target, new long[] {party, fingerprint}, operand.mergedBy(merge));
+        Contributions one = new Contributions(target, new long[] {party, fingerprint}, operand.mergedBy(merge));
+        one.vector = new ByteReader(vector.array(), start, vector.position() - start);
+        return one;
     }
 
     /** Reads what {@link #writeTo} wrote. */
@@ -134,6 +140,7 @@ final class Contributions implements Partial, Contribution, RoundPart {
     private Partial toCombine() {
         total = new RunningTotal((Total) addend());
         addend = null;
+        vector = null;
         return this;
     }
 
@@ -172,6 +179,11 @@ final class Contributions implements Partial, Contribution, RoundPart {
     @Override
     public int party(int member) {
         return (int) contributors[2 * member];
+    }
+
+    @Override
+    public long unpackedFingerprint() {
+        return vector == null ? NO_FINGERPRINT : OldArrays.checksumOf(vector, 0);
     }
 
     @Override

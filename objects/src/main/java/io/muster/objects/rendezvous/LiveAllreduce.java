@@ -246,7 +246,9 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
                             + terms.layout());
         }
         long first = fingerprints.length == 0 ? Contribution.NO_FINGERPRINT : fingerprints[party];
-        if (first != Contribution.NO_FINGERPRINT && first != given.fingerprint(0)) {
+        if (first != Contribution.NO_FINGERPRINT
+                && first != given.fingerprint(0)
+                && first != given.unpackedFingerprint()) {
             throw new Refusal(
                     Status.FAILED,
                     "party " + party + " has already given round " + given.round() + " something else: use another"

@@ -1,5 +1,6 @@
 package io.muster.objects.rendezvous;
 
+import io.muster.objects.compat.OldArrays;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Roster;
 import io.muster.objects.values.CommonResults;
@@ -66,6 +67,11 @@ final class PartyValue implements Contribution {
     @Override
     public int party(int member) {
         return party;
+    }
+
+    @Override
+    public long unpackedFingerprint() {
+        return OldArrays.checksumOf(new ByteReader(result), 1);
     }
 
     @Override

@@ -1,8 +1,8 @@
 package io.muster.objects.vectors;
 
-import io.muster.protocol.LittleEndian;
 import io.muster.protocol.Block;
 import io.muster.protocol.ElementType;
+import io.muster.protocol.LittleEndian;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +43,10 @@ public final class FloatingChunk extends Chunk {
     /** False only if there is no excess, and the first layer is finite and far from overflow. */
     private boolean mayHoldLarge;
 
-    // Bounds that can prove that the second layer takes the next errors exactly, which saves half of the work. They are not
-    // saved, since the layers come out the same without them. Every sum and error is a multiple of the unit, unless that is 0.
+    // Bounds that can prove that the second layer takes the next errors exactly, which saves half of the work. They are
+    // not
+    // saved, since the layers come out the same without them. Every sum and error is a multiple of the unit, unless
+    // that is 0.
     private double unit = Double.POSITIVE_INFINITY;
     private double mostInFirst;
     private double mostInSecond;

@@ -52,7 +52,9 @@ final class MergedBlock {
         this.bound = bound;
         type = layout.type();
         length = layout.lengthOfBlock(index);
-        mostKeptBytes = !layout.isPacked() ? 0 : LEAST_KEPT_BYTES + DenseBlock.layerBytes(length) + index % STAGGER * (length / 4);
+        mostKeptBytes = !layout.isPacked()
+                ? 0
+                : LEAST_KEPT_BYTES + DenseBlock.layerBytes(length) + index % STAGGER * (length / 4);
     }
 
     long bytes() {

@@ -1,7 +1,8 @@
 package io.muster.objects.vectors;
 
-import io.muster.protocol.LittleEndian;
 import static java.util.Objects.checkFromIndexSize;
+
+import io.muster.protocol.LittleEndian;
 
 /**
  * Bounds on some floating numbers, found from their exponents alone.

@@ -57,8 +57,7 @@ record Term(@Nullable Merge merge, int layer, PackedArray array, int index, int 
         return terms;
     }
 
-    private static Term of(
-            @Nullable Merge merge, int layer, PackedArray array, ElementType type, int length) {
+    private static Term of(@Nullable Merge merge, int layer, PackedArray array, ElementType type, int length) {
         boolean isFloating = type.isFloating();
         Layout given = array.layout();
         boolean fits = given.length() == length && given.type().isFloating() == isFloating;

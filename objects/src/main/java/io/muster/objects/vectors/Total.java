@@ -63,15 +63,15 @@ public final class Total implements Addend {
         int start = in.position();
         Layout layout = PackedAccumulator.readHead(in);
         List<List<Term>> blocks = new ArrayList<>(1);
-            for (int index = 0; index < layout.blockCount(); index++) {
-                List<Term> terms = Term.readAll(in, layout.type(), layout.lengthOfBlock(index));
-                for (int i = 0; i < terms.size(); i++) {
-                    if (i == 0 ? terms.get(i).merge() != null : terms.get(i).layer() == 0 || merge != Merge.SUM) {
-                        throw new MalformedException("a total's block is one term and its rounding errors");
-                    }
+        for (int index = 0; index < layout.blockCount(); index++) {
+            List<Term> terms = Term.readAll(in, layout.type(), layout.lengthOfBlock(index));
+            for (int i = 0; i < terms.size(); i++) {
+                if (i == 0 ? terms.get(i).merge() != null : terms.get(i).layer() == 0 || merge != Merge.SUM) {
+                    throw new MalformedException("a total's block is one term and its rounding errors");
                 }
-                blocks.add(terms);
             }
+            blocks.add(terms);
+        }
         return new Total(merge, layout, magnitude, null, blocks, in.position() - start);
     }
 
@@ -137,19 +137,19 @@ public final class Total implements Addend {
         PackedAccumulator sum =
                 opened == null ? new PackedAccumulator(layout, Pages.FRESH) : (PackedAccumulator) opened;
         long bound = bound();
-            for (int index = 0; index < layout.blockCount(); index++) {
-                if (magnitude > 0 && !asOne) {
-                    if (!sum.blockAt(index).hasRoomFor(magnitude)) {
-                        throw Addend.overflowInSomeOrder(key);
-                    }
-                } else if (!isEmpty(index)) {
-                    int place = sum.blockAt(index)
-                            .firstOverflow(termsOf(index, merge).get(0), bound);
-                    if (place >= 0) {
-                        throw Addend.overflowAt(index * layout.blockLength() + place, layout, key);
-                    }
+        for (int index = 0; index < layout.blockCount(); index++) {
+            if (magnitude > 0 && !asOne) {
+                if (!sum.blockAt(index).hasRoomFor(magnitude)) {
+                    throw Addend.overflowInSomeOrder(key);
+                }
+            } else if (!isEmpty(index)) {
+                int place =
+                        sum.blockAt(index).firstOverflow(termsOf(index, merge).get(0), bound);
+                if (place >= 0) {
+                    throw Addend.overflowAt(index * layout.blockLength() + place, layout, key);
                 }
             }
+        }
     }
 
     @Override
@@ -231,11 +231,11 @@ public final class Total implements Addend {
             return 0;
         }
         long bytes = 0;
-            for (int index = 0; index < layout.blockCount(); index++) {
-                for (Term term : termsOf(index, merge)) {
-                    bytes += term.lowerLayerBytes();
-                }
+        for (int index = 0; index < layout.blockCount(); index++) {
+            for (Term term : termsOf(index, merge)) {
+                bytes += term.lowerLayerBytes();
             }
+        }
         return bytes;
     }
 
@@ -247,11 +247,11 @@ public final class Total implements Addend {
 
     private long roomIn(PackedAccumulator sum, @Nullable Merge by) {
         long room = 0;
-            for (int index = 0; index < layout.blockCount(); index++) {
-                if (!isEmpty(index) || sum.feelsZeros(index, by)) {
-                    room += sum.roomFor(index, termsOf(index, by));
-                }
+        for (int index = 0; index < layout.blockCount(); index++) {
+            if (!isEmpty(index) || sum.feelsZeros(index, by)) {
+                room += sum.roomFor(index, termsOf(index, by));
             }
+        }
         return room;
     }
 
