@@ -9,6 +9,7 @@ from conftest import eventually, fails_with, output_of, python
 
 import muster
 from muster import DidNotHappenError, Status
+from muster._task_worker import Worker
 
 # Its attempts differ from every other's in their values, their keys and their objects.
 STUCK_WORKER = """
@@ -38,6 +39,41 @@ def test_workers_share_the_tasks_and_each_counts_once(client, run):
         assert list(pool.map(work, [None, None, "named"])) == [[40, 780]] * 3
     assert (client.allreduce("all", 40).total(0), client.queue("seen").size()) == (39, 40)
     assert client.tasks("t", 40).wait(limit=0)
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+def test_only_with_overlap_does_a_task_begin_before_the_last_ones_sums_are_made(client, overlap):
+    seen = []
+
+    def body(task):
+        total = client.map("stats").get("sum")
+        seen.append(0 if total is None else total[0])
+        task.map("stats").merge("sum", array("q", [1]) * 50_000)
+
+    client.tasks("t", 6, overlap=overlap, duplicates=False).run(body)
+    assert (seen != list(range(6))) == overlap
+    assert set(client.map("stats").get("sum")) == {6}
+
+
+def test_an_upload_begins_again_when_its_connection_ends_between_two_parts(run, client, proxy, monkeypatch):
+    monkeypatch.setattr("muster._task_worker._PART_BYTES", 1)
+    wait, methods = Worker._wait, []
+
+    def cut_before_the_second_part(worker, method, *arguments):
+        methods.append(method)
+        if methods == ["claim", "hold", "part", "part"]:
+            proxy.cut()
+        return wait(worker, method, *arguments)
+
+    def body(task):
+        task.counter("c").add(1)
+        task.counter("c").add(10)
+
+    monkeypatch.setattr(Worker, "_wait", cut_before_the_second_part)
+    with muster.Client(proxy.address, nodes="only-given", namespace=run) as worker:
+        worker.tasks("t", 1).run(body)
+    assert methods.count("hold") > 1
+    assert client.counter("c").get() == 11
 
 
 def test_a_frozen_worker_that_wakes_after_its_task_was_redone_changes_nothing(client, run):

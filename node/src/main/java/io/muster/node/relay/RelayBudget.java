@@ -57,11 +57,6 @@ public final class RelayBudget {
         return refusedCalls.sum();
     }
 
-    /** Whether clients have just made small calls, which bulk should make way for. */
-    public boolean hasSmallCalls() {
-        return narrowUntil != 0;
-    }
-
     /** Takes note of a group's answer. */
     void count(Status status) {
         if (status == Status.LATER) {
