@@ -52,7 +52,7 @@ class PackageRulesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"node/entry", "node/flow", "node/replica"})
+    @ValueSource(strings = {"node/entry", "node/flow", "node/relay", "node/replica"})
     void noMoreThanEightClassesDependOnEachOther(String folder) throws IOException {
         Map<String, Set<String>> reaches = new TreeMap<>();
         for (Path source : sources()) {

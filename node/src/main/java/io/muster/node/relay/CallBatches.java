@@ -40,7 +40,7 @@ final class CallBatches {
         return gatheredBytes;
     }
 
-    void add(ClientCall call, boolean again) {
+    void add(PendingCall call, boolean again) {
         int length = call.length - call.unsentBytes;
         gatheredBytes += length;
         Envelopes.Kind kind = Envelopes.Kind.of(call.isRead, again || call.isMember());
@@ -62,7 +62,7 @@ final class CallBatches {
         }
     }
 
-    private void addProbe(EnvelopeWriter run, ClientCall call) {
+    private void addProbe(EnvelopeWriter run, PendingCall call) {
         EnvelopeWriter member = new EnvelopeWriter(0);
         member.addWhole(call.from(origin, call.length));
         Envelopes.writeProbe(run.bytes(), origin, call.tag, member.bytes());

@@ -96,16 +96,16 @@ final class CallRunner {
         } else if (chained) {
             chains.goOn(pending.add(new ClientChain(session, requestId, bytes, offset, length, owned), share));
         } else {
-            begin(pending.add(new ClientCall(session, requestId, bytes, offset, length, owned), share));
+            begin(pending.add(new PendingCall(session, requestId, bytes, offset, length, owned), share));
         }
     }
 
     /** Passes the call on, or refuses it. */
-    void begin(ClientCall call) {
+    void begin(PendingCall call) {
         begin(call, false);
     }
 
-    private void begin(ClientCall call, boolean isClaimed) {
+    private void begin(PendingCall call, boolean isClaimed) {
         Session session = call.session();
         call.resumes = false;
         byte[] refusal;
@@ -143,7 +143,7 @@ final class CallRunner {
     }
 
     /** Returns whether the call that the view is on must wait for its refusal, as a call for the node itself would. */
-    private boolean holdsRefusal(ClientCall call, byte[] refusal) {
+    private boolean holdsRefusal(PendingCall call, byte[] refusal) {
         pending.tag(call, false);
         long tag = call.tag;
         TaskPort port = relay.tasks;
@@ -159,9 +159,8 @@ final class CallRunner {
     }
 
     void onReply(long tag, byte[] bytes, int offset, int length) {
-        PendingCall found = pending.find(tag);
-
-        if (found == null) {
+        PendingCall call = pending.find(tag);
+        if (call == null) {
             if (bytes[offset] == Status.NO_ROOM.code() || bytes[offset] == Status.DIVERGED.code()) {
                 relay.resender.onLateRefusal(tag);
             }
@@ -169,8 +168,8 @@ final class CallRunner {
         }
         Status status = Status.of(bytes[offset]);
         budget.count(status);
-        byte[] instead = found.resumes ? ResumedCopies.onReply(found, status) : null;
-        ClientCall call = (ClientCall) found;
+        byte[] instead = call.resumes ? ResumedCopies.onReply(call, status) : null;
+
         if (instead != null) {
             end(call, instead, 0, instead.length);
         } else if (status == Status.WITHDRAWN && call.refusal != null) {
@@ -186,15 +185,15 @@ final class CallRunner {
 
     /** The node has not kept such a call, so it is the client that must send it again. */
     void onBatcherAnswer(long tag, byte[] result) {
-        if (pending.find(tag) instanceof ClientCall call
-                && Status.of(result[0]).outcome() == Status.Outcome.SEND_AGAIN) {
+        PendingCall call = pending.find(tag);
+        if (call != null && Status.of(result[0]).outcome() == Status.Outcome.SEND_AGAIN) {
             end(call, result, 0, result.length);
         } else {
             onReply(tag, result, 0, result.length);
         }
     }
 
-    void end(ClientCall call, byte[] result, int offset, int length) {
+    void end(PendingCall call, byte[] result, int offset, int length) {
         if (call.isPart()) {
             chains.endPart(call, result, offset, length);
         } else {
@@ -204,13 +203,13 @@ final class CallRunner {
     }
 
     /** Its client has had the last reply. */
-    void forget(ClientCall call) {
+    void forget(PendingCall call) {
         Session session = call.session();
         pending.remove(call);
         handedBack.onAnswered(session);
     }
 
-    private void claim(ClientCall call) {
+    private void claim(PendingCall call) {
         ByteWriter claim = NumberClaims.claimOf(view);
         pending.tag(call, false);
         long tag = call.tag;
@@ -219,8 +218,8 @@ final class CallRunner {
         pending.charge(call, call.share);
         Runnable stuck = () -> relay.tasks.moveOn(tag);
         Consumer<byte[]> claimed = result -> {
-            if (pending.find(tag) instanceof ClientCall held) {
-                onClaimed(held, result);
+            if (pending.find(tag) != null) {
+                onClaimed(call, result);
             }
         };
         if (view.kind() == CallHeader.STEP) {
@@ -231,8 +230,8 @@ final class CallRunner {
             switch (Status.of(kept[0])) {
                 case OK -> relay.tasks.call(claim, stuck, claimed);
                 case CONFLICT -> {
-                    if (pending.find(tag) instanceof ClientCall held) {
-                        end(held, kept, 0, kept.length);
+                    if (pending.find(tag) != null) {
+                        end(call, kept, 0, kept.length);
                     }
                 }
                 default -> claimed.accept(kept);
@@ -240,7 +239,7 @@ final class CallRunner {
         });
     }
 
-    private void onClaimed(ClientCall call, byte[] claim) {
+    private void onClaimed(PendingCall call, byte[] claim) {
         byte[] refusal = NumberClaims.refusalOf(view.wrap(call.bytes, call.offset, call.length), claim);
         if (refusal == null) {
             begin(call, true);
@@ -257,7 +256,7 @@ final class CallRunner {
      * A named call that there is no room for may have run. A withdrawal gets the record, and otherwise
      * does nothing. It needs only the fingerprint of the arguments.
      */
-    private void askForRecord(ClientCall call, byte[] refusal) {
+    private void askForRecord(PendingCall call, byte[] refusal) {
         call.isRead = false;
         call.headerLength = view.operationOffset() - call.offset;
         call.setMayBeRepeat(true);
@@ -269,7 +268,7 @@ final class CallRunner {
         sender.start(call, false);
     }
 
-    private void onResult(ClientCall call, Status status, byte[] bytes, int offset, int length) {
+    private void onResult(PendingCall call, Status status, byte[] bytes, int offset, int length) {
         Session session = call.session();
         if (length >= LARGE_RESULT_BYTES && call.slot >= 0) {
             session.largeResultBytes = length;
@@ -298,7 +297,7 @@ final class CallRunner {
         }
     }
 
-    private void onNoResult(ClientCall call, Status status) {
+    private void onNoResult(PendingCall call, Status status) {
         switch (status) {
             case PARKED -> {
                 ClientChain chain = pending.chainOf(call);
@@ -323,7 +322,7 @@ final class CallRunner {
     }
 
     /** The view is on the call. */
-    private void passOn(ClientCall call, Session session) {
+    private void passOn(PendingCall call, Session session) {
         boolean isRetry = view.isRetry();
         boolean onlyLooks = view.onlyLooksForRecord();
         boolean mayBeRepeat = view.kind() != CallHeader.GENERATED || isRetry;
@@ -371,7 +370,7 @@ final class CallRunner {
     }
 
     /** When a barrier opens, large calls behind it stay among the waiting until there is room, or their turn comes. */
-    private Share shareOfNext(ClientCall call) {
+    private Share shareOfNext(PendingCall call) {
         if (call.share != Share.WAITING) {
             return call.share;
         }

@@ -29,12 +29,12 @@ final class CallSender {
     /** Whether a call is due again soon. The resender's scan sets it anew. */
     boolean hasPutOff;
 
-    CallSender(Relay relay, int[] groupIds) {
+    CallSender(RelayNode home, PendingCalls pending, CallBatches batches, RandomGenerator random, int[] groupIds) {
+        this.home = home;
+        this.pending = pending;
+        this.batches = batches;
+        this.random = random;
         this.groupIds = groupIds;
-        home = relay.home;
-        pending = relay.pending;
-        random = relay.random;
-        batches = new CallBatches(relay.origin, relay.counters);
     }
 
     /** Sends a new call, or leaves one that has no room yet to take its turn among the waiting. */
@@ -112,7 +112,7 @@ final class CallSender {
         if (again) {
             call.noteResent();
         }
-        batches.add((ClientCall) call, again);
+        batches.add(call, again);
         if (batches.gatheredBytes() >= FORWARD_BYTES) {
             flush();
         }

@@ -36,7 +36,7 @@ final class ChainRunner {
         }
     }
 
-    void endPart(ClientCall part, byte[] result, int offset, int length) {
+    void endPart(PendingCall part, byte[] result, int offset, int length) {
         ClientChain chain = pending.chainOf(part);
         int index = part.partIndex;
         pending.remove(part);
@@ -76,7 +76,7 @@ final class ChainRunner {
                 chain.heldFor = cohortTracker.cohortAhead(chain);
             }
             chain.partsLeft++;
-            runner.begin(pending.add(new ClientCall(chain, index), share));
+            runner.begin(pending.add(new PendingCall(chain, index), share));
         }
         if (chain.heldFor != null) {
             cohortTracker.countBack(chain);

@@ -5,7 +5,7 @@ import io.muster.protocol.Frames;
 import io.muster.protocol.LittleEndian;
 
 /** Calls that came in one frame. It stands for each in turn, and the later ones follow that one in its bytes. */
-final class ClientChain extends ClientCall {
+final class ClientChain extends PendingCall {
     final HeldReplies held = new HeldReplies();
 
     /** How many calls that run side by side have yet to end. */

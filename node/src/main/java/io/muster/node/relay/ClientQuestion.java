@@ -8,17 +8,17 @@ import io.muster.protocol.eras.EraQuestion;
 
 /** A client's {@link Frames#ERA_QUESTION}, which turns the verdict into a frame. A run token closes only its own run. */
 record ClientQuestion(Sessions sessions, Session session, EraQuestion.Pair eras) implements EraJudge.Asker {
-    static void receive(Relay relay, Session session, ByteReader in) {
+    static void receive(EraJudge judge, RelayNode home, Sessions sessions, Session session, ByteReader in) {
         long namespace = in.varint();
         EraQuestion question = EraQuestion.read(in);
         Role.Run run = session.role().run();
-        if (run != null && !run.clusterId().equals(relay.home.clusterId())) {
+        if (run != null && !run.clusterId().equals(home.clusterId())) {
             throw new MalformedException("a run token of another cluster gets no results to ask about");
         }
-        relay.eraJudge.ask(
+        judge.ask(
                 run == null ? namespace : run.generation(),
                 question,
-                new ClientQuestion(relay.sessions, session, question.eras()));
+                new ClientQuestion(sessions, session, question.eras()));
     }
 
     @Override

@@ -48,25 +48,25 @@ final class CohortTracker {
 
     /** The same for a call that is itself an arrival. */
     @Nullable
-    Cohort cohortOf(ClientCall call, CallView arrival) {
+    Cohort cohortOf(PendingCall call, CallView arrival) {
         int seat = call.countedBack ? 0 : call.session().seat;
         return away[seat] > 0 && ArrivalCalls.isPatient(arrival) ? lastCohorts[seat] : null;
     }
 
     /** The worker has added all that it will before it waits. */
-    void countBack(ClientCall call) {
+    void countBack(PendingCall call) {
         if (!call.countedBack) {
             countBack(call.session().seat, 1);
         }
         call.countedBack = true;
     }
 
-    void onArrival(ClientCall call, CallView arrival) {
+    void onArrival(PendingCall call, CallView arrival) {
         countBack(call);
         call.waitsWith = cohorts.join(arrival, call.slot, lastCohorts[call.session().seat]);
     }
 
-    void onReleased(ClientCall call, Cohort cohort) {
+    void onReleased(PendingCall call, Cohort cohort) {
         Session session = call.session();
         call.waitsWith = null;
         call.countedBack = false;
@@ -85,7 +85,7 @@ final class CohortTracker {
     }
 
     /** The call has ended, perhaps in a wait that released nobody. */
-    void onRemoved(ClientCall call) {
+    void onRemoved(PendingCall call) {
         if (call.waitsWith != null) {
             cohorts.countBack(call.waitsWith, 1);
             call.waitsWith = null;

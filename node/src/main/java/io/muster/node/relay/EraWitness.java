@@ -19,7 +19,7 @@ final class EraWitness {
     }
 
     /** Returns whether it has taken the result, to answer the call once the result's era has been judged. */
-    boolean holds(ClientCall call, Sources sources, byte[] bytes, int offset, int length) {
+    boolean holds(PendingCall call, Sources sources, byte[] bytes, int offset, int length) {
         SeenEras seen = seenIn(call.namespace);
         for (int i = 0; i < sources.size(); i++) {
             if (seen.note(sources.rangeAt(i), sources.indexAt(i)) != null) {
@@ -52,7 +52,7 @@ final class EraWitness {
         private final long index;
         private final byte[] result;
 
-        Held(ClientCall call, SeenEras seen, EraRange range, long index, byte[] result) {
+        Held(PendingCall call, SeenEras seen, EraRange range, long index, byte[] result) {
             session = call.session();
             requestId = call.requestId;
             namespace = call.namespace;

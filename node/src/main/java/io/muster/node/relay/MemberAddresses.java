@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.node.tasks.BatcherPort;
 import io.muster.node.wire.SystemCall;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.placement.map.ClusterMap;
@@ -34,7 +35,9 @@ public final class MemberAddresses {
 
     private static final long LOOK_EVERY_MILLIS = 50;
 
-    private final Relay relay;
+    private final RelayNode home;
+    private final BatcherPort port;
+    private final Sessions sessions;
     private final Session session;
     private final @Nullable String loopbackAddress;
     private final List<String> strangers = new ArrayList<>();
@@ -42,10 +45,12 @@ public final class MemberAddresses {
     private long nextReadAt;
     private int mapsRead;
 
-    MemberAddresses(Relay relay, Session session, @Nullable String loopbackAddress) {
-        this.relay = relay;
+    MemberAddresses(RelayNode home, BatcherPort port, Sessions sessions, Session session) {
+        this.home = home;
+        this.port = port;
+        this.sessions = sessions;
         this.session = session;
-        this.loopbackAddress = loopbackAddress;
+        loopbackAddress = session.beginAskingOfAddresses();
     }
 
     /** Takes the body of the client's frame. */
@@ -57,25 +62,25 @@ public final class MemberAddresses {
             strangers.add(asked.text());
         }
         if (look() >= 0) {
-            relay.tasks.poll(this::look);
+            port.poll(this::look);
         }
     }
 
     /** Returns the nanoseconds until the next look, or -1 once the client has its answer or has gone. */
     private long look() {
-        long now = relay.home.nowMillis();
+        long now = home.nowMillis();
         if (session.isClosed()) {
             return -1;
         } else if (now >= nextLookAt) {
             nextLookAt = now + LOOK_EVERY_MILLIS;
-            drop(Stream.concat(relay.home.memberAddresses().stream(), Stream.ofNullable(loopbackAddress)));
+            drop(Stream.concat(home.memberAddresses().stream(), Stream.ofNullable(loopbackAddress)));
         }
         if (strangers.isEmpty() || mapsRead == 2) {
             session.sendFrame(Frames.ADDRESSES, out -> strangers.forEach(out.varint(strangers.size())::text));
             return -1;
         } else if (now >= nextReadAt) {
             nextReadAt = Long.MAX_VALUE;
-            relay.tasks.call(READ_MAP.write(new ByteWriter()), () -> relay.sessions.tellToMoveOn(session), this::onMap);
+            port.call(READ_MAP.write(new ByteWriter()), () -> sessions.tellToMoveOn(session), this::onMap);
         }
         return TimeUnit.MILLISECONDS.toNanos(nextLookAt - now);
     }
@@ -86,7 +91,7 @@ public final class MemberAddresses {
             mapsRead++;
             drop(addressesIn(ClusterMap.decode(map)));
         }
-        nextReadAt = relay.home.nowMillis() + PATIENCE_MILLIS;
+        nextReadAt = home.nowMillis() + PATIENCE_MILLIS;
     }
 
     /** Every address that a present or former member is known to have had. */

@@ -29,7 +29,7 @@ final class PendingCalls {
 
     private final BitSet waiting = new BitSet();
     private final RelayShares shares;
-    private final Consumer<ClientCall> onRemoved;
+    private final Consumer<PendingCall> onRemoved;
     private long serial;
     private int size;
     private int waitingCount;
@@ -38,7 +38,7 @@ final class PendingCalls {
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
-    PendingCalls(RelayShares shares, RandomGenerator random, Consumer<ClientCall> onRemoved) {
+    PendingCalls(RelayShares shares, RandomGenerator random, Consumer<PendingCall> onRemoved) {
         this.onRemoved = onRemoved;
         this.shares = shares;
         serial = random.nextLong();
@@ -127,14 +127,13 @@ final class PendingCalls {
 
     /** The chain of which the call is a part, unless that has ended. */
     @Nullable
-    ClientChain chainOf(ClientCall call) {
+    ClientChain chainOf(PendingCall call) {
         ClientChain chain = call.partOf;
         return chain == null || chain.hasLeft ? null : chain;
     }
 
-    boolean isAbandoned(PendingCall found) {
-        return found instanceof ClientCall call
-                && (call.isPart() ? chainOf(call) == null : call.session().isClosed());
+    boolean isAbandoned(PendingCall call) {
+        return call.isPart() ? chainOf(call) == null : call.session().isClosed();
     }
 
     void remove(PendingCall call) {
@@ -150,10 +149,7 @@ final class PendingCalls {
         call.hasLeft = true;
         places.set(place, null);
         empty.add(place);
-        if (call instanceof ClientCall own) {
-            onRemoved.accept(own);
-        }
-        call.release();
+        onRemoved.accept(call);
     }
 
     /** The action may remove the call that it is given, or make it wait. */

@@ -6,11 +6,11 @@ import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.tasks.BatcherPort;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.eras.EraRange;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +44,12 @@ public final class Relay {
     final Admission admission;
     final CallRunner runner;
     final RelayEras eras;
-    final ToIntFunction<EraRange> eraLabels;
+
     final EraJudge eraJudge;
     final ReplyWriter replyWriter;
 
     private final ReplyQueue replies;
+    private final ClientFrames frames;
     private final LoneCaller loneCaller = new LoneCaller();
     private long lastAnsweredAt;
 
@@ -73,7 +74,7 @@ public final class Relay {
         pending = new PendingCalls(shares, random, cohortTracker::onRemoved);
         intake = new Intake(this, thread);
         handedBack = new HandedBack(budget, home);
-        sender = new CallSender(this, groupIds);
+        sender = new CallSender(home, pending, new CallBatches(origin, counters), random, groupIds);
 
         combiner = new RelayCombiner(this, piles);
         tasks = new TaskPort(this, batchers, thread);
@@ -81,24 +82,32 @@ public final class Relay {
         admission = new Admission(home, tasks, staleStampMillis);
 
         eras = new RelayEras(batchers.sources);
-        eraLabels = eras::labelOf;
+
         eraJudge = new EraJudge(tasks, counters);
         replyWriter = new ReplyWriter(eras, new EraWitness(eraJudge));
-        resender = new Resender(this);
+        resender = new Resender(home, pending, shares, handedBack, sender, replyWriter);
         runner = new CallRunner(this, admission);
-        replies = new ReplyQueue(runner, eras, pending);
+        replies = new ReplyQueue(runner::onReply, eras, pending);
+        frames = new ClientFrames(this);
     }
 
     /** A connection that starts with a hello, whose token gives its role, or null to refuse it. */
     public Session open(Connection connection, Function<String, @Nullable Role> authenticate) {
-        Session session = new Session(this, connection, authenticate, null);
+        Session session = new Session(frames, home, writes, sessions.nextNumber(), connection, authenticate, null);
         sessions.add(session);
         return session;
     }
 
     /** A connection from inside the node, which needs no hello and is never told to move. */
     public Session openTrusted(Connection connection, Role role) {
-        return new Session(this, connection, _ -> role, role);
+        return new Session(frames, home, writes, sessions.nextNumber(), connection, _ -> role, role);
+    }
+
+    /** Makes one of the node's own calls, which waits for no credit. Its bytes are kept. */
+    void make(Connection caller, Role role, ByteWriter call) {
+        Session session = openTrusted(caller, role);
+        session.countRequest();
+        runner.accept(session, budget.shareBySize(call.size()), 0, false, call.array(), 0, call.size(), true);
     }
 
     public BatcherPort taskPort() {
@@ -206,8 +215,8 @@ public final class Relay {
     /** This node cannot reach the group, though another might. */
     public void moveOnFrom(int group, long olderThanMillis) {
         long before = home.nowMillis() - olderThanMillis;
-        Consumer<PendingCall> moveIfStuck = found -> {
-            if (found instanceof ClientCall call && call.group == group && call.receivedAt <= before) {
+        Consumer<PendingCall> moveIfStuck = call -> {
+            if (call.group == group && call.receivedAt <= before) {
                 sessions.tellToMoveOn(call.session());
             }
         };
@@ -219,13 +228,6 @@ public final class Relay {
     /** Whether groups have been answering its calls. */
     boolean isMakingProgress() {
         return home.nowMillis() - lastAnsweredAt < Resender.STALLED_MILLIS;
-    }
-
-    void forget(Session session) {
-        sessions.remove(session);
-        cohortTracker.vacate(session);
-        intake.forget(session);
-        handedBack.forget(session);
     }
 
     void countCall(Session session) {

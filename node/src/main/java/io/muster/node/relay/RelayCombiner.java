@@ -26,7 +26,7 @@ final class RelayCombiner {
     }
 
     /** Returns whether the call that the view is on has been put in line. */
-    boolean holdsBack(ClientCall call, CallView view) {
+    boolean holdsBack(PendingCall call, CallView view) {
         if (call.isSmall() || !piles.isFull() || combinerOf(call, view) == null) {
             return false;
         }
@@ -40,7 +40,7 @@ final class RelayCombiner {
     }
 
     /** Makes a member of the call that the view is on, if it can be one. Its tag and fingerprint must be set. */
-    boolean combines(ClientCall call, CallView view) {
+    boolean combines(PendingCall call, CallView view) {
         Combiner combiner = combinerOf(call, view);
         Partial partial = combiner == null || (call.isSmall() && piles.isFull()) ? null : combiner.of(view);
         if (partial == null) {
@@ -57,9 +57,10 @@ final class RelayCombiner {
     }
 
     /** Begins again the calls that there is room for now. */
-    void turn(Consumer<ClientCall> begin) {
+    void turn(Consumer<PendingCall> begin) {
         for (int left = line.size(); left > 0 && !piles.isFull(); left--) {
-            if (relay.pending.find(line.dequeueLong()) instanceof ClientCall call) {
+            PendingCall call = relay.pending.find(line.dequeueLong());
+            if (call != null) {
                 begin.accept(call);
             }
         }
@@ -71,7 +72,7 @@ final class RelayCombiner {
     }
 
     /** A trusted connection's owner does not send calls again. */
-    private static @Nullable Combiner combinerOf(ClientCall call, CallView view) {
+    private static @Nullable Combiner combinerOf(PendingCall call, CallView view) {
         return call.session().isTrusted() ? null : HomePiles.combinerOf(view);
     }
 }

@@ -55,7 +55,7 @@ final class RelayEras {
     }
 
     /** What the call's result rests on, with that of the results which its chain has held. */
-    Sources gather(ClientCall call) {
+    Sources gather(PendingCall call) {
         ofLoneCall.clear();
         Sources sources = call instanceof ClientChain chain ? chain.held.sources : ofLoneCall;
         if (range != null) {

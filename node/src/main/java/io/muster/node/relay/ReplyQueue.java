@@ -24,7 +24,7 @@ final class ReplyQueue {
 
     private final Deque<Batch> batches = new ArrayDeque<>();
     private final Deque<Batch> bulk = new ArrayDeque<>();
-    private final CallRunner runner;
+    private final Receiver receiver;
     private final RelayEras eras;
     private final PendingCalls pending;
     private final NextTags nextTags = new NextTags();
@@ -49,7 +49,7 @@ final class ReplyQueue {
 
         @Override
         public void onReply(long tag, byte[] bytes, int offset, int length) {
-            runner.onReply(tag, bytes, offset, length);
+            receiver.onReply(tag, bytes, offset, length);
         }
 
         @Override
@@ -76,9 +76,13 @@ final class ReplyQueue {
         }
     }
 
-    ReplyQueue(CallRunner runner, RelayEras eras, PendingCalls pending) {
+    interface Receiver {
+        void onReply(long tag, byte[] bytes, int offset, int length);
+    }
+
+    ReplyQueue(Receiver receiver, RelayEras eras, PendingCalls pending) {
         this.pending = pending;
-        this.runner = runner;
+        this.receiver = receiver;
         this.eras = eras;
     }
 

@@ -21,7 +21,7 @@ final class ReplyWriter {
     }
 
     /** The last reply of a call or a chain. */
-    void reply(ClientCall call, byte[] bytes, int offset, int length) {
+    void reply(PendingCall call, byte[] bytes, int offset, int length) {
         Session session = call.session();
         Sources sources = eras.gather(call);
         if (session.isTrusted() && sources.size() > 0) {

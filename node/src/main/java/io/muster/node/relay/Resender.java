@@ -19,6 +19,8 @@ final class Resender {
     /** Nothing is sent again sooner than a scan after this, unless it was put off or is known to be lost. */
     private static final long CALM_SCAN_MILLIS = SLOW_MILLIS / 2;
 
+    private static final long URGENT_SCAN_MILLIS = 10;
+
     /** A scan looks at every call, so a backlog is scanned more rarely, or it would never drain. */
     private static final int SCANNED_PER_MILLI = 500;
 
@@ -35,12 +37,18 @@ final class Resender {
     /** Whether the last scan found a slow call. */
     private boolean slow;
 
-    Resender(Relay relay) {
-        home = relay.home;
-        pending = relay.pending;
-        handedBack = relay.handedBack;
-        sender = relay.sender;
-        waiting = new WaitingCalls(pending, relay.shares, handedBack, relay.replyWriter, this::resendIfDue);
+    Resender(
+            RelayNode home,
+            PendingCalls pending,
+            RelayShares shares,
+            HandedBack handedBack,
+            CallSender sender,
+            ReplyWriter replies) {
+        this.home = home;
+        this.pending = pending;
+        this.handedBack = handedBack;
+        this.sender = sender;
+        waiting = new WaitingCalls(pending, shares, handedBack, replies, this::resendIfDue);
     }
 
     void onParked(PendingCall call) {
@@ -77,7 +85,7 @@ final class Resender {
         if (now >= (isHurried() ? nextUrgentScanAt : nextScanAt)) {
             int busyMillis = (pending.size() - pending.waitingCount()) / SCANNED_PER_MILLI;
             nextScanAt = now + Math.max(CALM_SCAN_MILLIS, busyMillis);
-            nextUrgentScanAt = now + Math.max(Relay.TICK_MILLIS / 2, busyMillis);
+            nextUrgentScanAt = now + Math.max(URGENT_SCAN_MILLIS, busyMillis);
             sender.hasPutOff = slow = false;
             scan(now);
         }
@@ -109,7 +117,7 @@ final class Resender {
         IntSet slowGroups = new IntOpenHashSet();
         pending.forEachUnderWay(call -> {
             if (pending.isAbandoned(call)) {
-                if (call instanceof ClientCall own && own.isPart()) { // Its chain may have been handed back.
+                if (call.isPart()) { // Its chain may have been handed back.
                     lateRefusals.onDropped(call.tag, call.group, call.receivedAt);
                 }
                 pending.remove(call);
@@ -142,14 +150,14 @@ final class Resender {
     }
 
     private boolean resendIfDue(PendingCall call) {
-        ClientCall own = call instanceof ClientCall clientCall ? clientCall : null;
+
         long now = home.nowMillis();
         if (call.slot < 0) {
             return false;
         }
         // A wait has no result to fetch, and must not use up the turns of the calls that do.
         boolean mayHaveResult = call.deferred || call.share != Share.WAITING;
-        boolean due = now >= call.resendAt && (own == null || !mayHaveResult || mayRefetch(own.session()));
+        boolean due = now >= call.resendAt && (!mayHaveResult || mayRefetch(call.session()));
         sender.hasPutOff |= call.deferred;
         if (due) {
             sender.sendAgain(call);

@@ -7,10 +7,8 @@ import io.muster.node.flow.Loans.Loan;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
-import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
-import io.muster.protocol.Versions;
 import io.muster.protocol.eras.EraRange;
 import java.util.Arrays;
 import java.util.Objects;
@@ -32,9 +30,11 @@ public final class Session implements BulkSender {
     /** Its place in the arrays of the {@link CohortTracker}, or 0 if it has none. */
     int seat;
 
-    private final Relay relay;
+    private final SessionHost host;
+    private final RelayNode home;
+    private final Writes writes;
     private final Connection connection;
-    private final Function<String, @Nullable Role> authenticate;
+    private final Function<String, @Nullable Role> roleOfToken;
     private final boolean trusted;
     private @Nullable Role role;
 
@@ -54,11 +54,20 @@ public final class Session implements BulkSender {
     private boolean toldToMove;
     private boolean hasAskedOfAddresses;
 
-    Session(Relay relay, Connection connection, Function<String, @Nullable Role> authenticate, @Nullable Role role) {
-        this.relay = relay;
-        number = relay.sessions.nextNumber();
+    Session(
+            SessionHost host,
+            RelayNode home,
+            Writes writes,
+            int number,
+            Connection connection,
+            Function<String, @Nullable Role> roleOfToken,
+            @Nullable Role role) {
+        this.host = host;
+        this.home = home;
+        this.writes = writes;
+        this.number = number;
         this.connection = connection;
-        this.authenticate = authenticate;
+        this.roleOfToken = roleOfToken;
         this.role = role;
         trusted = role != null;
     }
@@ -75,26 +84,13 @@ public final class Session implements BulkSender {
 
     /** Like {@link #receive}, for an array that the caller goes on reading, on this thread, and never changes. */
     public void share(byte[] frame, int length) {
-        receive(frame, 0, length, frame.length > ClientCall.SLACK_BYTES);
+        receive(frame, 0, length, frame.length > PendingCall.SLACK_BYTES);
     }
 
     /** Answers a call that is too large for this node's heap, of which only the start has been kept. */
     public void refuseForSize(byte[] start, int length) {
         try {
-            ByteReader in = new ByteReader(start);
-            int type = in.u8();
-            if (role == null || (type != Frames.CALL && type != Frames.CHAIN)) {
-                throw new MalformedException("a frame of type " + type + " cannot have " + length + " bytes");
-            }
-            long requestId = in.varint();
-            unanswered++;
-            relay.admission.refuseUnread(
-                    in,
-                    type == Frames.CHAIN,
-                    length,
-                    role,
-                    () -> relay.sessions.tellToMoveOn(this),
-                    refusal -> turnBack(requestId, refusal));
+            host.onOversizeFrame(this, new ByteReader(start), length);
         } catch (MalformedException e) {
             sayGoodbye(Status.MALFORMED, "not Muster's protocol: " + e.getMessage());
         }
@@ -102,7 +98,7 @@ public final class Session implements BulkSender {
 
     /** Such a frame should be read into {@link #arrayForBulk}, so that it takes no memory until there is room. */
     public boolean isBulk(int frameLength) {
-        return relay.budget.isBulk(frameLength);
+        return host.isBulk(frameLength);
     }
 
     /** See {@link Inlet#arrayFor}. */
@@ -121,7 +117,7 @@ public final class Session implements BulkSender {
     }
 
     Inlet inlet() {
-        inlet = inlet == null ? new Inlet(relay.intake.inlets, this) : inlet;
+        inlet = inlet == null ? new Inlet(host.inlets(), this) : inlet;
         return inlet;
     }
 
@@ -141,43 +137,7 @@ public final class Session implements BulkSender {
             inlet.onHeard();
         }
         try {
-            ByteReader in = relay.reader.wrap(bytes, offset, length);
-            int type = in.u8();
-            if (role == null) {
-                greet(type, in);
-            } else if (!trusted && role.isRevoked()) {
-                sayGoodbye(Status.DENIED, "the token has been withdrawn");
-            } else if (type == Frames.CALL || type == Frames.CHAIN) {
-                long requestId = in.varint();
-                unanswered++;
-                boolean chained = type == Frames.CHAIN;
-                if (isBulk(length)) {
-                    relay.runner.accept(
-                            this, Share.BULK, requestId, chained, bytes, in.position(), in.remaining(), owned);
-                } else {
-                    relay.intake.onCall(this, requestId, chained, bytes, in.position(), in.remaining(), owned);
-                }
-            } else if (type == Frames.ROOM_WANTED) {
-                inlet().onRoomWanted(Math.min(in.natural(), Limits.MAX_FRAME_BYTES));
-            } else if (type == Frames.PING) {
-                pong(relay.intake.isPaused(this) || (inlet != null && inlet.isInLine()));
-                if (relay.home.isStuck()) {
-                    relay.sessions.tellToMoveOn(this);
-                }
-            } else if (type == Frames.ROUTES_WANTED) {
-                sendFrame(Frames.ROUTES, out -> out.raw(relay.home.routes()));
-            } else if (type == Frames.SHORTCUT) {
-                becomeShortcut();
-            } else if (type == Frames.ERAS_WANTED) {
-                eras = new EraTeller(relay.eraLabels);
-            } else if (type == Frames.ERA_QUESTION) {
-                ClientQuestion.receive(relay, this, in);
-            } else if (type == Frames.ADDRESSES && !hasAskedOfAddresses) {
-                hasAskedOfAddresses = true;
-                new MemberAddresses(relay, this, connection.loopbackAddress()).answer(in);
-            } else {
-                throw new MalformedException("a client cannot send a frame of type " + type);
-            }
+            host.onFrame(this, bytes, offset, length, owned);
         } catch (MalformedException e) {
             sayGoodbye(Status.MALFORMED, "not Muster's protocol: " + e.getMessage());
         }
@@ -238,8 +198,8 @@ public final class Session implements BulkSender {
         return unfinishedFrameBytes != before;
     }
 
-    private void pong(boolean inLine) {
-        sendFrame(Frames.PONG, out -> out.varint(relay.home.announcedTime()).bool(inLine && relay.isMakingProgress()));
+    void pong(boolean inLine) {
+        sendFrame(Frames.PONG, out -> out.varint(home.announcedTime()).bool(inLine && host.isMakingProgress()));
     }
 
     /** The connection is gone. Its calls may still take effect, and its waits stay in their objects. */
@@ -249,7 +209,7 @@ public final class Session implements BulkSender {
         if (inlet != null) {
             inlet.close();
         }
-        relay.forget(this);
+        host.onClosed(this);
     }
 
     /** Loads what lies so many pointers away, of all that a call or a reply will use. The result means nothing. */
@@ -301,13 +261,13 @@ public final class Session implements BulkSender {
 
     /** With a reply, it costs no packet. */
     ByteWriter withNewOffer(ByteWriter out) {
-        if (offered != null && offered != relay.home.offer()) {
+        if (offered != null && offered != home.offer()) {
             writeFrame(out, Frames.OFFER, this::writeOffer);
         }
         return out;
     }
 
-    private void becomeShortcut() {
+    void becomeShortcut() {
         if (connection.isAffordable()) {
             sendFrame(Frames.OFFER, this::writeOffer);
         } else {
@@ -316,14 +276,14 @@ public final class Session implements BulkSender {
     }
 
     private void writeOffer(ByteWriter out) {
-        offered = relay.home.offer();
+        offered = home.offer();
         out.raw(offered);
     }
 
     ByteWriter writeReply(ByteWriter out, long requestId, byte[] bytes, int offset, int length) {
         int begun = Frames.begin(out, Frames.REPLY);
         out.varint(requestId)
-                .varint(relay.home.announcedTime())
+                .varint(home.announcedTime())
                 .raw(bytes, offset, length)
                 .endSection(begun);
         return out;
@@ -339,7 +299,7 @@ public final class Session implements BulkSender {
 
     /** Frames that are written there must then be sent. */
     ByteWriter buffer() {
-        return gathered == null ? relay.writes.borrowBuffer() : gathered;
+        return gathered == null ? writes.borrowBuffer() : gathered;
     }
 
     ByteWriter beginResults(Sources sources) {
@@ -356,7 +316,7 @@ public final class Session implements BulkSender {
             write(out);
         } else if (gathered == null) {
             gathered = out;
-            relay.writes.flushAtEndOfTurn(this);
+            writes.flushAtEndOfTurn(this);
         }
     }
 
@@ -364,20 +324,20 @@ public final class Session implements BulkSender {
         gathered = null;
         if (!closed && !out.isEmpty()) {
             connection.send(out.array(), out.size());
-            relay.writes.countWrite();
+            writes.countWrite();
             if (out.size() >= Frames.BULK_BYTES) {
                 onBulkWritten(out.size());
             }
         }
-        relay.writes.returnBuffer(out);
+        writes.returnBuffer(out);
     }
 
     /** Only its latest counts, since a connection that is far behind is given no more. */
     private void onBulkWritten(int bytes) {
-        relay.writes.countBulk(bytes);
+        writes.countBulk(bytes);
         onCaughtUp();
         if (connection.isBehind()) {
-            unsentBulk = relay.writes.lendUntilSent(bytes, relay.home.nowMillis());
+            unsentBulk = writes.lendUntilSent(bytes, home.nowMillis());
         }
     }
 
@@ -395,10 +355,27 @@ public final class Session implements BulkSender {
         }
     }
 
-    /** Makes one of the node's own calls, whose bytes are kept. */
-    void make(Share share, ByteWriter call) {
+    /** Each ends with {@link #sendLast}. */
+    void countRequest() {
         unanswered++;
-        relay.runner.accept(this, share, 0, false, call.array(), 0, call.size(), true);
+    }
+
+    boolean awaitsRoom() {
+        return inlet != null && inlet.isInLine();
+    }
+
+    void tellErasBy(EraTeller teller) {
+        eras = teller;
+    }
+
+    /** A client may ask once. Returns its {@link Connection#loopbackAddress}. */
+    @Nullable
+    String beginAskingOfAddresses() {
+        if (hasAskedOfAddresses) {
+            throw new MalformedException("a client cannot ask about addresses twice");
+        }
+        hasAskedOfAddresses = true;
+        return connection.loopbackAddress();
     }
 
     void onStuck() {
@@ -415,32 +392,28 @@ public final class Session implements BulkSender {
         if (role != null && !closed && !toldToMove) {
             toldToMove = true;
             flush();
-            sendFrame(Frames.MOVE_ON, out -> Greeting.writeNodes(out, relay.home, relay.random));
+            sendFrame(Frames.MOVE_ON, host::writeNodes);
         }
     }
 
-    private void greet(int type, ByteReader in) {
-        if (type != Frames.HELLO || in.i32() != Frames.MAGIC) {
-            throw new MalformedException("the first frame must be a hello");
+    boolean isGreeted() {
+        return role != null;
+    }
+
+    boolean authenticate(String token) {
+        role = roleOfToken.apply(token);
+        return isGreeted();
+    }
+
+    /** In one write, or a client that is only trying this node could move here before it hears the rest. */
+    void welcome(Consumer<ByteWriter> greeting, boolean mustMoveOn) {
+        ByteWriter out = new ByteWriter();
+        writeFrame(out, Frames.WELCOME, greeting);
+        toldToMove = mustMoveOn;
+        if (mustMoveOn) {
+            writeFrame(out, Frames.MOVE_ON, _ -> {});
         }
-        long version = in.varint();
-        if (version != Frames.VERSION) {
-            sayGoodbye(Status.MALFORMED, Versions.mismatch(Frames.VERSION, version));
-            return;
-        }
-        role = authenticate.apply(in.text());
-        if (role == null) {
-            sayGoodbye(Status.DENIED, "the token is missing or wrong");
-        } else {
-            // In one write, or a client that is only trying this node could move here before it hears the rest.
-            ByteWriter out = new ByteWriter();
-            writeFrame(out, Frames.WELCOME, body -> Greeting.write(body, relay.home, relay.random));
-            toldToMove = relay.sessions.isShedding() || !relay.home.isServing() || relay.home.isStuck();
-            if (toldToMove) {
-                writeFrame(out, Frames.MOVE_ON, _ -> {});
-            }
-            connection.send(out.array(), out.size());
-        }
+        connection.send(out.array(), out.size());
     }
 
     void sayGoodbye(Status status, String reason) {
@@ -449,10 +422,10 @@ public final class Session implements BulkSender {
     }
 
     void sendFrame(int type, Consumer<ByteWriter> body) {
-        ByteWriter out = relay.writes.borrowBuffer();
+        ByteWriter out = writes.borrowBuffer();
         writeFrame(out, type, body);
         connection.send(out.array(), out.size());
-        relay.writes.returnBuffer(out);
+        writes.returnBuffer(out);
     }
 
     private static void writeFrame(ByteWriter out, int type, Consumer<ByteWriter> body) {

@@ -48,7 +48,7 @@ final class TaskPort implements BatcherPort {
     }
 
     /** Takes the call that the view is on, if it is for a batcher or about turns. It then waits without its bytes. */
-    boolean takes(ClientCall call, CallView view) {
+    boolean takes(PendingCall call, CallView view) {
         Session session = call.session();
         if (TurnCalls.include(view)) {
             relay.turns.accept(view, call.tag);
@@ -63,7 +63,7 @@ final class TaskPort implements BatcherPort {
     }
 
     /** The call waits without its bytes for an {@link #answer}. */
-    void keepAtHome(ClientCall call) {
+    void keepAtHome(PendingCall call) {
         call.stayHome(relay.home.nowMillis());
         call.dropCurrent();
         relay.pending.charge(call, Share.WAITING);
@@ -79,9 +79,10 @@ final class TaskPort implements BatcherPort {
     /** A large answer in a list is a final read, which a client that is behind with its reading makes by itself. */
     private void send(Outcome answer) {
         byte[] result = answer.result;
+        PendingCall call = relay.pending.find(answer.tag);
         boolean leftOut = result.length >= PendingCall.SMALL_BYTES
                 && result[1] == Values.LIST
-                && relay.pending.find(answer.tag) instanceof ClientCall call
+                && call != null
                 && !call.session().hasRoomFor(result.length);
         relay.runner.onBatcherAnswer(answer.tag, leftOut ? CommonResults.NULL : result);
     }
@@ -138,7 +139,8 @@ final class TaskPort implements BatcherPort {
 
     @Override
     public void moveOn(long tag) {
-        if (relay.pending.find(tag) instanceof ClientCall call) {
+        PendingCall call = relay.pending.find(tag);
+        if (call != null) {
             relay.sessions.tellToMoveOn(call.session());
         }
     }
@@ -146,7 +148,7 @@ final class TaskPort implements BatcherPort {
     @Override
     public void call(ByteWriter call, Runnable stuck, Consumer<byte[]> result) {
         due.add(() -> {
-            relay.openTrusted(new Answer(stuck, result), Role.NODE).make(relay.budget.shareBySize(call.size()), call);
+            relay.make(new Answer(stuck, result), Role.NODE, call);
         });
     }
 

@@ -48,9 +48,7 @@ final class WaitingCalls {
         if (call.share == Share.WAITING) {
             return;
         }
-        if (call instanceof ClientCall own) {
-            own.trim();
-        }
+        call.trim();
         if (!hasRoomFor(call) && !isTrusted(call)) {
             if (!shares.isCrowded()) {
                 pending.charge(call, call.share);
@@ -69,24 +67,22 @@ final class WaitingCalls {
 
     /** A part takes its chain with it. */
     private void handBack(PendingCall call) {
-        if (call instanceof ClientCall own) {
-            ClientChain chain = own instanceof ClientChain itself ? itself : pending.chainOf(own);
-            if (chain != null) {
-                replies.sendHeld(chain);
-            }
-            if (chain != null || !own.isPart()) {
-                handedBack.add(own.session(), own.requestId);
-            }
-            if (chain != null && own.isPart()) {
-                pending.remove(chain);
-            }
+        PendingCall request = call.isPart() ? pending.chainOf(call) : call;
+        if (request instanceof ClientChain chain) {
+            replies.sendHeld(chain);
         }
-        pending.remove(call);
+        if (request != null) {
+            handedBack.add(request.session(), request.requestId);
+            pending.remove(request);
+        }
+        if (call.isPart()) {
+            pending.remove(call);
+        }
     }
 
     /** A trusted connection has one call, whose bytes its owner holds and counts too. */
     private static boolean isTrusted(PendingCall call) {
-        return call instanceof ClientCall own && own.session().isTrusted();
+        return call.session().isTrusted();
     }
 
     /** Resends those of the next slice that are due, and adds the groups that calls wait on. */
@@ -130,7 +126,7 @@ final class WaitingCalls {
 
     /** One call takes the room of twenty request ids, so as those pile up, calls are turned into more of them. */
     private boolean mustMakeWay(PendingCall call) {
-        return credits.isAbove(Fill.NEARLY_ALL) && call instanceof ClientCall && !isTrusted(call);
+        return credits.isAbove(Fill.NEARLY_ALL) && !isTrusted(call);
     }
 
     private void endSweep() {

@@ -129,7 +129,7 @@ class AdmissionTest {
             ByteWriter add = new ByteWriter();
             CallHeader.step(add, 0, NAMESPACE, CallHeader.NO_WAIT_LIMIT, new byte[] {'w'}, new byte[] {'k'});
             Values.write(Operation.begin(add, "counter", "trees", "add"), 1);
-            home.relay.openTrusted(client, Role.CLIENT).make(home.relay.budget.shareBySize(add.size()), add);
+            home.relay.make(client, Role.CLIENT, add);
             for (byte[] answer : List.of(Status.NO_ROOM.result(""), groupsAnswer)) {
                 turn();
                 home.answerAll(answer);

@@ -16,7 +16,7 @@ class CallBatchesTest {
         CallBatches batches = new CallBatches(0, new PathCounters());
         ByteWriter apart = new ByteWriter();
         for (int worker = 1; worker <= 2; worker++) {
-            ClientCall retry = add(worker);
+            PendingCall retry = add(worker);
             batches.add(retry, true);
             EnvelopeWriter alone = new EnvelopeWriter(0);
             alone.add(retry.from(0, retry.length));
@@ -25,13 +25,13 @@ class CallBatchesTest {
         assertThat(batches.take().getFirst().bytes()).isEqualTo(apart.toArray());
     }
 
-    private static ClientCall add(int worker) {
+    private static PendingCall add(int worker) {
 
         ByteWriter out = new ByteWriter();
         CallHeader.generated(out, 0, worker % 3, worker % 5 - 1, worker, 0, worker + 1, 1, 0);
         int headerLength = out.size();
         Values.write(out.text("counter").text("indices").text("add"), 1);
-        ClientCall call = ScriptedHome.callOf(out.toArray());
+        PendingCall call = ScriptedHome.callOf(out.toArray());
         call.headerLength = headerLength;
         call.tag = worker;
         return call;

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class ResumedCopiesTest {
     @Test
     void aCopyThatIsPutOffGoesBackToItsClientOnlyIfItHasWaited() {
-        ClientCall copy = ScriptedHome.callOf(new byte[] {CallHeader.EXTEND | CallHeader.RETRY});
+        PendingCall copy = ScriptedHome.callOf(new byte[] {CallHeader.EXTEND | CallHeader.RETRY});
         assertThat(ResumedCopies.onReply(copy, Status.LATER)).isNull();
 
         assertThat(ResumedCopies.onReply(copy, Status.PARKED)).isNull();

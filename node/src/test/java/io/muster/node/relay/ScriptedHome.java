@@ -41,7 +41,7 @@ final class ScriptedHome implements RelayNode {
     }
 
     /** A call of a client that reads nothing. */
-    static ClientCall callOf(byte[] bytes) {
+    static PendingCall callOf(byte[] bytes) {
         Connection deaf = new Connection() {
             @Override
             public void send(byte[] frames, int length) {}
@@ -49,7 +49,7 @@ final class ScriptedHome implements RelayNode {
             @Override
             public void close() {}
         };
-        return new ClientCall(
+        return new PendingCall(
                 new ScriptedHome(1 << 20).relay.openTrusted(deaf, Role.CLIENT), 0, bytes, 0, bytes.length, true);
     }
 

@@ -1,0 +1,126 @@
+package io.muster.node.relay;
+
+import io.muster.node.bulk.Inlets;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Frames;
+import io.muster.protocol.Limits;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.protocol.Versions;
+import io.muster.protocol.eras.EraRange;
+import java.util.function.ToIntFunction;
+
+/** Takes each frame of a relay's clients to the part of the relay that it is for. */
+final class ClientFrames implements SessionHost {
+    private final Relay relay;
+    private final RelayNode home;
+    private final ToIntFunction<EraRange> eraLabels;
+
+    ClientFrames(Relay relay) {
+        this.relay = relay;
+        home = relay.home;
+        eraLabels = relay.eras::labelOf;
+    }
+
+    @Override
+    public void onFrame(Session session, byte[] bytes, int offset, int length, boolean owned) {
+        ByteReader in = relay.reader.wrap(bytes, offset, length);
+        int type = in.u8();
+        if (!session.isGreeted()) {
+            greet(session, type, in);
+        } else if (!session.isTrusted() && session.role().isRevoked()) {
+            session.sayGoodbye(Status.DENIED, "the token has been withdrawn");
+        } else if (type == Frames.CALL || type == Frames.CHAIN) {
+            long requestId = in.varint();
+            boolean chained = type == Frames.CHAIN;
+            session.countRequest();
+            if (isBulk(length)) {
+                relay.runner.accept(
+                        session, Share.BULK, requestId, chained, bytes, in.position(), in.remaining(), owned);
+            } else {
+                relay.intake.onCall(session, requestId, chained, bytes, in.position(), in.remaining(), owned);
+            }
+        } else {
+            onOtherFrame(session, type, in);
+        }
+    }
+
+    private void onOtherFrame(Session session, int type, ByteReader in) {
+        switch (type) {
+            case Frames.ROOM_WANTED -> session.inlet().onRoomWanted(Math.min(in.natural(), Limits.MAX_FRAME_BYTES));
+            case Frames.PING -> {
+                session.pong(relay.intake.isPaused(session) || session.awaitsRoom());
+                if (home.isStuck()) {
+                    relay.sessions.tellToMoveOn(session);
+                }
+            }
+            case Frames.ROUTES_WANTED -> session.sendFrame(Frames.ROUTES, out -> out.raw(home.routes()));
+            case Frames.SHORTCUT -> session.becomeShortcut();
+            case Frames.ERAS_WANTED -> session.tellErasBy(new EraTeller(eraLabels));
+            case Frames.ERA_QUESTION -> ClientQuestion.receive(relay.eraJudge, home, relay.sessions, session, in);
+            case Frames.ADDRESSES -> new MemberAddresses(home, relay.tasks, relay.sessions, session).answer(in);
+            default -> throw new MalformedException("a client cannot send a frame of type " + type);
+        }
+    }
+
+    private void greet(Session session, int type, ByteReader in) {
+        if (type != Frames.HELLO || in.i32() != Frames.MAGIC) {
+            throw new MalformedException("the first frame must be a hello");
+        }
+        long version = in.varint();
+        if (version != Frames.VERSION) {
+            session.sayGoodbye(Status.MALFORMED, Versions.mismatch(Frames.VERSION, version));
+        } else if (!session.authenticate(in.text())) {
+            session.sayGoodbye(Status.DENIED, "the token is missing or wrong");
+        } else {
+            boolean mustMoveOn = relay.sessions.isShedding() || !home.isServing() || home.isStuck();
+            session.welcome(body -> Greeting.write(body, home, relay.random), mustMoveOn);
+        }
+    }
+
+    @Override
+    public void onOversizeFrame(Session session, ByteReader start, int length) {
+        int type = start.u8();
+        if (!session.isGreeted() || (type != Frames.CALL && type != Frames.CHAIN)) {
+            throw new MalformedException("a frame of type " + type + " cannot have " + length + " bytes");
+        }
+        long requestId = start.varint();
+        session.countRequest();
+        relay.admission.refuseUnread(
+                start,
+                type == Frames.CHAIN,
+                length,
+                session.role(),
+                () -> relay.sessions.tellToMoveOn(session),
+                refusal -> session.turnBack(requestId, refusal));
+    }
+
+    @Override
+    public void onClosed(Session session) {
+        relay.sessions.remove(session);
+        relay.cohortTracker.vacate(session);
+        relay.intake.forget(session);
+        relay.handedBack.forget(session);
+    }
+
+    @Override
+    public boolean isBulk(int frameLength) {
+        return relay.budget.isBulk(frameLength);
+    }
+
+    @Override
+    public Inlets inlets() {
+        return relay.intake.inlets;
+    }
+
+    @Override
+    public boolean isMakingProgress() {
+        return relay.isMakingProgress();
+    }
+
+    @Override
+    public void writeNodes(ByteWriter out) {
+        Greeting.writeNodes(out, home, relay.random);
+    }
+}
