@@ -26,7 +26,7 @@ public final class NdArray {
         ElementType type = elements instanceof byte[]
                 ? ElementType.INT8
                 : elements instanceof short[] ? ElementType.INT16 : typeOf(elements);
-        return checked(Layout.of(type, shape), elements);
+        return withLayout(Layout.of(type, shape), elements);
     }
 
     /** As {@link #of}, for a {@code byte[]} or a {@code short[]} whose bits stand for unsigned integers. */
@@ -35,11 +35,15 @@ public final class NdArray {
             throw new IllegalArgumentException("unsigned elements are a byte[] or a short[], not "
                     + elements.getClass().getTypeName());
         }
-        return checked(Layout.of(elements instanceof byte[] ? ElementType.UINT8 : ElementType.UINT16, shape), elements);
+        return withLayout(
+                Layout.of(elements instanceof byte[] ? ElementType.UINT8 : ElementType.UINT16, shape), elements);
     }
 
-    private static NdArray checked(Layout layout, Object elements) {
-        if (layout.length() != Array.getLength(elements)) {
+    /** As {@link #of}, for elements of the class that the layout's {@link ElementType#newArray} gives. */
+    public static NdArray withLayout(Layout layout, Object elements) {
+        if (elements.getClass() != layout.type().newArray(0).getClass()) {
+            throw new IllegalArgumentException(elements.getClass().getTypeName() + " cannot hold " + layout);
+        } else if (layout.length() != Array.getLength(elements)) {
             throw new IllegalArgumentException("the shape " + Arrays.toString(layout.shape()) + " has "
                     + layout.length() + " elements, not " + Array.getLength(elements));
         }

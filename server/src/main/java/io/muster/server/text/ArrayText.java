@@ -1,6 +1,7 @@
 package io.muster.server.text;
 
 import io.muster.protocol.ElementType;
+import io.muster.protocol.Layout;
 import io.muster.protocol.NdArray;
 import java.lang.reflect.Array;
 import java.util.Arrays;
@@ -96,9 +97,7 @@ final class ArrayText {
                 : sizes.stream()
                         .mapToInt(size -> (Integer) element(ElementType.INT32, String.valueOf(size)))
                         .toArray();
-        return type.isSmallInteger() && type.min() == 0
-                ? NdArray.unsigned(elements, shape)
-                : NdArray.of(elements, shape);
+        return NdArray.withLayout(Layout.of(type, shape), elements);
     }
 
     private static @Nullable Object small(ElementType type, int value) {

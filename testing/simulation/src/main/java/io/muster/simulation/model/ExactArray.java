@@ -1,18 +1,18 @@
 package io.muster.simulation.model;
 
 import io.muster.protocol.ElementType;
+import io.muster.protocol.Layout;
 import io.muster.protocol.NdArray;
 import io.muster.protocol.SparseDoubles;
 import java.lang.reflect.Array;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** A typed array that is merged into, in integer arithmetic that rounds only when it is read. */
-record ExactArray(ElementType type, List<Integer> shape, List<Element> elements) {
+record ExactArray(Layout layout, List<Element> elements) {
     /**
      * One element's sum.
      *
@@ -57,16 +57,24 @@ record ExactArray(ElementType type, List<Integer> shape, List<Element> elements)
             return of(dense);
         }
         NdArray array = NdArray.from(value);
-        Object flat = array.elements();
-        List<Element> elements = IntStream.range(0, Array.getLength(flat))
-                .mapToObj(i ->
-                        Element.of(flat instanceof boolean[] truths ? (truths[i] ? 1 : 0) : Array.getDouble(flat, i)))
+        List<Element> elements = IntStream.range(0, array.layout().length())
+                .mapToObj(i -> Element.of(numberAt(array, i)))
                 .toList();
-        return new ExactArray(array.type(), Arrays.stream(array.shape()).boxed().toList(), elements);
+        return new ExactArray(array.layout(), elements);
+    }
+
+    private static double numberAt(NdArray array, int i) {
+        return switch (array.type()) {
+            case BOOL -> Array.getBoolean(array.elements(), i) ? 1 : 0;
+            case UINT8 -> Array.getInt(array.elements(), i) & 0xFF;
+            case UINT16 -> Array.getInt(array.elements(), i) & 0xFFFF;
+            default -> Array.getDouble(array.elements(), i);
+        };
     }
 
     ExactArray merge(ExactArray other, String op) {
-        if (type != other.type || !shape.equals(other.shape)) {
+        ElementType type = layout.type();
+        if (!layout.equals(other.layout)) {
             throw new Vector.OtherLength();
         }
         List<Element> merged = new ArrayList<>(elements.size());
@@ -83,22 +91,25 @@ record ExactArray(ElementType type, List<Integer> shape, List<Element> elements)
                 var _ = Math.toIntExact((long) merged.getLast().rounded(type));
             }
         }
-        return new ExactArray(type, shape, Collections.unmodifiableList(merged));
+        return new ExactArray(layout, Collections.unmodifiableList(merged));
     }
 
     /** What a caller sees. */
     NdArray rounded() {
+        ElementType type = layout.type();
         Object flat = type.newArray(elements.size());
         for (int i = 0; i < elements.size(); i++) {
             double value = elements.get(i).rounded(type);
             switch (flat) {
                 case boolean[] truths -> truths[i] = value != 0;
+                case byte[] bytes -> bytes[i] = (byte) value;
+                case short[] shorts -> shorts[i] = (short) value;
                 case int[] ints -> ints[i] = (int) value;
                 case long[] longs -> longs[i] = (long) value;
                 case float[] floats -> floats[i] = (float) value;
                 default -> Array.setDouble(flat, i, value);
             }
         }
-        return NdArray.of(flat, shape.stream().mapToInt(size -> size).toArray());
+        return NdArray.withLayout(layout, flat);
     }
 }

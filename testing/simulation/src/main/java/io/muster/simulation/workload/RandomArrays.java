@@ -1,8 +1,10 @@
 package io.muster.simulation.workload;
 
 import io.muster.protocol.ElementType;
+import io.muster.protocol.Layout;
 import io.muster.protocol.NdArray;
 import io.muster.protocol.SparseDoubles;
+import io.muster.protocol.Values;
 import io.muster.simulation.kernel.Dice;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,31 +16,33 @@ final class RandomArrays {
 
     private final Dice dice;
     private final ElementType type;
-    private final int[] shape;
+    private final Layout layout;
     private final int length;
     private final int widestExponent;
     private final double negativeZeroShare;
+    private final boolean hasZeros;
 
     /** @param length an even number of elements */
     RandomArrays(Dice dice, int length) {
         this.dice = dice;
         this.length = length;
-        type = dice.chance(0.4)
-                ? ElementType.FLOAT64
-                : dice.pick(List.of(ElementType.values()).subList(0, 5));
-        shape = type == ElementType.INT64 || dice.chance(0.3) ? new int[] {2, length / 2} : new int[] {length};
+        type = dice.chance(0.4) ? ElementType.FLOAT64 : dice.pick(List.of(ElementType.values()));
+        int[] shape = type == ElementType.INT64 || dice.chance(0.3) ? new int[] {2, length / 2} : new int[] {length};
+        Layout usual = Layout.of(type, shape);
+        layout = dice.chance(0.5) ? usual.inBlocksOf(dice.oneOf(4, 32, 64)) : usual;
+        hasZeros = dice.chance(0.6);
         widestExponent = dice.oneOf(1, 40, 120);
         negativeZeroShare = dice.chance(0.3) ? 0.9 : 0;
     }
 
     /** One of the ways that these arrays can be merged. */
     String op() {
-        return type != ElementType.BOOL && dice.chance(0.8) ? "sum" : dice.pick(List.of("min", "max"));
+        return type.hasSum() && dice.chance(0.8) ? "sum" : dice.pick(List.of("min", "max"));
     }
 
     /** As {@link #dense}, or sometimes a sparse vector. */
     Object operand() {
-        if (type != ElementType.FLOAT64 || shape.length > 1 || dice.chance(0.7)) {
+        if (layout.tag() != Values.DOUBLES || dice.chance(0.7)) {
             return dense();
         }
         double share = dice.nextDouble(0, 0.3);
@@ -53,16 +57,25 @@ final class RandomArrays {
     NdArray dense() {
         Object flat = type.newArray(length);
         int largest = dice.chance(0.1) ? Integer.MAX_VALUE : 1000;
+        double share = 1;
         for (int i = 0; i < length; i++) {
+            if (hasZeros && i % layout.blockLength() == 0) {
+                share = dice.oneOf(0, 3, 30, 100) / 100.0; // One for each form of a block.
+            }
+            if (!dice.chance(share)) {
+                continue;
+            }
             switch (flat) {
                 case boolean[] truths -> truths[i] = dice.chance(0.3);
+                case byte[] bytes -> bytes[i] = (byte) dice.nextLong(-largest, largest);
+                case short[] shorts -> shorts[i] = (short) dice.nextLong(-largest, largest);
                 case int[] ints -> ints[i] = (int) dice.nextLong(-largest, largest);
                 case long[] longs -> longs[i] = dice.nextLong(-largest, largest);
                 case float[] floats -> floats[i] = (float) floating();
                 default -> ((double[]) flat)[i] = floating();
             }
         }
-        return NdArray.of(flat, shape);
+        return NdArray.withLayout(layout, flat);
     }
 
     private double floating() {
