@@ -66,11 +66,11 @@ final class AttemptBatch {
         }
         long id = newId(port);
         Stager stager = new Stager(port, batcher.set, id, members.getFirst().worker, this::moveOn);
-        stager.stageAll(writes, 0, threads, () -> {
+        stager.stageAll(writes, threads, () -> {
             byte[] failure = stager.failure();
             if (failure == null) {
                 batcher.onStaged();
-                commit(port, id, stager.receipts(), null);
+                commit(port, id, stager.receipts());
                 return;
             }
             // Only this node knows of the batch, so nobody will ask for its commit.
@@ -113,8 +113,7 @@ final class AttemptBatch {
         return Math.max(1, port.random() & Long.MAX_VALUE);
     }
 
-    /** If the batch is refused, {@code again} is the answer for the members whose tasks are still to be won. */
-    void commit(BatcherPort port, long id, long[] receipts, byte @Nullable [] again) {
+    private void commit(BatcherPort port, long id, long[] receipts) {
         StagedBatch staged = new StagedBatch(port, batcher.set, id, receipts, this::moveOn);
         var decide = batcher.set.operation("decide", batcher.count, id, tasksOf(members), receipts, batcher.id);
         port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, decide, this::moveOn, result -> {
@@ -129,7 +128,7 @@ final class AttemptBatch {
             batcher.noteUnclaimed(unclaimed);
             if (!(Boolean) decision.get(0)) {
                 staged.discard();
-                refused(port, setOf(decision.get(2)), (long[]) decision.get(3), again);
+                refused(port, setOf(decision.get(2)), (long[]) decision.get(3));
             } else if (receipts.length == 0) {
                 end(port, members, BatchEnding.WON);
             } else if (unclaimed > 0) {
@@ -177,14 +176,10 @@ final class AttemptBatch {
     }
 
     /** The others' writes are in totals with the losers', so they must come again. */
-    private void refused(BatcherPort port, IntSet lost, long[] barred, byte @Nullable [] again) {
+    private void refused(BatcherPort port, IntSet lost, long[] barred) {
         List<WorkerCall> others =
                 members.stream().filter(member -> !lost.contains(member.task)).toList();
-        if (again == null) {
-            batcher.sendBack(port, others, barred);
-        } else {
-            WorkerCall.answer(others, again);
-        }
+        batcher.sendBack(port, others, barred);
         end(port, members.stream().filter(member -> lost.contains(member.task)).toList(), BatchEnding.BEATEN);
     }
 

@@ -41,12 +41,12 @@ final class Stager {
     }
 
     /** Stages all of them in their order. Large ones are encoded on other threads. */
-    void stageAll(PiledWrites writes, long firstTurn, Adders threads, Runnable then) {
+    void stageAll(PiledWrites writes, Adders threads, Runnable then) {
         CallSweep.over(
                 writes.stops(),
                 (stop, ended) -> threads.execute(writes.mostEncodedBytes(stop), () -> {
                     Payload encoded = Objects.requireNonNull(writes.encode(stop));
-                    long turn = firstTurn + ((long) stop.step() << POSITION_BITS);
+                    long turn = (long) stop.step() << POSITION_BITS;
                     port.execute(() -> stage(stop.slot(), encoded, position -> turn + position, ended));
                 }),
                 then);

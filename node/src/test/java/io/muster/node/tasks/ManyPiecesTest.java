@@ -50,7 +50,7 @@ class ManyPiecesTest {
                 .toList());
         List<Stager> staged = new ArrayList<>();
         Stager stager = new Stager(port, SET, 1, 1, () -> {});
-        stager.stageAll(writes, 0, new Adders(port::execute, port::execute, 0), () -> staged.add(stager));
+        stager.stageAll(writes, new Adders(port::execute, port::execute, 0), () -> staged.add(stager));
         port.answerAll(answer);
         assertThat(staged).hasSize(1);
         return staged.getFirst();

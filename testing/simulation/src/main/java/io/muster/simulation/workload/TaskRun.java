@@ -81,6 +81,10 @@ public final class TaskRun implements Workload {
                         && !group.state().view().abandonedBatches().isEmpty());
     }
 
+    private boolean holdsPiles() {
+        return cluster.members().stream().map(Machine::running).filter(Objects::nonNull).anyMatch(running -> running.node().pileBytes() != 0);
+    }
+
     private void launch() {
         SimulatedClient worker = dice.chance(0.3)
                 ? cluster.connectAs("task-worker-" + workers.size(), namespace)
@@ -102,6 +106,7 @@ public final class TaskRun implements Workload {
                 .inBatchesOf(dice.oneOf(1, 1, 3))
                 .inPartsOf(dice.oneOf(8 << 20, 8 << 20, 100, 4000))
                 .heldBy(worker.toString());
+        tasks = dice.chance(0.3) ? tasks.overlapping() : tasks;
         boolean[] left = {false};
         CompletableFuture<?> run = tasks.runAsync(task -> attempt(worker, level, task, left))
                 .exceptionallyCompose(failure -> failure instanceof WorkFailed
@@ -186,7 +191,7 @@ public final class TaskRun implements Workload {
                     level.check(result, driver, () -> watch(driver, number + 1, again));
                 }
             });
-        } else if (again && hasAbandonedBatches()) {
+        } else if (again && (hasAbandonedBatches() || holdsPiles())) {
             driver.process().after(200 * MILLISECOND, () -> watch(driver, number, true));
         } else if (again) {
             world.count(driver, "task run completed");

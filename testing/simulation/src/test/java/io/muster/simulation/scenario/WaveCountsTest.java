@@ -1,5 +1,6 @@
 package io.muster.simulation.scenario;
 
+import org.junit.jupiter.api.Test;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,6 +43,16 @@ class WaveCountsTest extends WaveStory {
         return IntStream.range(0, size)
                 .mapToObj(i -> clientOf(cluster.machineOf(i % 12)))
                 .toList();
+    }
+
+    @Test
+    void sixOverlappingTasksForEachWorkerTakeTwoWavesAtMost() {
+        var dice = world.newDice();
+        assertAllSucceed(fleet(48).stream()
+                .map(worker -> launch(worker, worker.muster().tasks(SET, 6 * 48).overlapping(), () -> SECOND / 2 + dice.nextLong(SECOND)))
+                .toList());
+        assertTotals(6 * 48);
+        assertThat(timesReached(Moment.WRITES_STAGED)).isBetween(4L, 2L * STAGINGS_PER_WAVE);
     }
 
     @ParameterizedTest
