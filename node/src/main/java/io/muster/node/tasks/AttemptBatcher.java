@@ -200,7 +200,8 @@ final class AttemptBatcher {
         if (rivals.isEmpty()) {
             return;
         }
-        awaitRivals(port, AttemptBatch.tasksOf(rivals), () -> WorkerCall.moveOn(rivals), result -> {
+        var question = set.operation("await-rivals", count, AttemptBatch.tasksOf(rivals));
+port.callOnce(set.namespace(), NO_WAIT_LIMIT, question, () -> WorkerCall.moveOn(rivals), result -> {
             if (!SetAddress.isOk(result)) {
                 WorkerCall.fail(rivals, result[0] == Status.FULL.code() ? WorkerCall.SEND_AGAIN : result);
             } else if (SetAddress.valueOf(result) instanceof long[] won) {
@@ -211,11 +212,6 @@ final class AttemptBatcher {
                 onEnded(port, rivals, BatchEnding.ALL_DONE);
             }
         });
-    }
-
-    /** Waits until none of the tasks is reserved. The result is a vector of those that are won, or null if all are done. */
-    void awaitRivals(BatcherPort port, long[] tasks, Runnable stuck, Consumer<byte[]> result) {
-        port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("await-rivals", count, tasks), stuck, result);
     }
 
     private void sendAgain(List<WorkerCall> members, boolean haveRivals) {

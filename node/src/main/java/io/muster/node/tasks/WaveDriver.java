@@ -136,10 +136,12 @@ final class WaveDriver {
                 staged.apply(_ -> {});
             } else if (SetAddress.isOk(result)) {
                 staged.discard();
+            } else if (result[0] == Status.FULL.code()) {
+                staged.discard(() -> giveUp(Setback.NO_ROOM));
             } else {
                 // It may be committed. The groups ask the set about the pieces, and the set's primary applies them if
                 // so.
-                giveUp(result[0] == Status.FULL.code() ? Setback.NO_ROOM : Setback.REFUSED);
+                giveUp(Setback.REFUSED);
             }
         });
     }

@@ -37,9 +37,10 @@ public final class TaskSet implements LiveObject {
                     entry("settle", SHRINKS),
                     entry("is-won", SHRINKS),
                     entry("reserve", UPDATES),
-                    entry("attend", UPDATES),
+                    entry("attend", SHRINKS),
                     entry("await-rivals", UPDATES),
-                    entry("decide-wave", UPDATES),
+                    // A wave's own pieces may have filled the node.
+ entry("decide-wave", SHRINKS),
                     entry("give-up", SHRINKS),
                     entry("dismiss", SHRINKS),
                     entry("renew", UPDATES),
