@@ -123,7 +123,7 @@ class RandomCallsTest {
                     4, lease, true, 1000, "ada", 2, 1 + small / 3, small > 1, small == 0 ? new long[] {3} : null
                 };
             case "tasks decide" -> new Object[] {4, lease, new long[] {small}, new long[] {0, 1, lease}, small};
-            case "tasks reserve" -> new Object[] {4, small, 1, lease % 4, small - 1, lease, new long[] {lease % 4}};
+            case "tasks reserve" -> new Object[] {4, small, 1, lease % 4, small - 1, 0, lease, new long[] {lease % 4}};
             case "tasks attend" -> new Object[] {4, small, new long[] {1 + lease % 2}};
             case "tasks await-rivals" -> new Object[] {4, new long[] {small}};
             case "tasks decide-wave" -> new Object[] {lease, new long[] {0, 1, lease}};

@@ -28,6 +28,7 @@ class WavesTest {
     private boolean duplicates = true;
     private Haste haste = Haste.CONTENT;
     private long waitMillis = -1;
+    private long bytes;
     private long lastBatch;
 
     private void begin(int tasksInSet, int workers) {
@@ -44,7 +45,8 @@ class WavesTest {
     }
 
     private List<?> reserve(int desk, long... numbers) {
-        Object answer = tasks.call("reserve", count, desk, desk, haste.ordinal(), waitMillis, ++lastBatch, numbers);
+        Object answer =
+                tasks.call("reserve", count, desk, desk, haste.ordinal(), waitMillis, bytes, ++lastBatch, numbers);
         tasks.reload();
         return (List<?>) answer;
     }
@@ -188,7 +190,8 @@ class WavesTest {
         "WANTS_MORE, 2, 60000, -1, 800",
         "OVERLAPS, 3, 60000, -1, 800",
         "CONTENT, 3, 60000, -1, 400",
-        "WANTS_MORE, 3, 60000, -1, 100",
+        "WANTS_MORE, 3, 60000, -1, 0",
+        "WANTS_MORE, 4, 60000, -1, 100",
         "MUST_GO_ON, 2, 60000, -1, 100",
         "CONTENT, 2, 1700, -1, 100",
         "CONTENT, 2, 60000, 30, 30"
@@ -201,10 +204,27 @@ class WavesTest {
         duplicates = false;
         begin(tasksInSet, 2);
         pass(1600);
-        reserve(1, 0);
+        assertThat(millisUntilTheFirstTaskIsDriven()).isEqualTo(expectedMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 100", "16, 256"})
+    void largeSumsAreWorthALongerWait(long mebibytes, int expectedMillis) {
+        haste = Haste.WANTS_MORE;
+        bytes = mebibytes << 20;
+        begin(4, 2);
+        pass(1600);
+        assertThat(millisUntilTheFirstTaskIsDriven()).isEqualTo(expectedMillis);
+    }
+
+    private int millisUntilTheFirstTaskIsDriven() {
+        if (orderOf(reserve(1, 0)).length > 0) {
+            return 0;
+        }
         Reply home = attend(1, 1);
-        assertThat(millisUntil(home)).isEqualTo(expectedMillis);
+        int millis = millisUntil(home);
         assertThat(orderOf(home.value())).isNotEmpty();
+        return millis;
     }
 
     @Test

@@ -78,7 +78,7 @@ class BurstsTest {
             List.of(1, 1, 1000),
             List.of(1, new long[] {0}),
             List.of(1, 1, new long[] {0}),
-            List.of(1, 1, 1, 1, 1, 1, new long[] {0}),
+            List.of(1, 1, 1, 1, 1, 1, 1, new long[] {0}),
             List.of(1, 1, new byte[0], "large"),
             List.of(new byte[LeaseCalls.KEY_BYTES]),
             List.of(new byte[LeaseCalls.KEY_BYTES], 1),

@@ -149,7 +149,7 @@ final class AttemptBatcher {
      */
     private long nanosLeft(AttemptBatch batch) {
         long now = node.nanos();
-        long cost = NANOS_PER_BYTE * batch.writes.bytes();
+        long cost = batch.writes.hasTotals() ? NANOS_PER_BYTE * batch.writes.bytes() : 0;
         long left = batch.lastJoinedAt + cost / 2 - now;
         boolean hurried = batch.hurried && !claims.isExhausted();
         left = hurried ? Math.min(left, batch.openedAt + 4 * cost - now) : left + LULL_NANOS;
@@ -201,7 +201,7 @@ final class AttemptBatcher {
             return;
         }
         var question = set.operation("await-rivals", count, AttemptBatch.tasksOf(rivals));
-port.callOnce(set.namespace(), NO_WAIT_LIMIT, question, () -> WorkerCall.moveOn(rivals), result -> {
+        port.callOnce(set.namespace(), NO_WAIT_LIMIT, question, () -> WorkerCall.moveOn(rivals), result -> {
             if (!SetAddress.isOk(result)) {
                 WorkerCall.fail(rivals, result[0] == Status.FULL.code() ? WorkerCall.SEND_AGAIN : result);
             } else if (SetAddress.valueOf(result) instanceof long[] won) {

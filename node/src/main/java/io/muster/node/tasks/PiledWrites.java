@@ -29,6 +29,7 @@ final class PiledWrites {
     private final AtomicLong bytes = new AtomicLong();
     private final AtomicLong nodeBytes;
     private final PileMemory memory;
+    private volatile boolean hasTotals;
 
     /** Where some writes go, and when. */
     record Stop(int step, int slot) implements Comparable<Stop> {
@@ -76,6 +77,10 @@ final class PiledWrites {
 
     long bytes() {
         return bytes.get();
+    }
+
+    boolean hasTotals() {
+        return hasTotals;
     }
 
     int stopCount() {
@@ -156,6 +161,7 @@ final class PiledWrites {
         private long append(Entry entry) {
             entries.add(entry);
             if (entry.target != null && entry.total != null) {
+                hasTotals = true;
                 totals.put(entry.target, entry.total);
             }
             return entry.bytes() + (entries.size() == 1 ? BYTES_PER_STOP : 0);

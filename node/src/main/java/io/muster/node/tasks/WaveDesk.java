@@ -161,8 +161,10 @@ final class WaveDesk implements WaveExchange.Holder {
                 .map(WaveDesk::hasteOf)
                 .max(Comparator.naturalOrder())
                 .orElse(Haste.OVERLAPS);
+        long bytes =
+                batches.values().stream().mapToLong(WaveEntrant::bytes).max().orElse(0);
         ByteWriter reserve = batcher.set.operation(
-                "reserve", batcher.count, id, node.waves.pulls.self(), haste.ordinal(), takeWaitMillis(members));
+                "reserve", batcher.count, id, node.waves.pulls.self(), haste.ordinal(), takeWaitMillis(members), bytes);
         batches.forEach((batch, entrant) -> {
             Values.write(reserve, batch);
             Values.write(reserve, AttemptBatch.tasksOf(entrant.members()));

@@ -13,6 +13,8 @@ sealed interface WaveEntrant {
 
     void drop();
 
+    long bytes();
+
     /** Small attempts, which were added up as they were read. */
     record Summed(List<WorkerCall> members, PiledWrites writes) implements WaveEntrant {
         @Override
@@ -26,6 +28,11 @@ sealed interface WaveEntrant {
         @Override
         public void drop() {
             writes.free();
+        }
+
+        @Override
+        public long bytes() {
+            return writes.bytes();
         }
     }
 
@@ -55,6 +62,11 @@ sealed interface WaveEntrant {
         @Override
         public void drop() {
             free.run();
+        }
+
+        @Override
+        public long bytes() {
+            return writes.stream().mapToLong(AttemptWrite::length).sum();
         }
     }
 }

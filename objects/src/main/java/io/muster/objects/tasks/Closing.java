@@ -16,6 +16,9 @@ final class Closing {
     /** After so many waves have waited in vain, the set's tasks are taken to be waiting for each other's writes. */
     private static final int MOST_MISSES = 3;
 
+    /** About what it takes to gather, log and apply sums. */
+    private static final long BYTES_PER_MILLI = 64 << 10;
+
     private static final int MOST_TASKS = 1 << 16;
 
     private long deadline = NEVER;
@@ -27,8 +30,10 @@ final class Closing {
     /** The leases of workers that wait for the wave, and so are running nothing. */
     private int idleLeases;
 
+    private int wanting;
+    private long largestBytes;
+
     private long lastStartAt;
-    private long lastWaveMillis;
     private int misses;
 
     /** An attempt has begun. */
@@ -36,11 +41,12 @@ final class Closing {
         lastStartAt = now;
     }
 
-    void onReserved(Haste haste, int leasesLeft, long now) {
+    void onReserved(Haste haste, int tasks, int leasesLeft, long now) {
         waitingSince = haste == Haste.OVERLAPS ? waitingSince : Math.min(waitingSince, now);
         lastStartAt = leasesLeft > 0 ? now : lastStartAt;
         if (haste == Haste.WANTS_MORE) {
             wantingSince = Math.min(wantingSince, now);
+            wanting += tasks;
         } else if (haste == Haste.MUST_GO_ON) {
             heldUpSince = Math.min(heldUpSince, now);
             idleLeases += leasesLeft;
@@ -58,7 +64,9 @@ final class Closing {
     long closeAt(Schedule schedule, long now) {
         boolean hasUnclaimed = schedule.unclaimed() > 0;
         boolean workersAreClaiming = hasUnclaimed && waitingSince == NEVER;
+        boolean nobodyElseWillWait = hasUnclaimed && wanting >= schedule.unclaimed();
         if ((schedule.liveLeases() <= idleLeases && !workersAreClaiming)
+                || nobodyElseWillWait
                 || misses >= MOST_MISSES
                 || schedule.reserved() >= MOST_TASKS) {
             return now;
@@ -73,10 +81,10 @@ final class Closing {
         return at;
     }
 
-    /** A sixteenth of a task, or more where waves would otherwise keep the cluster busy for over half of the time. */
+    /** A sixteenth of a task, or up to half of one if a further wave would cost more than that. */
     private long patienceMillis(Schedule schedule) {
         long mean = schedule.meanMillis();
-        long millis = Math.max(mean / 16, Math.min(2 * lastWaveMillis, mean / 2));
+        long millis = Math.max(mean / 16, Math.min(largestBytes / BYTES_PER_MILLI, mean / 2));
         return millis < LEAST_WAIT_MILLIS ? 0 : millis;
     }
 
@@ -85,11 +93,11 @@ final class Closing {
                 waitingSince != NEVER && schedule.liveLeases() > idleLeases && now >= schedule.lateAt(lastStartAt);
         misses += missed && schedule.unclaimed() == 0 ? 1 : 0;
         deadline = waitingSince = wantingSince = heldUpSince = offeredSince = NEVER;
-        idleLeases = 0;
+        largestBytes = idleLeases = wanting = 0;
     }
 
-    void onWritten(long waveMillis) {
-        lastWaveMillis = waveMillis;
+    void noteBatch(long bytes) {
+        largestBytes = Math.max(largestBytes, bytes);
     }
 
     private static long after(long time, long millis) {
@@ -107,7 +115,11 @@ final class Closing {
 
     void write(ByteWriter out) {
         out.i64(deadline).i64(waitingSince).i64(wantingSince).i64(heldUpSince).i64(offeredSince);
-        out.varint(idleLeases).signed(lastStartAt).signed(lastWaveMillis).varint(misses);
+        out.varint(idleLeases)
+                .signed(lastStartAt)
+                .varint(wanting)
+                .varint(largestBytes)
+                .varint(misses);
     }
 
     void restore(ByteReader in) {
@@ -118,7 +130,8 @@ final class Closing {
         offeredSince = in.i64();
         idleLeases = in.natural();
         lastStartAt = in.signed();
-        lastWaveMillis = in.signed();
+        wanting = in.natural();
+        largestBytes = in.varint();
         misses = in.natural();
     }
 }

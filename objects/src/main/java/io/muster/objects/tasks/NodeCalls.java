@@ -52,6 +52,9 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
                 set.abort("a task's writes were cut off before the cluster was upgraded, and cannot be finished", call);
             } else {
                 grants = grantEach(claims, live, call.now());
+                if (call.rules().hasWaves()) {
+                    live.shortenGrace(call.now());
+                }
                 if (call.rules().hasWaves() && grants.length > 1 + claims.size()) {
                     set.wavesOf(live, claims.get(0).worker()).closing.onStart(call.now());
                 }
@@ -181,7 +184,7 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
         if (error == null) {
             set.done += tasks;
             if (set.waves != null) {
-                set.waves.onApplied(batch, call.now());
+                set.waves.onApplied(batch);
             }
         } else if (tasks > 0) {
             set.abort(error, call);

@@ -104,6 +104,12 @@ final class Schedule {
         return pace.meanMillis();
     }
 
+    void shortenGrace(long now) {
+        if (pace.meanMillis() > 0) {
+            unclaimed.shortenGraceOfSpares(now + pace.meanMillis() / 2);
+        }
+    }
+
     long graceMillis() {
         return pace.graceMillis(unclaimed());
     }

@@ -56,7 +56,6 @@ final class SetWaves {
     private long lastNumber;
     private long lastTry;
     private long driver;
-    private long triedAt;
     private boolean gathering;
     private boolean writing;
     private long pausedUntil;
@@ -87,7 +86,7 @@ final class SetWaves {
             open.tasks.add((int) task);
             leasesLeft += schedule.reserve((int) task, now);
         }
-        closing.onReserved(haste, leasesLeft, now);
+        closing.onReserved(haste, tasks.length, leasesLeft, now);
         homes.compute(desk, (key, home) -> new Home(desk, now, home == null ? NO_WAITER : home.waiter));
         return open.number;
     }
@@ -144,7 +143,6 @@ final class SetWaves {
         closing.onClosed(schedule, now);
         lastTry = Math.max(1, (lastTry + ID_STEP) & Long.MAX_VALUE);
         driver = desk;
-        triedAt = now;
         gathering = true;
         LongStream.Builder order = LongStream.builder().add(lastTry);
         held().forEach(each -> {
@@ -181,11 +179,10 @@ final class SetWaves {
         return won;
     }
 
-    void onApplied(long id, long now) {
+    void onApplied(long id) {
         if (writing && id == lastTry) {
             writing = false;
             held().filter(this::isInTry).forEach(each -> each.fate = Fate.WRITTEN);
-            closing.onWritten(now - triedAt);
         }
     }
 
@@ -312,14 +309,13 @@ final class SetWaves {
 
     void shiftTimes(long millis) {
         homes.replaceAll((desk, home) -> new Home(desk, home.heardAt + millis, home.waiter));
-        triedAt += millis;
         pausedUntil += millis;
         closing.shiftTimes(millis);
     }
 
     void save(RecordRuns records) {
         ByteWriter progress = new ByteWriter().varint(lastNumber).i64(lastTry).i64(driver);
-        progress.signed(triedAt).bool(gathering).bool(writing);
+        progress.bool(gathering).bool(writing);
         closing.write(progress.signed(pausedUntil).varint(triesForRoom).varint(doublings));
         records.add(PROGRESS, progress)
                 .addNow(
@@ -345,7 +341,6 @@ final class SetWaves {
                 lastNumber = in.varint();
                 lastTry = in.i64();
                 driver = in.i64();
-                triedAt = in.signed();
                 gathering = in.bool();
                 writing = in.bool();
                 pausedUntil = in.signed();

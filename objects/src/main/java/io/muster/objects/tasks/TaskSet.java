@@ -40,7 +40,7 @@ public final class TaskSet implements LiveObject {
                     entry("attend", SHRINKS),
                     entry("await-rivals", UPDATES),
                     // A wave's own pieces may have filled the node.
- entry("decide-wave", SHRINKS),
+                    entry("decide-wave", SHRINKS),
                     entry("give-up", SHRINKS),
                     entry("dismiss", SHRINKS),
                     entry("renew", UPDATES),

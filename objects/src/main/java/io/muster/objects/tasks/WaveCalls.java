@@ -15,9 +15,9 @@ import java.util.stream.LongStream;
  * ORDER is empty, or tells the caller to drive a try. The first three give null once all tasks are done.
  *
  * <ul>
- *   <li>{@code reserve COUNT DESK NODE HASTE WAIT_MILLIS (BATCH TASKS)...}: a list of an ORDER, the reservation's number,
+ *   <li>{@code reserve COUNT DESK NODE HASTE WAIT_MILLIS BYTES (BATCH TASKS)...}: a list of an ORDER, the reservation's number,
  *       the number of unclaimed tasks, the batches that are refused, and the won or reserved tasks that are why. The wave closes
- *       within WAIT_MILLIS, unless that is negative.
+ *       within WAIT_MILLIS, unless that is negative. BYTES is the size of the largest batch.
  *   <li>{@code attend COUNT DESK RESERVATIONS}: renews their lease, and waits for a list of an ORDER and a vector with the
  *       number and {@link Fate} of each that has ended.
  *   <li>{@code await-rivals COUNT TASKS}: those that are won, once none is reserved.
@@ -33,6 +33,7 @@ record WaveCalls(SetState set) {
         int node = (int) arguments.integer("NODE", 0, Integer.MAX_VALUE);
         Haste haste = oneOf(Haste.values(), "HASTE", arguments);
         long waitMillis = arguments.integer("WAIT_MILLIS", -1, Claim.MAX_LEASE_MILLIS);
+        long bytes = arguments.integer("BYTES", 0, Long.MAX_VALUE);
         Map<Long, long[]> batches = new LinkedHashMap<>();
         while (arguments.hasMore()) {
             batches.put(arguments.integer("BATCH"), set.requireTasks(arguments.longs("TASKS"), arguments));
@@ -53,6 +54,7 @@ record WaveCalls(SetState set) {
                     .toArray();
             if (rivalled.length == 0) {
                 number = waves.reserve(desk, node, batch.getKey(), batch.getValue(), haste, call.now());
+                waves.closing.noteBatch(bytes);
             } else {
                 refused.add(batch.getKey());
                 Arrays.stream(rivalled).forEach(taken);

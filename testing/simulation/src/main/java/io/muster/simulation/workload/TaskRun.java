@@ -82,7 +82,10 @@ public final class TaskRun implements Workload {
     }
 
     private boolean holdsPiles() {
-        return cluster.members().stream().map(Machine::running).filter(Objects::nonNull).anyMatch(running -> running.node().pileBytes() != 0);
+        return cluster.members().stream()
+                .map(Machine::running)
+                .filter(Objects::nonNull)
+                .anyMatch(running -> running.node().pileBytes() != 0);
     }
 
     private void launch() {

@@ -223,6 +223,29 @@ class TaskStoriesTest extends TaskStory {
     }
 
     @Test
+    void shortTasksThatBeganUnevenlyAreSoonSharedEvenly() {
+        List<SimulatedClient> workers = workers(1, this::clientOnlyOf, b, c);
+        List<Integer> doneByFirst = new ArrayList<>();
+        for (String level : List.of("uneven", "second", "third")) {
+            int[] done = {0};
+            assertAllSucceed(workers.stream()
+                    .map(worker -> worker.follow(worker.muster().tasks(level, 4).runAsync(task -> {
+                        boolean isFirst = worker.equals(workers.getFirst());
+                        done[0] += isFirst ? 1 : 0;
+                        CompletableFuture<Object> end = new CompletableFuture<>();
+                        worker.process()
+                                .after(
+                                        (isFirst && level.equals("uneven") ? 5 : 60) * MILLISECOND,
+                                        () -> end.complete(task));
+                        return end;
+                    })))
+                    .toList());
+            doneByFirst.add(done[0]);
+        }
+        assertThat(doneByFirst).containsExactly(3, 2, 2);
+    }
+
+    @Test
     void aWorkerKeepsItsNextTaskWhileItsLastOnesWritesTakeLongerThanItsLease() {
         Consumer<Task> body = task -> IntStream.range(0, task.index() == 0 ? 600 : 1)
                 .forEach(write -> task.value(ON_A + write % 2).set(write));

@@ -1,6 +1,5 @@
 package io.muster.simulation.scenario;
 
-import org.junit.jupiter.api.Test;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,7 +49,10 @@ class WaveCountsTest extends WaveStory {
     void sixOverlappingTasksForEachWorkerTakeTwoWavesAtMost() {
         var dice = world.newDice();
         assertAllSucceed(fleet(48).stream()
-                .map(worker -> launch(worker, worker.muster().tasks(SET, 6 * 48).overlapping(), () -> SECOND / 2 + dice.nextLong(SECOND)))
+                .map(worker -> launch(
+                        worker,
+                        worker.muster().tasks(SET, 6 * 48).overlapping(),
+                        () -> SECOND / 2 + dice.nextLong(SECOND)))
                 .toList());
         assertTotals(6 * 48);
         assertThat(timesReached(Moment.WRITES_STAGED)).isBetween(4L, 2L * STAGINGS_PER_WAVE);

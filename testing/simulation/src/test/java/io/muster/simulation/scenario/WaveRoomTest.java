@@ -1,18 +1,19 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.client.engine.Operations;
+import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
-import static io.muster.simulation.kernel.Nanos.SECOND;
-import org.junit.jupiter.api.Test;
-import io.muster.protocol.Status;
-import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.Moment;
-import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import io.muster.simulation.cluster.Setup;
-import java.util.stream.IntStream;
-import io.muster.client.engine.Operations;
+import io.muster.simulation.cluster.SimulatedClient;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Nodes with 6 MiB for their data, and 4 MiB for piles. */
 class WaveRoomTest extends WaveStory {
@@ -23,14 +24,16 @@ class WaveRoomTest extends WaveStory {
 
     private Answer runAlone(Machine home, String set, int length) {
         SimulatedClient worker = clientOnlyOf(home);
-        return work(worker, worker.muster().tasks(set, 1), task -> List.of(SUM, ON_B)
-                .forEach(map -> task.map(map).merge("k", wide(1, length))));
+        return work(
+                worker,
+                worker.muster().tasks(set, 1),
+                task -> List.of(SUM, ON_B).forEach(map -> task.map(map).merge("k", wide(1, length))));
     }
 
     @Test
     void wavesThatEachStageOnlyAPartGiveWayAndAllCount() {
         assertAllSucceed(together(() -> IntStream.range(0, 9)
-                .mapToObj(set -> runAlone(cluster.machineOf(set % 3), "set-" + set, 100_000))
+                .mapToObj(set -> runAlone(cluster.machineOf(set % 3), "set-" + set, 130_000))
                 .toList()));
         assertTotals(9);
         assertThat(timesReached(Moment.WAVE_GIVEN_UP)).isPositive();
