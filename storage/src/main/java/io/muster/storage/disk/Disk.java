@@ -19,6 +19,11 @@ public interface Disk {
     /** Opens a file, and creates it if it is missing. */
     Handle open(String name) throws IOException;
 
+    /** The same for a file that is synced often and seldom read. A write may also turn up to 4 KiB after it to zeros. */
+    default Handle openLog(String name) throws IOException {
+        return open(name);
+    }
+
     /** Renames a file in one step, in place of any that has the new name. */
     void rename(String from, String to) throws IOException;
 

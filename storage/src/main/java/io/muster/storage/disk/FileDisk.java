@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -18,8 +19,11 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -27,14 +31,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A real folder, locked until it is closed. It uses no {@code FileChannel}, which an interrupt would close: bytes go
+ * A real folder, locked until it is closed. It uses no {@code FileChannel}, which an interrupt would close: cached bytes go
  * through {@code RandomAccessFile}, and syncs through {@code AsynchronousFileChannel.force}, which blocks all the same.
  */
 public final class FileDisk implements Disk, Closeable {
     private static final String LOCK = "lock";
     private static final long CHECK_EVERY_NANOS = 1_000_000_000;
     private static final long FREED_AT_ONCE_BYTES = 1 << 20;
-    private static final long PAGE_BYTES = 4096;
+    
     private static final long FREEING_REST_FACTOR = 4;
 
     private final Path folder;
@@ -44,6 +48,12 @@ public final class FileDisk implements Disk, Closeable {
     private final boolean keepsCreationTimes;
     private final FolderWatch watch;
     private final @Nullable MarkFile mark;
+    private final boolean hasSmallBlocks;
+
+    /** Outside the JVM's limit on direct memory, which sockets may have filled. */
+    private final Arena buffers = Arena.ofShared();
+
+    private final Queue<ByteBuffer> spareBuffers = new ConcurrentLinkedQueue<>();
     private final Set<FileHandle> handles = ConcurrentHashMap.newKeySet();
     private volatile long checkedAt = System.nanoTime();
     private @Nullable ByteBuffer startNote;
@@ -57,6 +67,7 @@ public final class FileDisk implements Disk, Closeable {
         createDurably(folder.toAbsolutePath());
         this.folder = folder.toRealPath();
         this.volume = Files.getFileStore(this.folder);
+        this.hasSmallBlocks = volume.getBlockSize() <= DirectAppender.BLOCK_BYTES;
         this.lock = lock(this.folder);
         try {
             this.createdAt = creationTimeOf(this.folder.resolve(LOCK));
@@ -146,7 +157,23 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
+    public Handle openLog(String name) throws IOException {
+        FileHandle handle = openHandle(name);
+        if (hasSmallBlocks) {
+            handle.direct = DirectAppender.open(
+                    folder.resolve(name),
+                    () -> Objects.requireNonNullElseGet(spareBuffers.poll(), () -> DirectAppender.newBuffer(buffers)),
+                    handle);
+        }
+        return handle;
+    }
+
+    @Override
     public Handle open(String name) throws IOException {
+        return openHandle(name);
+    }
+
+    private FileHandle openHandle(String name) throws IOException {
         watch.checkFolder();
         if (FileNames.isScratch(name) && isLinkedElsewhere(folder.resolve(name))) {
             delete(name); // It is about to be written over, and a copy of the folder may need it.
@@ -240,10 +267,13 @@ public final class FileDisk implements Disk, Closeable {
             for (FileHandle handle : handles) {
                 handle.release();
             }
+            if (buffers.scope().isAlive()) {
+                buffers.close();
+            }
         }
     }
 
-    private final class FileHandle implements Handle {
+    private final class FileHandle implements Handle, DirectAppender.Witness {
         private final RandomAccessFile file;
         private final AsynchronousFileChannel syncs;
 
@@ -251,7 +281,8 @@ public final class FileDisk implements Disk, Closeable {
         private final RecentWrites recentWrites = new RecentWrites();
         private volatile String name;
         private long filePointer;
-        private @Nullable Writeback writeback;
+        
+        private @Nullable DirectAppender direct;
 
         FileHandle(String name) throws IOException {
             Path path = folder.resolve(name);
@@ -270,11 +301,13 @@ public final class FileDisk implements Disk, Closeable {
 
         @Override
         public long size() throws IOException {
+            flush();
             return file.length();
         }
 
         @Override
         public void read(long position, byte[] into, int offset, int length) throws IOException {
+            flush();
             moveOver(position, length);
             try {
                 file.readFully(into, offset, length);
@@ -286,23 +319,35 @@ public final class FileDisk implements Disk, Closeable {
 
         @Override
         public void write(long position, byte[] bytes, int length) throws IOException {
-            moveOver(position, length);
-            watch.beforeWrite(watched);
-            file.write(bytes, 0, length);
-            watch.afterWrite(watched, position + length);
             recentWrites.onWrite(position, bytes, length);
-            if (length >= FrameWriter.WRITE_BYTES) {
-                startWriteback(position, length);
+            if (direct != null) {
+                direct.write(position, bytes, length);
+                return;
+            }
+            moveOver(position, length);
+            beforeWrite();
+            file.write(bytes, 0, length);
+            afterWrite(position + length);
+            
+        }
+
+        @Override
+        public void beforeWrite() throws IOException {
+            watch.beforeWrite(watched);
+        }
+
+        @Override
+        public void afterWrite(long end) throws IOException {
+            watch.afterWrite(watched, end);
+        }
+
+        private void flush() throws IOException {
+            if (direct != null) {
+                direct.flush();
             }
         }
 
-        /** The last page is left out if the next write goes on in it, as it would then be written twice. */
-        private void startWriteback(long position, int length) {
-            if (writeback == null) {
-                writeback = new Writeback(folder.resolve(name));
-            }
-            writeback.start(position, ((position + length) & -PAGE_BYTES) - position);
-        }
+        
 
         /** Most reads and writes go on where the last one ended, and need no system call for it. */
         private void moveOver(long position, int length) throws IOException {
@@ -314,6 +359,7 @@ public final class FileDisk implements Disk, Closeable {
 
         @Override
         public void sync() throws IOException {
+            flush();
             syncs.force(false);
             if (!watch.checkAfterSync(watched) && !recentWrites.areStillIn(this)) {
                 throw watch.tampered(watched);
@@ -323,17 +369,22 @@ public final class FileDisk implements Disk, Closeable {
 
         @Override
         public void close() throws IOException {
-            release();
+            try {
+                flush();
+            } finally {
+                release();
+            }
             watch.onClosed(watched);
         }
 
         void release() throws IOException {
             try (file;
                     syncs) {
-                handles.remove(this);
-                if (writeback != null) {
-                    writeback.close();
+                if (handles.remove(this) && direct != null) {
+                    direct.close();
+                    spareBuffers.add(direct.buffer());
                 }
+                
             }
         }
     }

@@ -12,11 +12,11 @@ import java.util.zip.CRC32C;
 /** Adds frames to a file, each with one write unless it is large. */
 public final class FrameWriter implements Closeable {
     /** Small enough to stay in the cache through the two copies that a write makes. */
-    static final int WRITE_BYTES = 256 << 10;
+    private static final int WRITE_BYTES = 256 << 10;
 
     public static final int MAX_GROWTH_BYTES = 256 << 10;
 
-    private static final byte[] ZEROS = new byte[MAX_GROWTH_BYTES];
+    static final byte[] ZEROS = new byte[MAX_GROWTH_BYTES];
 
     private final Disk.Handle file;
     private final long salt;

@@ -79,7 +79,7 @@ final class Segments {
     /** Ends the current segment, all of which is synced, and durably starts the next. */
     void start(LogCheckpoint checkpoint, List<Shelf> shelves) throws IOException {
         String scratch = spares.isEmpty() ? FileNames.spare(checkpoint.segment()) : spares.removeLast();
-        var next = FrameWriter.begin(disk.open(scratch), Framing.randomNonZero(salts));
+        var next = FrameWriter.begin(disk.openLog(scratch), Framing.randomNonZero(salts));
         ByteWriter head = new ByteWriter();
         FileOrigin origin = FileOrigin.begin(disk, checkpoint.segment(), scratch, timesCopied);
         new SegmentHead(lineage, syncedEnd, checkpoint, origin, shelves).encode(head);
