@@ -25,7 +25,9 @@ import io.muster.node.relay.RelayBudget;
 import io.muster.node.relay.RelayNode;
 import io.muster.node.relay.Role;
 import io.muster.node.replica.GroupReplica;
-import io.muster.node.replica.ReplicaServices;
+import io.muster.node.replica.NodeBudget;
+import io.muster.node.replica.NodeView;
+import io.muster.node.replica.ReplicaOutbox;
 import io.muster.node.replica.Replicas;
 import io.muster.node.replica.TrialFindings;
 import io.muster.node.route.Relays;
@@ -151,23 +153,21 @@ public final class Node {
         replyBatcher =
                 new ReplyBatcher(id, peers, junctions, relays, sharedResults, settings.queuedBytes(), clock::nanos);
         condition = new NodeCondition(outside.store(), settings);
-        groups = new Replicas(new ReplicaServices(
+        NodeView view = new NodeView(
                 id,
                 settings,
                 clock,
                 outside.random(),
-                outside.store(),
                 outside.states().upgradedFrom(UpgradedFrom.formatIn(contents.records())),
                 outside.trial(),
                 outside.nodeThread(),
-                outside.followerThread(),
-                peers,
-                junctions,
-                replyBatcher,
-                condition,
-                new MemoryBudget(settings),
-                counters,
-                this::map));
+                this::map);
+        groups = new Replicas(
+                view,
+                outside.store(),
+                new ReplicaOutbox(peers, junctions, replyBatcher, counters),
+                new NodeBudget(new MemoryBudget(settings), condition),
+                outside.followerThread());
         epochs = new Epochs(
                 outside.self(), outside.store(), contents, clock, outside.random(), peers, groups.trust, this::map);
         upgrade = new ClusterUpgrade(outside, contents, clock, peers, new TrialFindings(groups), this::map);
@@ -399,7 +399,7 @@ public final class Node {
 
     /** The operator says that this node is the whole cluster for good, so that no snapshot of its disk can be from before it grew. */
     public void stayAlone() {
-        groups.trust.stayAlone(true);
+        groups.folder.stayAlone(true);
     }
 
     /** How many messages could not be true of this node's history. */

@@ -19,10 +19,6 @@ public final class ReplicaTrust implements LocalReplicas {
         this.groups = groups;
     }
 
-    public void stayAlone(boolean stated) {
-        groups.folder.stayAlone(stated);
-    }
-
     @Override
     public void trustDisk(Set<Integer> absent) {
         groups.folder.excuse(absent);

@@ -89,23 +89,6 @@ public final class Replicas implements ReplicaKeeper {
         throttle = new Throttle(store, budget, snapshots);
     }
 
-    public Replicas(ReplicaServices all) {
-        this(
-                new NodeView(
-                        all.self(),
-                        all.settings(),
-                        all.clock(),
-                        all.random(),
-                        all.states(),
-                        all.trial(),
-                        all.nodeThread(),
-                        all.map()),
-                all.store(),
-                new ReplicaOutbox(all.peers(), all.junctions(), all.replies(), all.counters()),
-                new NodeBudget(all.memory(), all.condition()),
-                all.followerThread());
-    }
-
     /** Restores the snapshots and replays the log. */
     public void load(Store.Contents contents) {
         folder.load(contents);

@@ -1,14 +1,9 @@
 package io.muster.storage.disk;
 
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +44,8 @@ final class DirectAppender implements Closeable {
 
     /** Null if the file system has no such writes. */
     static @Nullable DirectAppender open(Path path, Supplier<ByteBuffer> buffer, Witness witness) {
-        NativeFile file = NativeFile.openDirect(path); return file == null ? null : new DirectAppender(file, buffer.get(), witness);
+        NativeFile file = NativeFile.openDirect(path);
+        return file == null ? null : new DirectAppender(file, buffer.get(), witness);
     }
 
     void write(long position, byte[] bytes, int length) throws IOException {
@@ -86,15 +82,13 @@ final class DirectAppender implements Closeable {
         flush();
         int kept = (int) (position % BLOCK_BYTES);
         start = position - kept;
-        
-            if (kept > 0 && file.read(buffer.clear().limit(BLOCK_BYTES), start) < kept) {
-                throw new IOException("a log file has been cut short before byte " + position);
-            }
-        
+
+        if (kept > 0 && file.read(buffer.clear().limit(BLOCK_BYTES), start) < kept) {
+            throw new IOException("a log file has been cut short before byte " + position);
+        }
+
         buffer.clear().position(kept);
     }
-
-    
 
     /** It is free for another file once this one is closed. */
     ByteBuffer buffer() {

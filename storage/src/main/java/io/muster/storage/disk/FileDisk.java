@@ -38,7 +38,7 @@ public final class FileDisk implements Disk, Closeable {
     private static final String LOCK = "lock";
     private static final long CHECK_EVERY_NANOS = 1_000_000_000;
     private static final long FREED_AT_ONCE_BYTES = 1 << 20;
-    
+
     private static final long FREEING_REST_FACTOR = 4;
 
     private final Path folder;
@@ -281,7 +281,7 @@ public final class FileDisk implements Disk, Closeable {
         private final RecentWrites recentWrites = new RecentWrites();
         private volatile String name;
         private long filePointer;
-        
+
         private @Nullable DirectAppender direct;
 
         FileHandle(String name) throws IOException {
@@ -328,7 +328,6 @@ public final class FileDisk implements Disk, Closeable {
             beforeWrite();
             file.write(bytes, 0, length);
             afterWrite(position + length);
-            
         }
 
         @Override
@@ -346,8 +345,6 @@ public final class FileDisk implements Disk, Closeable {
                 direct.flush();
             }
         }
-
-        
 
         /** Most reads and writes go on where the last one ended, and need no system call for it. */
         private void moveOver(long position, int length) throws IOException {
@@ -384,7 +381,6 @@ public final class FileDisk implements Disk, Closeable {
                     direct.close();
                     spareBuffers.add(direct.buffer());
                 }
-                
             }
         }
     }

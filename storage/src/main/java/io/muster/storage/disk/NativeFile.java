@@ -1,20 +1,21 @@
 package io.muster.storage.disk;
 
-import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.util.Map;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import static io.muster.storage.disk.Libc.call;
 import static io.muster.storage.disk.Libc.link;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A file that is open for direct reads and writes on Linux, which the JDK offers only outside its supported API. */
 final class NativeFile {
@@ -27,11 +28,15 @@ final class NativeFile {
 
     private final int descriptor;
 
-    private NativeFile(int descriptor) { this.descriptor = descriptor; }
+    private NativeFile(int descriptor) {
+        this.descriptor = descriptor;
+    }
 
     /** Null if the system, or the file's own, has no direct writes. */
     static @Nullable NativeFile openDirect(Path file) {
-        if (DIRECT == 0) { return null; }
+        if (DIRECT == 0) {
+            return null;
+        }
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment path = arena.allocateFrom(file.toString());
             int descriptor = (int) call(() -> (int) Calls.OPEN.invokeExact(path, READ_WRITE_CLOSE_ON_EXEC | DIRECT));
@@ -39,20 +44,27 @@ final class NativeFile {
         }
     }
 
-    int read(ByteBuffer into, long position) throws IOException { return transfer(false, into, position); }
-
-    void write(ByteBuffer bytes, long position) throws IOException {
-        for (long at = position; bytes.hasRemaining(); ) { at += transfer(true, bytes, at); }
+    int read(ByteBuffer into, long position) throws IOException {
+        return transfer(false, into, position);
     }
 
-    void close() { call(() -> (int) Calls.CLOSE.invokeExact(descriptor)); }
+    void write(ByteBuffer bytes, long position) throws IOException {
+        for (long at = position; bytes.hasRemaining(); ) {
+            at += transfer(true, bytes, at);
+        }
+    }
+
+    void close() {
+        call(() -> (int) Calls.CLOSE.invokeExact(descriptor));
+    }
 
     private int transfer(boolean writes, ByteBuffer buffer, long position) throws IOException {
         MemorySegment bytes = MemorySegment.ofBuffer(buffer);
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
             while (true) {
-                int count = (int) call(() -> (long) (writes ? Calls.WRITE : Calls.READ).invokeExact(errno, descriptor, bytes, bytes.byteSize(), position));
+                int count = (int) call(() -> (long) (writes ? Calls.WRITE : Calls.READ)
+                        .invokeExact(errno, descriptor, bytes, bytes.byteSize(), position));
                 if (count >= 0) {
                     buffer.position(buffer.position() + count);
                     return count;
@@ -65,13 +77,17 @@ final class NativeFile {
 
     @SuppressWarnings("restricted")
     private static String describe(int errno) {
-        return MemorySegment.ofAddress(call(() -> (long) Calls.DESCRIBE.invokeExact(errno))).reinterpret(Integer.MAX_VALUE).getString(0);
+        return MemorySegment.ofAddress(call(() -> (long) Calls.DESCRIBE.invokeExact(errno)))
+                .reinterpret(Integer.MAX_VALUE)
+                .getString(0);
     }
 
     /** Linked on first use, which comes only on Linux. */
     private static final class Calls {
-        static final FunctionDescriptor TRANSFER = FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
-        static final MethodHandle OPEN = link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
+        static final FunctionDescriptor TRANSFER =
+                FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
+        static final MethodHandle OPEN =
+                link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
         static final MethodHandle READ = link("pread", TRANSFER, Linker.Option.captureCallState("errno"));
         static final MethodHandle WRITE = link("pwrite", TRANSFER, Linker.Option.captureCallState("errno"));
         static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
