@@ -9,6 +9,7 @@ import io.muster.node.wire.PileNotice.Parties;
 import io.muster.node.wire.PileNotice.RoundKey;
 import io.muster.protocol.CallView;
 import io.muster.state.api.StateView;
+import io.muster.state.apply.Turns;
 import io.muster.state.records.Envelope;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -22,12 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Leaves the piles of a group's allreduces at their homes until they cover all the parties that a round lacks, so that the
- * round logs one total however far apart its parties come. Any other call on the object first has them logged.
+ * round logs one total however far apart its parties come. Any other call on the object first has them logged,
+ * and so does a takeover, which could make a member stale.
  */
 final class HeldRounds {
     /** It only waits for the round's result, as the held calls do. */
     private static final byte[] TOTAL = "total".getBytes(UTF_8);
 
+    private static final byte[] TAKEOVER = Turns.RAISE.getBytes(UTF_8);
     private static final int BYTES_PER_FOLLOWER = 256;
 
     private final LedGroup group;
@@ -39,8 +42,15 @@ final class HeldRounds {
     private long followingBytes;
     private long lastSerial;
 
-    /** What waits until an object's piles up to this serial number have been applied. */
-    private record Follower(long objectKey, long serial, long bytes, Runnable go) {}
+    /** The rounds of one object, or with no key, of a whole namespace. */
+    private record RoundScope(long namespace, @Nullable Long objectKey) {
+        boolean has(RoundKey round) {
+            return round.namespace() == namespace && (objectKey == null || objectKey == round.objectKey());
+        }
+    }
+
+    /** What waits until some rounds' piles up to this serial number have been applied. */
+    private record Follower(RoundScope scope, long serial, long bytes, Runnable go) {}
 
     private static final class Round {
         final RoundKey key;
@@ -110,9 +120,9 @@ final class HeldRounds {
     void sift(CallSection calls, Consumer<CallSection> passOn) {
         Envelope envelope = new Envelope();
         int start = calls.offset();
-        Long awaited = null;
+        RoundScope awaited = null;
         for (Envelopes run = new Envelopes().wrap(calls.bytes(), start, calls.length()); run.next(); ) {
-            Long next = run.isCombined() ? null : heldObjectOf(run.parseInto(envelope));
+            RoundScope next = run.isCombined() ? null : awaitedBy(run.parseInto(envelope));
             if (!Objects.equals(next, awaited)) {
                 passOn(calls.slice(start, run.start()), awaited, passOn);
                 start = run.start();
@@ -163,8 +173,10 @@ final class HeldRounds {
         });
         round.unjudged.clear();
         // The first copy's home may be dead, and then the repeat is new after all.
-        repeats.forEach(pile ->
-                follow(round.key.objectKey(), 0, () -> roundOf(pile).unjudged.put(pile, true)));
+        repeats.forEach(pile -> follow(
+                new RoundScope(round.key.namespace(), round.key.objectKey()),
+                0,
+                () -> roundOf(pile).unjudged.put(pile, true)));
         round.judgedAtIndex = group.appliedIndex();
         if (counted != null) {
             counted.or(round.offered());
@@ -192,37 +204,36 @@ final class HeldRounds {
         round.dueAt = Long.MAX_VALUE;
     }
 
-    private void passOn(CallSection calls, @Nullable Long objectKey, Consumer<CallSection> passOn) {
-        if (objectKey != null && followingBytes < mostFollowingBytes) {
+    private void passOn(CallSection calls, @Nullable RoundScope awaited, Consumer<CallSection> passOn) {
+        if (awaited != null && followingBytes < mostFollowingBytes) {
             CallSection kept = calls.compact();
-            follow(objectKey, BYTES_PER_FOLLOWER + kept.length(), () -> passOn.accept(kept));
+            follow(awaited, BYTES_PER_FOLLOWER + kept.length(), () -> passOn.accept(kept));
         } else if (calls.length() > 0) {
             passOn.accept(calls);
         }
     }
 
-    private void follow(long objectKey, long bytes, Runnable go) {
-        rounds.values().stream()
-                .filter(round -> round.key.objectKey() == objectKey)
-                .forEach(this::release);
-        followers.add(new Follower(objectKey, lastSerial, bytes, go));
+    private void follow(RoundScope scope, long bytes, Runnable go) {
+        rounds.values().stream().filter(round -> scope.has(round.key)).forEach(this::release);
+        followers.add(new Follower(scope, lastSerial, bytes, go));
         followingBytes += bytes;
     }
 
     private static boolean isAhead(Round round, Follower follower) {
-        return round.key.objectKey() == follower.objectKey
+        return follower.scope.has(round.key)
                 && !round.accepted.isEmpty()
                 && round.accepted.firstEntry().getValue() <= follower.serial;
     }
 
-    private @Nullable Long heldObjectOf(Envelope envelope) {
+    private @Nullable RoundScope awaitedBy(Envelope envelope) {
         CallView call = envelope.call();
-        if (call.isSystem() || call.method().is(TOTAL)) {
+        if (call.isSystem() ? !call.method().is(TAKEOVER) : call.method().is(TOTAL)) {
             return null;
         }
-        for (RoundKey key : rounds.keySet()) {
-            if (key.namespace() == call.namespace() && key.objectKey() == envelope.objectKey()) {
-                return key.objectKey();
+        RoundScope scope = new RoundScope(call.namespace(), call.isSystem() ? null : envelope.objectKey());
+        for (RoundKey round : rounds.keySet()) {
+            if (scope.has(round)) {
+                return scope;
             }
         }
         return null;

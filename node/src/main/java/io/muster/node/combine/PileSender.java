@@ -304,8 +304,11 @@ public final class PileSender {
                 }
                 end(trip);
             }
-            case WANTED, WANTED_APART -> {
-                trip.goesApart |= verdict == PileVerdict.WANTED_APART;
+            case WANTED_APART -> {
+                trip.goesApart = true;
+                toTell.add(trip); // A probe finds a member that has run, without the total's going again.
+            }
+            case WANTED -> {
                 boolean asksIfNew = trip.pile.isOfRound() && trip.pile.bytes() >= adders.bulkBytes();
                 if (trip.stage == Stage.PROBING && !asksIfNew) {
                     trip.stage = Stage.WAITING;

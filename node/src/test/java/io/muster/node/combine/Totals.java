@@ -38,6 +38,11 @@ public final class Totals {
         return envelopes;
     }
 
+    /** A probe for the first pile that has been opened. */
+    public static byte[] probe(HomePiles home) {
+        return home.news.element().pile().probe().toArray();
+    }
+
     /** The watcher runs after each addition. */
     public static byte[] addUp(List<byte[]> runs, PileMemory memory, Runnable watcher) {
         CombinedCalls sum = new CombinedCalls(memory);

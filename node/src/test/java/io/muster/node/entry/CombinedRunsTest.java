@@ -120,6 +120,27 @@ class CombinedRunsTest {
     }
 
     @Test
+    void aPileIsWantedOnlyIfNoneOfItsMembersHasRun() {
+        IntStream.range(0, 2).forEach(_ -> merge("k", counts()));
+        byte[] probe = Totals.probe(pileUp(calls));
+
+        assertThat(new Outcome(List.of(probe)).statuses()).containsExactly(Status.RESEND);
+        assertThat(new Outcome(List.of(singly(calls.subList(0, 1)), probe)).statuses())
+                .containsExactly(Status.OK, Status.RESEND, Status.OK);
+    }
+
+    @Test
+    void aGroupThatCannotLookForRecordsDoesNotSettleAPile() {
+        merge("k", counts());
+        byte[] probe = Totals.probe(pileUp(calls));
+        GroupState elsewhere = new GroupStates(BuiltInTypes.all(), 1000).empty(0, 1);
+        Outcome told = new Outcome(List.of());
+
+        new CallRuns().run(elsewhere, probe, 0, probe.length, told);
+        assertThat(told.statuses()).containsExactly(Status.LATER);
+    }
+
+    @Test
     void aCombinedCallThatComesTwiceRunsOnce() {
         IntStream.range(0, 3).forEach(_ -> merge("k", counts()));
         byte[] combined = atHome(calls);
@@ -193,13 +214,17 @@ class CombinedRunsTest {
     }
 
     private byte[] atHome(List<byte[]> members) {
+        return Payload.join(Totals.close(pileUp(members))).toArray();
+    }
+
+    private HomePiles pileUp(List<byte[]> members) {
         HomePiles home = Totals.newHome(Envelopes.nodeOf(ORIGIN), senderTag);
         for (byte[] call : members) {
             CallView view = new CallView().wrap(call, 0, call.length);
             Totals.add(home, ORIGIN, view.sequence(), view);
         }
         senderTag += members.size();
-        return Payload.join(Totals.close(home)).toArray();
+        return home;
     }
 
     private static byte[] atPrimary(byte[]... runs) {

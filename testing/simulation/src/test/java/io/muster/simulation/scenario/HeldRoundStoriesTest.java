@@ -66,6 +66,24 @@ class HeldRoundStoriesTest extends PileStory {
     }
 
     @Test
+    void aTakeoverFirstHasThePilesLoggedThatItCouldSpoil() {
+        SimulatedClient firstRun = clientNamed("party 0", d);
+        valueOf(firstRun.muster().callAsync("counter", "begun", "add", 1));
+        var _ = firstRun.muster().allreduce("named", 3).reduceAsync(0, 0, bulk(1).elements());
+        var other = clientOnlyOf(d).muster().allreduce("named", 3).reduceAsync(1, 0, bulk(1).elements());
+        world.runFor(100 * MILLISECOND);
+
+        SimulatedClient rerun = clientNamed("party 0", e);
+        valueOf(rerun.muster().callAsync("counter", "begun", "add", 1));
+        var again = rerun.muster().allreduce("named", 3).reduceAsync(0, 0, bulk(1).elements());
+        world.runFor(100 * MILLISECOND);
+        var last = clientOnlyOf(e).muster().allreduce("named", 3).reduceAsync(2, 0, bulk(1).elements());
+
+        List.of(other, again, last).forEach(total -> assertThat(valueOf(total)).isEqualTo(bulk(3).elements()));
+        assertThat(counted(MEMBERS_SENT_BACK)).isZero();
+    }
+
+    @Test
     void aPartyThatHasCountedIsNotAddedToAPile() {
         resultOf(clientOnlyOf(d).call(contribution("contribute", 0, 0)));
         arrive(1, 4);

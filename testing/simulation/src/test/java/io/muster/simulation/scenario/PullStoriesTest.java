@@ -17,9 +17,12 @@ import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.Vector;
 import io.muster.state.core.Slots;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,11 +55,54 @@ class PullStoriesTest extends PileStory {
     }
 
     @Test
+    void mergesThatComeWhileATotalIsOnItsWayShareTheNext() {
+        List<SimulatedClient> workers = workers(5, this::clientOnlyOf, d);
+        Cut total = network.hold(totalsFrom(d));
+        List<Answer> merges = new ArrayList<>();
+        for (SimulatedClient worker : workers) {
+            merges.add(worker.call(BULK_MERGE));
+            world.runFor(10 * MILLISECOND);
+        }
+        total.heal();
+
+        within(50 * MILLISECOND, () -> merges.stream().allMatch(Answer::isGiven));
+        assertThat(counted(COMBINED_CALLS_SENT)).isEqualTo(2);
+        assertReturns(send(TOTAL), bulk(5));
+    }
+
+    @Test
+    void aTotalWithAStaleMemberIsRefusedWholeAndOnlyTheOtherHomesIsSentAgain() {
+        List<SimulatedClient> workers = List.of(clientNamed("stale", d), clientNamed("near", d), clientNamed("far", e));
+        workers.forEach(worker -> valueOf(worker.muster().callAsync("counter", "begun", "add", 1)));
+        Cut offers =
+                network.hold(packet -> packet.to().equals(a) && packet.from().id() > c.id());
+        List<Answer> merges = together(
+                () -> workers.stream().map(PullStoriesTest::mergeAsNamed).toList());
+        SimulatedClient rerun = clientNamed("stale", b);
+        valueOf(rerun.muster().callAsync("counter", "begun", "add", 1));
+        assertAllSucceed(List.of(mergeAsNamed(rerun)));
+        offers.heal();
+
+        assertAllSucceed(merges.subList(1, 3));
+        assertThat(counted(MEMBERS_SENT_BACK)).isOne();
+        assertThat(counted(COMBINED_CALLS_RESENT)).isOne();
+        assertThat(valueOf(rerun.muster().map("named").getLongsAsync("sums"))).isEqualTo(bulk(3).elements());
+    }
+
+    private static Answer mergeAsNamed(SimulatedClient worker) {
+        return worker.follow(worker.muster().map("named").mergeAsync("sums", bulk(1).elements()));
+    }
+
+    @Test
     void aTotalThatTakesManySecondsOnItsLinkIsSentOnce() {
         List<SimulatedClient> workers = workers(2, this::clientOnlyOf, d, e);
-        network.limitBulk(BYTES / 6);
+        Vector large =
+                Vector.of(new SplittableRandom(1).longs(BYTES / 2, 0, 1L << 50).toArray());
+        network.limitBulk(BYTES / 2);
 
-        assertAllSucceed(callAll(workers, BULK_MERGE));
+        List<Answer> merges = callAll(workers, ModelRequest.of("map", TOTAL.name(), "merge", "sums", large));
+        assertNoAnswerFor(8 * SECOND, merges.toArray(Answer[]::new));
+        assertAllSucceed(merges);
         assertThat(counted(COMBINED_CALLS_PULLED)).isEqualTo(2);
         assertThat(timesReached(Moment.COMBINED_NOT_NEW)).isZero();
     }
