@@ -221,6 +221,13 @@ public final class Envelopes {
                         && (LittleEndian.getInt(in.array(), in.position()) & ~LENGTH_MASK) != 0);
     }
 
+    /** If this call begins a list, passes over its rows without reading them. */
+    public void skipRows() {
+        if (isWhole() && listGoesOn() && (LittleEndian.getInt(in.array(), in.position()) & ~LENGTH_MASK) == ROWS) {
+            in.skip(in.i32() & LENGTH_MASK);
+        }
+    }
+
     /** This call, which must be whole, and the members after it. It moves to the last of them. */
     public CallList takeList() {
         CallList.Builder list = beginList();
