@@ -76,7 +76,10 @@ public final class CallRuns {
                         && !envelopes.isCombined()
                         && !envelopes.isFold()) {
                     sum += figure.applyAsLong(envelopes.parseInto(calls[0]).call());
-                    calls[0].call().release(); } else { envelopes.skipRows(); }
+                    calls[0].call().release();
+                } else {
+                    envelopes.skipRows();
+                }
             }
         } catch (MalformedException _) {
             // It is reported when the run gets there.

@@ -7,7 +7,6 @@ import io.muster.node.flow.PacedLine;
 import io.muster.protocol.Payload;
 import io.muster.replication.Leader;
 import io.muster.state.core.Room;
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes log entries of the writes that a primary has taken: small ones in batches, and bulk as there is room for it. */
 final class Proposer implements BulkWindow.Source {
-    /** While this many batches await their commit, calls gather: so batches grow with load, without a timer. */
-    private static final int BATCHES_IN_FLIGHT = 2;
 
     private final NodeView view;
     private final ReplicaView group;
@@ -28,8 +25,7 @@ final class Proposer implements BulkWindow.Source {
     private final EntryBatch gathered = new EntryBatch();
     private final PacedLine bulk = new PacedLine();
 
-    /** The last index of each batch that is not known to be committed. */
-    private final LongArrayFIFOQueue batchEnds = new LongArrayFIFOQueue();
+    private final BatchesInFlight inFlight = new BatchesInFlight();
 
     /** The entries that are bulk or awaited, until they are known to be applied. */
     private final Queue<Logged> logged = new ArrayDeque<>(0);
@@ -116,6 +112,7 @@ final class Proposer implements BulkWindow.Source {
     }
 
     void onApplied() {
+        inFlight.onCommitted(group.raft().commit(), view.clock()::nanos);
         while (!logged.isEmpty() && logged.element().index <= group.appliedIndex()) {
             Runnable applied = logged.remove().applied;
             if (applied != null) {
@@ -131,10 +128,8 @@ final class Proposer implements BulkWindow.Source {
     }
 
     void propose() {
-        while (!batchEnds.isEmpty() && batchEnds.firstLong() <= group.raft().commit()) {
-            batchEnds.dequeueLong();
-        }
-        if (leader.acceptsProposals() && batchEnds.size() < BATCHES_IN_FLIGHT && !gathered.isEmpty()) {
+        inFlight.onCommitted(group.raft().commit(), view.clock()::nanos);
+        if (leader.acceptsProposals() && inFlight.hasRoom() && !gathered.isEmpty()) {
             proposeGathered();
         }
     }
@@ -191,7 +186,7 @@ final class Proposer implements BulkWindow.Source {
         Room offered = room.get();
         gathered.drainTo(run -> leader.propose(entryOf(offered, run)));
         long end = group.raft().log().lastIndex();
-        batchEnds.enqueue(end);
+        inFlight.onProposed(end, view.clock().nanos());
         awaitingGathered.forEach(applied -> logged.add(new Logged(end, 0, applied)));
         awaitingGathered.clear();
     }

@@ -41,7 +41,7 @@ class RoundCostTest extends RoundStory {
                 .isBetween(1L, 80L);
         assertThat(many.entries).as("log entries").isBetween(1L, 18L);
         // A hop takes from a half to one and a half times its mean, and each stage waits for its slowest.
-        assertThat(many.nanos / HOP).as("mean hops").isLessThan(24);
+        assertThat(many.nanos / HOP).as("mean hops").isLessThan(19);
     }
 
     private Cost costOfRound(int parties) {
