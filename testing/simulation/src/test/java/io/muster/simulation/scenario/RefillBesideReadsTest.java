@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.Test;
 /** Threads are slow here, so that readers of a whole map keep its group's state on the other thread nearly always. */
 class RefillBesideReadsTest extends Story {
     private static final int CHUNKS = 600;
+    private static final int READERS = 30;
+    private static final int CHUNK_BYTES = 20_000;
 
     private final SimulatedClient client = clientOnlyOf(a);
     private int reads;
@@ -37,16 +40,25 @@ class RefillBesideReadsTest extends Story {
                 "large",
                 "merge-all",
                 IntStream.range(0, 40_000).boxed().collect(Collectors.toMap(String::valueOf, _ -> 1L)));
-        IntStream.range(0, CHUNKS).forEach(i -> change("value", "v" + i, "set", new byte[20_000]));
+        IntStream.range(0, CHUNKS).forEach(i -> change("value", "v" + i, "set", new byte[CHUNK_BYTES]));
         wipe(c);
         c.start();
-        IntStream.range(0, 30).forEach(_ -> keepReading(clientOnlyOf(a)));
+        IntStream.range(0, READERS).forEach(_ -> keepReading(clientOnlyOf(a)));
         until(c, Moment.SNAPSHOT_BEGUN);
         reads = 0;
+        TreeSet<Integer> readsBeforeChunks = new TreeSet<>();
+        network.drop(packet -> {
+            if (packet.to().equals(c) && packet.bytes() != null && packet.bytes().length >= CHUNK_BYTES) {
+                readsBeforeChunks.add(reads);
+            }
+            return false;
+        });
 
         within(MINUTE, () -> c.replicas().stream().anyMatch(replica -> replica.objects() > CHUNKS));
 
-        assertThat(reads).isBetween(1, CHUNKS / 3);
+        assertThat(readsBeforeChunks.last()).isBetween(1, CHUNKS / 3);
+        assertThat(readsBeforeChunks).hasSizeLessThan(CHUNKS / 10);
+        assertThat(reads - readsBeforeChunks.last()).isLessThanOrEqualTo(3 * READERS);
     }
 
     private void change(String type, String name, String method, Object argument) {
