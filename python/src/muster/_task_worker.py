@@ -163,16 +163,21 @@ class Worker:
         """The parts are only in the home node's memory, so it begins again if it moves or is silent for long."""
         sizes = array("q", map(_size, parts))
         may_count = False
-        while (upload := (yield from self._hold(index, sizes))) is not False:
-            for place, part in enumerate(parts):
-                if not (yield self._wait("part", upload, place, part)):
-                    break
-            else:
-                result = yield finishing(upload, sizes, may_count)
-                if isinstance(result, str) and result == _MAY_COUNT:
-                    may_count = True
-                elif result is not False:
-                    return result
+        try:
+            while (upload := (yield from self._hold(index, sizes))) is not False:
+                for place, part in enumerate(parts):
+                    if not (yield self._wait("part", upload, place, part)):
+                        break
+                else:
+                    result = yield finishing(upload, sizes, may_count)
+                    if isinstance(result, str) and result == _MAY_COUNT:
+                        may_count = True
+                    elif result is not False:
+                        return result
+        except MusterError as error:
+            if may_count and error.status is Status.FULL:
+                raise OutcomeUnknownError(Status.FULL, error.message) from None
+            raise
         return True
 
     def _hold(self, index: int, sizes: object) -> Generator[Request[Any], Any, object]:

@@ -346,6 +346,7 @@ final class TaskWorker {
                                 .thenCompose(kept -> kept
                                         ? sendFinish(task, claims, id, sizes, mayCount)
                                         : CompletableFuture.<Object>completedFuture(false)))
+                .exceptionallyCompose(failure -> finishFailed(failure, mayCount))
                 .thenCompose(result -> Boolean.FALSE.equals(result) || TaskCalls.MAY_COUNT.equals(result)
                         ? upload(task, parts, claims, mayCount || TaskCalls.MAY_COUNT.equals(result))
                         : completedFuture(result));
@@ -386,13 +387,14 @@ final class TaskWorker {
         }
         Collections.addAll(attempt, writes);
         return send(request(Kind.WAIT, "finish", claims ? withClaim(attempt.toArray()) : attempt.toArray()))
-                .exceptionallyCompose(TaskWorker::finishFailed);
+                .exceptionallyCompose(failure -> finishFailed(failure, false));
     }
 
     /** A node says {@code NO_ROOM} in place of {@code FULL} if an earlier copy may count. */
-    private static CompletableFuture<Object> finishFailed(Throwable failure) {
+    private static CompletableFuture<Object> finishFailed(Throwable failure, boolean mayCount) {
         return failedFuture(
-                failure instanceof MusterException refusal && refusal.status() == Status.NO_ROOM
+                causeOf(failure) instanceof MusterException refusal
+                                && (refusal.status() == Status.NO_ROOM || (mayCount && refusal.status() == Status.FULL))
                         ? new OutcomeUnknownException(Status.FULL, MAY_COUNT)
                         : failure);
     }

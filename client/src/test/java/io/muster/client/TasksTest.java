@@ -12,6 +12,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
 import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
 import java.time.Duration;
@@ -239,6 +240,16 @@ class TasksTest {
         answer("finish", false);
         answer("hold", false);
         answer("claim", null);
+    }
+
+    @Test
+    void noRoomIsAnUnknownOutcomeOnceAnEarlierUploadMayCount() {
+        CompletableFuture<Void> run = run(task -> task.value("large").set(new byte[8 << 20]));
+        answer("hold", 7);
+        answer("part", true);
+        answer("finish", TaskCalls.MAY_COUNT);
+        cluster.next().refuse(Status.FULL);
+        assertThatThrownBy(run::join).hasCauseInstanceOf(OutcomeUnknownException.class);
     }
 
     private void answer(String method, Object result) {

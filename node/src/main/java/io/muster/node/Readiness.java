@@ -109,6 +109,10 @@ final class Readiness {
         return condition.largestCallBytes();
     }
 
+    long largestAttemptBytes() {
+        return condition.largestAttemptBytes();
+    }
+
     boolean isStopping() {
         return stopping;
     }

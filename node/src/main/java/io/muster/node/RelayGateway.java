@@ -67,6 +67,11 @@ record RelayGateway(
     }
 
     @Override
+    public long largestAttemptBytes() {
+        return readiness.largestAttemptBytes();
+    }
+
+    @Override
     public List<String> addresses() {
         return map.get().servingAddresses();
     }

@@ -12,15 +12,11 @@ public record BulkLimits(int frameBytes, long attemptBytes) {
     /** What a frame may have beside its writes. */
     static final int HEAD_BYTES = Limits.MAX_FRAME_BYTES - Limits.MAX_PAYLOAD_BYTES;
 
-    /** Beside its data, a node may hold one as it arrives, in piles, as three homes' shares, and in the log. */
-    private static final int ATTEMPTS_PER_HEAP = 12;
-
     private static final String OVER_HEAP = " bytes, but the heap of its home node allows ";
 
     public static BulkLimits of(NodeSettings node) {
         return new BulkLimits(
-                node.largestFrameBytes(),
-                Math.max(node.largestFrameBytes(), 2 * node.halfHeapBytes() / ATTEMPTS_PER_HEAP));
+                node.largestFrameBytes(), Math.max(node.largestFrameBytes(), node.largestAttemptBeside(0)));
     }
 
     /** Why an attempt with such parts can never fit, or null. */

@@ -177,6 +177,12 @@ public final class Inlet {
         return attempt;
     }
 
+    public void drop(Object worker) {
+        if (attempts.containsKey(worker)) {
+            requireNonNull(remove(worker)).free();
+        }
+    }
+
     public void close() {
         closed = true;
         dropPromise();
@@ -323,12 +329,6 @@ public final class Inlet {
         WholeFrame frame = inHand != null && inHand.bytes == bytes ? inHand : null;
         inHand = frame == null ? inHand : null;
         return frame;
-    }
-
-    private void drop(Object worker) {
-        if (attempts.containsKey(worker)) {
-            requireNonNull(remove(worker)).free();
-        }
     }
 
     private @Nullable WindowPlace takePromise(int length) {

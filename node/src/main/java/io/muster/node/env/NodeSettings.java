@@ -95,9 +95,13 @@ public record NodeSettings(
 
     /** A call that is more than modest must also find {@link Room#PER_BYTE_OF_LONG_CALL} in what its groups are offered. */
     public long largestCallBeside(long heldBytes) {
-        long passing = (2 * stateBytes() + LARGE_CALL_BYTES - heldBytes) / COPIES_OF_A_CALL;
         long offered = (stateBytes() - heldBytes) * 3 / 4 / Room.PER_BYTE_OF_LONG_CALL;
-        return Math.max(ALWAYS_TAKEN_BYTES, Math.min(passing, Math.max(Limits.MODEST_PAYLOAD_BYTES, offered)));
+        return Math.min(largestAttemptBeside(heldBytes), Math.max(Limits.MODEST_PAYLOAD_BYTES, offered));
+    }
+
+    /** All of a task's writes pass through the node together, and are copied about as often as one call. */
+    public long largestAttemptBeside(long heldBytes) {
+        return Math.max(ALWAYS_TAKEN_BYTES, (2 * stateBytes() + LARGE_CALL_BYTES - heldBytes) / COPIES_OF_A_CALL);
     }
 
     /** For a node's piles: about an eighth of its heap. */

@@ -40,6 +40,7 @@ public final class NodeCondition {
     private long unsavedBytes;
     private long largestSnapshot;
     private volatile long largestCallBytes = Long.MAX_VALUE;
+    private volatile long largestAttemptBytes = Long.MAX_VALUE;
 
     public NodeCondition(Store store, NodeSettings settings) {
         this.store = store;
@@ -69,6 +70,10 @@ public final class NodeCondition {
     /** Any thread may ask. */
     public long largestCallBytes() {
         return largestCallBytes;
+    }
+
+    public long largestAttemptBytes() {
+        return largestAttemptBytes;
     }
 
     public boolean isDiskLow() {
@@ -141,6 +146,7 @@ public final class NodeCondition {
         timeSyncs(now);
         stateBytes = totalStateBytes;
         largestCallBytes = settings.largestCallBeside(stateBytes);
+        largestAttemptBytes = settings.largestAttemptBeside(stateBytes);
         freeDiskBytes = store.freeBytes();
         unsavedBytes = totalUnsavedBytes;
         largestSnapshot = largestSnapshotBytes;

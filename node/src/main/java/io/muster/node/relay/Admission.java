@@ -1,6 +1,7 @@
 package io.muster.node.relay;
 
 import io.muster.node.tasks.BatcherPort;
+import io.muster.node.tasks.WorkerCalls;
 import io.muster.node.wire.EraTable;
 import io.muster.objects.rendezvous.RefusedParty;
 import io.muster.placement.directory.SystemTypes;
@@ -120,7 +121,11 @@ final class Admission {
             return NOT_SERVING;
         }
         boolean mayHaveRun = call.kind() == CallHeader.GENERATED && call.isRetry();
-        if (call.argumentsLength() > home.largestCallBytes() && !call.isSystem() && !call.isRead() && !mayHaveRun) {
+        if (call.argumentsLength() > home.largestCallBytes()
+                && !call.isSystem()
+                && !call.isRead()
+                && !mayHaveRun
+                && !WorkerCalls.takes(call)) {
             return refusalForSize(call, call.argumentsLength());
         }
         return call.kind() == CallHeader.GENERATED && needsAnotherStamp(call) ? STALE : null;

@@ -34,6 +34,11 @@ public interface RelayNode {
     /** The largest call whose copies on their way through the node fit beside its state. */
     long largestCallBytes();
 
+    /** The same for all the writes of one task. */
+    default long largestAttemptBytes() {
+        return largestCallBytes();
+    }
+
     /** Addresses that clients may use. */
     List<String> addresses();
 

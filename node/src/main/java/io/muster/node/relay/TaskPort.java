@@ -44,7 +44,7 @@ final class TaskPort implements BatcherPort {
         this.relay = relay;
         this.batchers = batchers;
         this.thread = thread;
-        workers = new WorkerCalls(batchers, this);
+        workers = new WorkerCalls(batchers, this, relay.home::largestAttemptBytes);
     }
 
     /** Takes the call that the view is on, if it is for a batcher or about turns. It then waits without its bytes. */

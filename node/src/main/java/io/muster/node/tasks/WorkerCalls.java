@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,10 +56,12 @@ public final class WorkerCalls {
 
     private final AttemptBatchers batchers;
     private final BatcherPort port;
+    private final LongSupplier largestAttemptBytes;
 
     private record Loop(SetAddress set, long worker) {}
 
-    public WorkerCalls(AttemptBatchers batchers, BatcherPort port) {
+    public WorkerCalls(AttemptBatchers batchers, BatcherPort port, LongSupplier largestAttemptBytes) {
+        this.largestAttemptBytes = largestAttemptBytes;
         this.batchers = batchers;
         this.port = port;
     }
@@ -142,7 +145,7 @@ public final class WorkerCalls {
                 || parts.getMax() > Integer.MAX_VALUE) {
             throw arguments.bad("SIZES must be the lengths of 1 to " + TaskCalls.MAX_PARTS + " parts");
         }
-        Consumer<byte[]> lineUp = isOpen -> {
+        Consumer<byte[]> onLeased = isOpen -> {
             String objection = inlet.limits().objectionTo(parts);
             if (Arrays.equals(isOpen, CommonResults.of(false))) {
                 port.answer(caller.tag, isOpen);
@@ -154,16 +157,42 @@ public final class WorkerCalls {
                         batcher.set.operation("abort", reason),
                         _ -> port.answer(caller.tag, Status.TOO_LARGE.result(reason)));
             } else {
-                long id = port.random();
-                inlet.hold(
-                        new Loop(batcher.set, caller.worker),
-                        id,
-                        sizes,
-                        placed -> port.answer(caller.tag, placed ? Values.result(id) : LOST_ITS_TURN));
+                lineUp(batcher, caller, sizes, inlet);
             }
         };
         ByteWriter awaitRivals = batcher.set.operation("await-rivals", batcher.count, new long[] {task});
-        ask(batcher.set, caller, awaitRivals, _ -> ask(batcher.set, caller, lease, lineUp));
+        ask(batcher.set, caller, awaitRivals, _ -> ask(batcher.set, caller, lease, onLeased));
+    }
+
+    private void lineUp(AttemptBatcher batcher, WorkerCall caller, long[] sizes, Inlet inlet) {
+        Loop loop = new Loop(batcher.set, caller.worker);
+        long id = port.random();
+        long bytes = Arrays.stream(sizes).sum();
+        inlet.hold(loop, id, sizes, placed -> {
+            if (placed && bytes > largestAttemptBytes.getAsLong()) {
+                inlet.drop(loop);
+                putOffOrRefuse(batcher, caller, bytes);
+            } else {
+                port.answer(caller.tag, placed ? Values.result(id) : LOST_ITS_TURN);
+            }
+        });
+    }
+
+    /** The heap may hold only other attempts' staged writes, which pass. */
+    private void putOffOrRefuse(AttemptBatcher batcher, WorkerCall caller, long bytes) {
+        batcher.checkProgress(port, () -> port.moveOn(caller.tag), phase -> {
+            if (phase
+                    == AttemptBatcher.Phase
+                            .ENDED) { // It has lost, which a finish is told by true, and a hold by false.
+                port.answer(caller.tag, CommonResults.of(caller.task != WorkerCall.NO_TASK));
+            } else if (batcher.shortageMayPass()) {
+                port.answer(caller.tag, WorkerCall.NO_ROOM_YET);
+            } else {
+                port.answer(
+                        caller.tag,
+                        Status.FULL.result("a node's heap is too short of room for writes of " + bytes + " bytes"));
+            }
+        });
     }
 
     /** A want of room is left for {@code finish} to judge, since it may pass. */
@@ -205,8 +234,13 @@ public final class WorkerCalls {
             finishHeld(batcher, caller, arguments, in, slots, required(inlet, arguments));
             return;
         }
+        int bytes = in.remaining();
         List<Arguments> writes = List.of(passWrites(in, slots));
         readAnyClaim(caller, arguments, in);
+        if (bytes > largestAttemptBytes.getAsLong() && !caller.isRetry) {
+            putOffOrRefuse(batcher, caller, bytes);
+            return;
+        }
         Runnable free = inlet == null ? null : inlet.get().keep(in.array());
         freeIfItThrows(free, () -> batchers.finish(batcher, caller, writes, free));
     }

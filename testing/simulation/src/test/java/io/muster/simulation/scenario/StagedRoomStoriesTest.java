@@ -212,6 +212,27 @@ class StagedRoomStoriesTest extends TaskStory {
         assertAllSucceed(List.of(worker, others));
     }
 
+    /** The filler leaves room for the writes, but not for all their copies on the way. */
+    @ParameterizedTest
+    @ValueSource(ints = {1 << 20, 8 << 20})
+    void anAttemptThatIsTooLargeForTheMomentWaitsBeforeItIsRefused(int partBytes) {
+        limit(c, 8 << 20);
+        Muster other = clientOnlyOf(a).muster();
+        SimulatedClient worker = clientOnlyOf(c);
+        Supplier<Answer> start = () -> work(worker, tasksOf(worker, 1).inPartsOf(partBytes), task -> {
+            for (int i = 0; i < 35; i++) {
+                task.value(SUM).set(new byte[100_000]);
+            }
+        });
+        valueOf(other.value(ON_B).setAsync(new byte[2_000_000]));
+        valueOf(other.value(ON_B + 1).setAsync(new byte[2_000_000]));
+        world.runFor(SECOND);
+        Answer run = start.get();
+        assertNoAnswerFor(2 * SECOND, run);
+        assertThat(resultOf(run).status()).isEqualTo(Status.FULL);
+        assertThat(worker.socket().sentBytes() < 100_000).as("refused unsent").isEqualTo(partBytes < 3_500_000);
+    }
+
     private static CompletableFuture<Void> endOfPause(SimulatedClient worker) {
         CompletableFuture<Void> end = new CompletableFuture<>();
         worker.process().after(SECOND, () -> end.complete(null));
