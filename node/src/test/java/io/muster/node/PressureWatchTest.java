@@ -64,6 +64,7 @@ class PressureWatchTest {
                 0,
                 0,
                 0,
+                0,
                 List.of(),
                 List.of(),
                 FaultyLinks.NONE,
