@@ -23,8 +23,7 @@ final class Channel implements Link.Listener {
 
     private static final int MAX_FIRST_FRAME_BYTES = 1 << 20;
 
-    /** Enough to tell which call an answer is for. */
-    private static final int ANSWER_HEAD_BYTES = 32;
+    
 
     /** Opens a client's connections, and takes the answers that they bring. */
     interface Owner {
@@ -81,11 +80,7 @@ final class Channel implements Link.Listener {
     private final Environment environment;
     private final Link link;
     private final EraWatch eras;
-    private @Nullable ByteWriter partial;
-    private @Nullable ArrivingDoubles arriving;
-
-    /** What is still to come of a frame that is being skipped. */
-    private int unwantedBytes;
+    private @Nullable UnfinishedFrame unfinished;
 
     private boolean open = true;
     private boolean congested;
@@ -190,8 +185,7 @@ final class Channel implements Link.Listener {
 
     void close() {
         open = false;
-        partial = null;
-        arriving = null;
+        unfinished = null;
         link.close();
     }
 
@@ -200,7 +194,7 @@ final class Channel implements Link.Listener {
         whileOpen(now -> {
             keeper.heard(this, now);
             try {
-                assemble(bytes, offset, length, now);
+                cutIntoFrames(new ByteReader(bytes, offset, length), now);
             } catch (MalformedException e) {
                 keeper.failed(this, "it does not speak Muster's protocol (" + e.getMessage() + ")", now);
             }
@@ -245,78 +239,28 @@ final class Channel implements Link.Listener {
         });
     }
 
-    private void assemble(byte[] bytes, int offset, int length, long now) {
-        ByteWriter held = partial;
-        ByteReader stream = held == null
-                ? new ByteReader(bytes, offset, length)
-                : new ByteReader(held.raw(bytes, offset, length).array(), 0, held.size());
-        unwantedBytes -= skipUpTo(unwantedBytes, stream);
-        ArrivingDoubles doubles = arriving;
-        if (doubles != null && doubles.fillFrom(stream)) {
-            arriving = null;
-            setClusterTime(doubles.clusterTime, now);
-            replied(doubles.requestId, WHOLE, doubles.result(), now);
-        }
-        while (open && hasWholeFrame(stream)) {
-            int size = stream.i32();
-            dispatch(new ByteReader(stream.array(), stream.skip(size), size), now);
-        }
-        try {
-            keepRest(stream, held != null);
-        } catch (OutOfMemoryError e) {
-            passOver(stream, e, now);
+    private void cutIntoFrames(ByteReader stream, long now) {
+        byte[] bytes = stream.array();
+        ByteReader frame = new ByteReader(bytes);
+        while (open && stream.hasMore()) {
+            int most = id == null ? MAX_FIRST_FRAME_BYTES : Limits.MAX_FRAME_BYTES;
+            int arrived = stream.remaining() - Integer.BYTES;
+            if (unfinished == null && arrived >= 0 && UnfinishedFrame.sizeAt(bytes, stream.position(), most) <= arrived) {
+                int size = stream.i32();
+                dispatch(frame.wrap(bytes, stream.skip(size), size), true, now);
+                continue;
+            }
+            UnfinishedFrame gathered = unfinished == null ? new UnfinishedFrame(most) : unfinished;
+            unfinished = gathered.fillFrom(stream) ? null : gathered;
+            if (unfinished == null) {
+                dispatch(gathered.reader(), gathered.fits(), now);
+                gathered.release();
+            }
         }
     }
 
-    private static int skipUpTo(int bytes, ByteReader stream) {
-        int count = Math.min(bytes, stream.remaining());
-        stream.skip(count);
-        return count;
-    }
-
-    /** Skips an answer that the heap cannot hold. If the connection ended instead, the answer would be fetched for ever. */
-    private void passOver(ByteReader stream, OutOfMemoryError cause, long now) {
-        partial = null;
-        if (stream.remaining() < ANSWER_HEAD_BYTES) {
-            throw cause;
-        }
-        int end = stream.i32() + stream.position();
-        int type = stream.u8();
-        long requestId = stream.varint();
-        if (type != Frames.PART && type != Frames.REPLY) {
-            throw cause;
-        }
-        replied(requestId, type == Frames.PART ? stream.natural() : WHOLE, Result.OVER_HEAP, now);
-        unwantedBytes = end - stream.position() - stream.remaining();
-    }
-
-    /** Keeps the beginning of a frame. */
-    private void keepRest(ByteReader stream, boolean isHeld) {
-        if (open && id != null && stream.hasMore()) {
-            arriving = ArrivingDoubles.begin(stream);
-        }
-        if (!open || !stream.hasMore()) {
-            partial = null;
-        } else if (!isHeld || stream.position() > 0) {
-            int frameBytes = stream.remaining() < Integer.BYTES
-                    ? Integer.BYTES
-                    : Integer.BYTES + LittleEndian.getInt(stream.array(), stream.position());
-            partial = new ByteWriter(frameBytes).raw(stream.array(), stream.position(), stream.remaining());
-        }
-    }
-
-    private boolean hasWholeFrame(ByteReader stream) {
-        if (stream.remaining() < Integer.BYTES) {
-            return false;
-        }
-        int size = LittleEndian.getInt(stream.array(), stream.position());
-        if (size < 1 || size > (id == null ? MAX_FIRST_FRAME_BYTES : Limits.MAX_FRAME_BYTES)) {
-            throw new MalformedException("a frame claims " + size + " bytes");
-        }
-        return size <= stream.remaining() - Integer.BYTES;
-    }
-
-    private void dispatch(ByteReader frame, long now) {
+    /** An answer that the heap cannot hold fails its call. If the connection ended instead, it would be fetched for ever. */
+    private void dispatch(ByteReader frame, boolean fits, long now) {
         int type = frame.u8();
         if (type != Frames.GOODBYE && (type == Frames.WELCOME) != (id == null)) {
             throw new MalformedException("a frame of type " + type + " is out of place");
@@ -329,9 +273,9 @@ final class Channel implements Link.Listener {
             case Frames.REPLY -> {
                 long requestId = frame.varint();
                 setClusterTime(frame.varint(), now);
-                replied(requestId, WHOLE, Result.read(frame), now);
+                replied(requestId, WHOLE, fits ? Result.read(frame) : Result.OVER_HEAP, now);
             }
-            case Frames.PART -> replied(frame.varint(), frame.natural(), Result.read(frame), now);
+            case Frames.PART -> replied(frame.varint(), frame.natural(), fits ? Result.read(frame) : Result.OVER_HEAP, now);
             case Frames.PONG -> {
                 setClusterTime(frame.varint(), now);
                 if (frame.bool()) {
