@@ -56,8 +56,8 @@ class CutAnswersTest {
                         .thenCombine(next.map("m").getAsync("k"), List::of)));
         Received read = cluster.takeAll().get(1);
         ValueWriter packed = new ValueWriter(new ByteWriter().u8(Status.OK.code()), ValueWriter.ArrayForm.PACKED);
- packed.write(total);
- byte[] stream = new ByteWriter()
+        packed.write(total);
+        byte[] stream = new ByteWriter()
                 .raw(NodeFrames.part(read.call(), 1, packed.toArray()))
                 .raw(NodeFrames.part(read.call(), 0, Values.result(7)))
                 .toArray();

@@ -5,7 +5,6 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Limits;
-import io.muster.protocol.LittleEndian;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Versions;
@@ -22,8 +21,6 @@ final class Channel implements Link.Listener {
     static final int WHOLE = -1;
 
     private static final int MAX_FIRST_FRAME_BYTES = 1 << 20;
-
-    
 
     /** Opens a client's connections, and takes the answers that they bring. */
     interface Owner {
@@ -245,7 +242,9 @@ final class Channel implements Link.Listener {
         while (open && stream.hasMore()) {
             int most = id == null ? MAX_FIRST_FRAME_BYTES : Limits.MAX_FRAME_BYTES;
             int arrived = stream.remaining() - Integer.BYTES;
-            if (unfinished == null && arrived >= 0 && UnfinishedFrame.sizeAt(bytes, stream.position(), most) <= arrived) {
+            if (unfinished == null
+                    && arrived >= 0
+                    && UnfinishedFrame.sizeAt(bytes, stream.position(), most) <= arrived) {
                 int size = stream.i32();
                 dispatch(frame.wrap(bytes, stream.skip(size), size), true, now);
                 continue;
@@ -275,7 +274,8 @@ final class Channel implements Link.Listener {
                 setClusterTime(frame.varint(), now);
                 replied(requestId, WHOLE, fits ? Result.read(frame) : Result.OVER_HEAP, now);
             }
-            case Frames.PART -> replied(frame.varint(), frame.natural(), fits ? Result.read(frame) : Result.OVER_HEAP, now);
+            case Frames.PART ->
+                replied(frame.varint(), frame.natural(), fits ? Result.read(frame) : Result.OVER_HEAP, now);
             case Frames.PONG -> {
                 setClusterTime(frame.varint(), now);
                 if (frame.bool()) {

@@ -1,10 +1,11 @@
 package io.muster.client.engine;
 
-import java.util.ArrayDeque;
 import io.muster.protocol.ByteReader;
-import java.util.Deque;
 import io.muster.protocol.LittleEndian;
 import io.muster.protocol.MalformedException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 /** A frame that takes several reads. It is gathered in an array that its thread has used before, which is still in the cache. */
 final class UnfinishedFrame {
     /** Enough to tell which call an answer is for. */

@@ -45,7 +45,7 @@ final class Loop extends Thread {
     final ByteBuffer readBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     final byte[] plainBytes = new byte[BUFFER_BYTES + RECORD_BYTES];
-    final byte[] recordBytes = new byte[RECORD_BYTES];
+    final byte[] recordBytes = new byte[BUFFER_BYTES];
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> slowTasks = new ConcurrentLinkedQueue<>();
     private final Queue<SocketLink> unflushed = new ArrayDeque<>();

@@ -1,7 +1,9 @@
 package io.muster.client.net;
 
 import io.muster.client.engine.OutgoingFrame;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import org.jspecify.annotations.Nullable;
 
 /** Frames that a socket has not taken yet. They are linked, as a queue's array would be cold at every call. */
@@ -44,9 +46,19 @@ final class Outbox {
         }
     }
 
+    /** Writes through the buffer until the socket is full, and says whether it is. */
+    boolean writeTo(SocketChannel socket, ByteBuffer buffer) throws IOException {
+        while (!isEmpty()) {
+            remove(socket.write(peek(buffer.clear())));
+            if (buffer.hasRemaining()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Fills the buffer with as many of the next bytes as fit, ready for reading, without removing them. */
     ByteBuffer peek(ByteBuffer buffer) {
-        buffer.clear();
         int offset = takenOfFirst;
         for (Node node = first; node != null && buffer.hasRemaining(); node = node.next) {
             node.frame.copyTo(buffer, offset);

@@ -35,9 +35,6 @@ final class SocketLink implements Link {
     private final Inbox inbox = new Inbox();
     private final Outbox frames = new Outbox();
 
-    /** What goes to the socket: the frames themselves, or their TLS records. */
-    private final Outbox wire;
-
     private @Nullable SocketChannel socket;
     private @Nullable SelectionKey key;
     private @Nullable TlsSession tls;
@@ -45,10 +42,9 @@ final class SocketLink implements Link {
     private boolean closed;
     private boolean socketFull;
 
-    private SocketLink(Loop loop, Listener listener, boolean encrypted) {
+    private SocketLink(Loop loop, Listener listener) {
         this.loop = loop;
         this.listener = listener;
-        wire = encrypted ? new Outbox() : frames;
     }
 
     static Link open(String address, @Nullable Tls trust, HostResolver names, Loop loop, Listener listener) {
@@ -65,7 +61,7 @@ final class SocketLink implements Link {
                     loop,
                     listener);
         } catch (IllegalArgumentException e) {
-            SocketLink link = new SocketLink(loop, listener, false);
+            SocketLink link = new SocketLink(loop, listener);
             loop.execute(() -> link.fail(e));
             return link;
         }
@@ -73,7 +69,7 @@ final class SocketLink implements Link {
 
     private static Link open(
             Endpoint endpoint, InetSocketAddress resolved, @Nullable Tls trust, Loop loop, Listener listener) {
-        SocketLink link = new SocketLink(loop, listener, trust != null);
+        SocketLink link = new SocketLink(loop, listener);
         Executor connecting = trust == null ? loop::execute : loop::executeSlow;
         connecting.execute(() -> link.connect(endpoint, resolved, trust));
         return link;
@@ -198,7 +194,7 @@ final class SocketLink implements Link {
             buffer.get(loop.plainBytes, 0, count);
         } else {
             synchronized (this) {
-                count = tls.decrypt(buffer, wire, loop);
+                count = tls.decrypt(buffer, loop);
             }
             loop.flushSoon(this); // The handshake may have an answer, or be over so that frames can go.
         }
@@ -238,21 +234,13 @@ final class SocketLink implements Link {
         if (socket == null || key == null || !connected) {
             return false;
         }
-        if (tls != null) {
-            tls.encrypt(frames, wire, current);
-        }
-        boolean full = false;
-        while (!full && !wire.isEmpty()) {
-            ByteBuffer buffer = wire.peek(current.writeBuffer);
-            wire.remove(socket.write(buffer));
-            full = buffer.hasRemaining();
-        }
+        boolean full = tls == null ? frames.writeTo(socket, current.writeBuffer) : tls.write(frames, socket, current);
         if (full != socketFull) {
             socketFull = full;
             key.interestOps(full ? SelectionKey.OP_READ | SelectionKey.OP_WRITE : SelectionKey.OP_READ);
             loop.selector.wakeup();
         }
-        return inbox.leftToWrite(frames.bytes() + (tls == null ? 0 : wire.bytes()));
+        return inbox.leftToWrite(frames.bytes() + (tls == null ? 0 : tls.unsentBytes()));
     }
 
     private void fail(Throwable cause) {

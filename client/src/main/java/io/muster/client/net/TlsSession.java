@@ -2,7 +2,9 @@ package io.muster.client.net;
 
 import io.muster.client.engine.OutgoingFrame;
 import io.muster.protocol.net.Tls;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.util.Arrays;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -10,13 +12,17 @@ import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 
-/** One connection's encryption. Between events it holds only the start of an incomplete record. Not thread-safe. */
+/** One connection's encryption. Between events it holds only records that are half read or written. Not thread-safe. */
 final class TlsSession {
     private static final byte[] NOTHING = new byte[0];
     private static final int ALERT_RECORD = 21;
     private static final int HANDSHAKE_RECORD = 22;
 
+    /** The records for so much fit a loop's buffer. */
+    private static final int BATCH_BYTES = 96 << 10;
+
     private final SSLEngine engine;
+    private final Outbox unsent = new Outbox();
     private byte[] incomplete = NOTHING;
     private boolean answered;
 
@@ -42,23 +48,43 @@ final class TlsSession {
         engine.beginHandshake();
     }
 
-    /** Moves the handshake's messages and, once it is over, the frames into {@code records}. */
-    void encrypt(Outbox frames, Outbox records, Loop loop) throws SSLException {
-        ByteBuffer plain = frames.peek(loop.writeBuffer);
-        ByteBuffer record = ByteBuffer.wrap(loop.recordBytes);
+    long unsentBytes() {
+        return unsent.bytes();
+    }
+
+    /** Writes the handshake's messages and, once it is over, the frames. Says whether the socket is full. */
+    boolean write(Outbox frames, SocketChannel socket, Loop loop) throws IOException {
+        boolean full = unsent.writeTo(socket, loop.writeBuffer);
+        for (int count; !full && (count = encrypt(frames, loop)) > 0; ) {
+            int written = socket.write(
+                    loop.writeBuffer.clear().put(loop.recordBytes, 0, count).flip());
+            full = written < count;
+            keep(written, count, loop);
+        }
+        return full;
+    }
+
+    /** Fills the loop's record bytes, and returns how many those are. */
+    private int encrypt(Outbox frames, Loop loop) throws SSLException {
+        ByteBuffer plain = frames.peek(loop.writeBuffer.clear().limit(BATCH_BYTES));
+        ByteBuffer records = ByteBuffer.wrap(loop.recordBytes);
         while (plain.hasRemaining() || engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
-            SSLEngineResult result = finish(engine.wrap(plain, record.clear()));
-            if (result.getStatus() != SSLEngineResult.Status.OK) {
+            SSLEngineResult result = finish(engine.wrap(plain, records));
+            boolean isFilled = result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW && records.position() > 0;
+            if (result.getStatus() != SSLEngineResult.Status.OK && !isFilled) {
                 throw new SSLException("the TLS session ended with " + result.getStatus());
             }
             if (result.bytesProduced() == 0) {
-                return;
+                break;
             }
-            records.add(OutgoingFrame.of(Arrays.copyOf(record.array(), record.position())));
             frames.remove(result.bytesConsumed());
-            if (!plain.hasRemaining()) {
-                frames.peek(plain);
-            }
+        }
+        return records.position();
+    }
+
+    private void keep(int from, int to, Loop loop) {
+        if (from < to) {
+            unsent.add(OutgoingFrame.of(Arrays.copyOfRange(loop.recordBytes, from, to)));
         }
     }
 
@@ -68,7 +94,7 @@ final class TlsSession {
     }
 
     /** Decrypts the whole records into the loop's plain bytes, and returns how many those are. */
-    int decrypt(ByteBuffer input, Outbox records, Loop loop) throws SSLException {
+    int decrypt(ByteBuffer input, Loop loop) throws SSLException {
         if (!answered && input.hasRemaining()) {
             answered = true;
             if (input.get(0) != HANDSHAKE_RECORD && input.get(0) != ALERT_RECORD) {
@@ -80,7 +106,7 @@ final class TlsSession {
         while (progress && input.hasRemaining()) {
             progress = finish(engine.unwrap(input, plain)).bytesConsumed() > 0;
             if (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
-                encrypt(new Outbox(), records, loop); // The handshake reads no further until it has had its say.
+                keep(0, encrypt(new Outbox(), loop), loop); // The handshake reads no further until it has had its say.
                 progress = true;
             }
         }
