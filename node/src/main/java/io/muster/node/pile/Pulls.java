@@ -55,7 +55,9 @@ public final class Pulls {
         /** One slot's part of those sums. */
         WAVE_PARTS,
         /** The receipts for one slot of a wave, once the node has gathered and staged it. */
-        WAVE_GATHERING
+        WAVE_GATHERING,
+        /** Nothing, once a home has noted the eras and entries in which its wave was applied. */
+        WAVE_SOURCES
     }
 
     /** Serves one kind of request. It may get a request again whose answer was lost. */

@@ -2,19 +2,24 @@ package io.muster.node.tasks;
 
 import java.util.Iterator;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 
-/** Makes calls for each of some items, a limited number at a time. One thread owns it. */
+/** Makes calls for each of some items, only so many bytes of them at a time. One thread owns it. */
 final class CallSweep<T> {
     /** A call takes far more memory than a small piece, and a task may have 65,536 pieces. */
-    static final int MOST_AT_ONCE = 2048;
+    private static final int BYTES_PER_CALL = 8 << 10;
+
+    private static final int MOST_BYTES = 16 << 20;
 
     private final Iterator<T> items;
+    private final ToLongFunction<T> bytesOf;
     private final BiConsumer<T, Runnable> begin;
     private final Runnable then;
-    private int underWay;
+    private long bytesUnderWay;
     private boolean beginning;
 
-    private CallSweep(Iterator<T> items, BiConsumer<T, Runnable> begin, Runnable then) {
+    private CallSweep(Iterator<T> items, ToLongFunction<T> bytesOf, BiConsumer<T, Runnable> begin, Runnable then) {
+        this.bytesOf = bytesOf;
         this.items = items;
         this.begin = begin;
         this.then = then;
@@ -22,7 +27,11 @@ final class CallSweep<T> {
 
     /** {@code begin} gets each item with what to run once that has ended. {@code then} follows the last. */
     static <T> void over(Iterable<T> items, BiConsumer<T, Runnable> begin, Runnable then) {
-        new CallSweep<>(items.iterator(), begin, then).goOn();
+        over(items, _ -> 0, begin, then);
+    }
+
+    static <T> void over(Iterable<T> items, ToLongFunction<T> bytesOf, BiConsumer<T, Runnable> begin, Runnable then) {
+        new CallSweep<>(items.iterator(), bytesOf, begin, then).goOn();
     }
 
     private void goOn() {
@@ -30,15 +39,17 @@ final class CallSweep<T> {
             return;
         }
         beginning = true;
-        while (underWay < MOST_AT_ONCE && items.hasNext()) {
-            underWay++;
-            begin.accept(items.next(), () -> {
-                underWay--;
+        while (bytesUnderWay < MOST_BYTES && items.hasNext()) {
+            T item = items.next();
+            long bytes = BYTES_PER_CALL + bytesOf.applyAsLong(item);
+            bytesUnderWay += bytes;
+            begin.accept(item, () -> {
+                bytesUnderWay -= bytes;
                 goOn();
             });
         }
         beginning = false;
-        if (underWay == 0) {
+        if (bytesUnderWay == 0) {
             then.run();
         }
     }

@@ -24,6 +24,7 @@ final class PiledWrites {
     static final int BYTES_PER_STOP = 768;
 
     private static final int BYTES_PER_ENTRY = 128;
+    private static final int STRETCH_BYTES = 4 << 20;
 
     private final Map<Stop, Run> runs = new ConcurrentHashMap<>();
     private final AtomicLong bytes = new AtomicLong();
@@ -39,6 +40,9 @@ final class PiledWrites {
         }
     }
 
+    /** Some of a stop's writes that follow one another. */
+    record Stretch(Stop stop, int from, int to, long mostEncodedBytes) {}
+
     private record Target(String object, Object withinObject) {}
 
     /** A whole operation, or the names of one and its total. */
@@ -48,6 +52,10 @@ final class PiledWrites {
             boolean leads,
             @Nullable Target target,
             @Nullable Pile total) {
+        long mostEncodedBytes() {
+            return 8L + head.length + (total == null ? 0 : total.mostEncodedBytes());
+        }
+
         long bytes() {
             return BYTES_PER_ENTRY + head.length + (total == null ? 0 : total.bytes());
         }
@@ -91,16 +99,25 @@ final class PiledWrites {
         return runs.keySet().stream().sorted().toList();
     }
 
-    long mostEncodedBytes(Stop stop) {
+    /** All the writes in their order, in stretches that are short enough to be copied. */
+    List<Stretch> stretches() {
+        return stops().stream()
+                .flatMap(stop -> runAt(stop).cut(stop, STRETCH_BYTES).stream())
+                .toList();
+    }
+
+    Stretch allAt(Stop stop) {
         Run run = runs.get(stop);
-        return run == null ? 0 : run.mostEncodedBytes();
+        return run == null
+                ? new Stretch(stop, 0, 0, 0)
+                : run.cut(stop, Long.MAX_VALUE).getFirst();
     }
 
     /** The writes as {@code stage} takes them, or null if they have been freed. */
     @Nullable
-    Payload encode(Stop stop) {
-        Run run = runs.get(stop);
-        return run == null ? null : run.encode();
+    Payload encode(Stretch stretch) {
+        Run run = runs.get(stretch.stop);
+        return run == null ? null : run.encode(stretch);
     }
 
     /** Nothing may be added during or after this. */
@@ -167,17 +184,28 @@ final class PiledWrites {
             return entry.bytes() + (entries.size() == 1 ? BYTES_PER_STOP : 0);
         }
 
-        synchronized long mostEncodedBytes() {
-            long most = 0;
-            for (Entry entry : entries) {
-                most += 8L + entry.head.length + (entry.total == null ? 0 : entry.total.mostEncodedBytes());
+        synchronized List<Stretch> cut(Stop stop, long mostBytes) {
+            List<Stretch> stretches = new ArrayList<>(1);
+            int from = 0;
+            long length = 0;
+            for (int i = 0; i < entries.size(); i++) {
+                if (length >= mostBytes) {
+                    stretches.add(new Stretch(stop, from, i, length));
+                    from = i;
+                    length = 0;
+                }
+                length += entries.get(i).mostEncodedBytes();
             }
-            return most;
+            stretches.add(new Stretch(stop, from, entries.size(), length));
+            return stretches;
         }
 
-        synchronized @Nullable Payload encode() {
-            ByteWriter out = new ByteWriter(Math.toIntExact(mostEncodedBytes()));
-            for (Entry entry : entries) {
+        synchronized @Nullable Payload encode(Stretch stretch) {
+            if (entries.isEmpty()) {
+                return null;
+            }
+            ByteWriter out = new ByteWriter(Math.toIntExact(stretch.mostEncodedBytes));
+            for (Entry entry : entries.subList(stretch.from, stretch.to)) {
                 int begun = Staging.beginWrite(out, entry.total != null, entry.leads);
                 out.raw(entry.head);
                 if (entry.total != null) {
@@ -185,7 +213,7 @@ final class PiledWrites {
                 }
                 out.endSection(begun);
             }
-            return entries.isEmpty() ? null : Payload.of(out.array(), 0, out.size());
+            return Payload.of(out.array(), 0, out.size());
         }
 
         synchronized void free() {

@@ -126,7 +126,7 @@ public final class SlotGatherer {
 
         @Override
         public Payload finish() {
-            Payload sum = sums.encode(new PiledWrites.Stop(0, 0));
+            Payload sum = sums.encode(sums.allAt(new PiledWrites.Stop(0, 0)));
             sums.free();
             return Objects.requireNonNullElse(sum, Payload.EMPTY);
         }

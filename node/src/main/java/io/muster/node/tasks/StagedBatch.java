@@ -34,7 +34,12 @@ final class StagedBatch {
 
     /** For a batch that is committed. Its result says whether all tasks are done, or is ABORTED if a write was refused. */
     void apply(Consumer<byte[]> then) {
-        applyFrom(0, then);
+        apply(Runnable::run, then);
+    }
+
+    /** The same, with a step between the last write and telling the set. */
+    void apply(Consumer<Runnable> lastStep, Consumer<byte[]> then) {
+        applyFrom(0, lastStep, then);
     }
 
     /** For a batch that will never be committed. */
@@ -46,15 +51,16 @@ final class StagedBatch {
         callEach(receipts, this::discarding, _ -> then.run());
     }
 
-    private void applyFrom(int first, Consumer<byte[]> then) {
+    private void applyFrom(int first, Consumer<Runnable> lastStep, Consumer<byte[]> then) {
         if (first == receipts.size()) {
-            port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("applied", batch), stuck, then);
+            lastStep.accept(
+                    () -> port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("applied", batch), stuck, then));
             return;
         }
         int end = endOfTurn(first);
         callEach(receipts.subList(first, end), this::applying, problems -> {
             if (problems.isEmpty()) {
-                applyFrom(end, then);
+                applyFrom(end, lastStep, then);
             } else if (SetAddress.isOk(problems.getFirst())) {
                 abort(String.valueOf(SetAddress.valueOf(problems.getFirst())), end, then);
             } else {

@@ -1,6 +1,7 @@
 package io.muster.node.tasks;
 
 import io.muster.node.pile.Adders;
+import io.muster.node.tasks.PiledWrites.Stretch;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
@@ -20,8 +21,10 @@ final class Stager {
 
     private static final int PIECE_WRITES = 1024;
 
-    /** A turn is a step, and below it a piece's position in its slot. */
-    private static final int POSITION_BITS = 20;
+    /** A turn is a step, then where a stretch begins, and then a piece's position in that. */
+    private static final int STEP_SHIFT = 44;
+
+    private static final int STRETCH_SHIFT = 12;
 
     private final BatcherPort port;
     private final SetAddress set;
@@ -43,11 +46,12 @@ final class Stager {
     /** Stages all of them in their order. Large ones are encoded on other threads. */
     void stageAll(PiledWrites writes, Adders threads, Runnable then) {
         CallSweep.over(
-                writes.stops(),
-                (stop, ended) -> threads.execute(writes.mostEncodedBytes(stop), () -> {
-                    Payload encoded = Objects.requireNonNull(writes.encode(stop));
-                    long turn = (long) stop.step() << POSITION_BITS;
-                    port.execute(() -> stage(stop.slot(), encoded, position -> turn + position, ended));
+                writes.stretches(),
+                Stretch::mostEncodedBytes,
+                (stretch, ended) -> threads.execute(stretch.mostEncodedBytes(), () -> {
+                    Payload encoded = Objects.requireNonNull(writes.encode(stretch));
+                    long turn = (long) stretch.stop().step() << STEP_SHIFT | (long) stretch.from() << STRETCH_SHIFT;
+                    port.execute(() -> stage(stretch.stop().slot(), encoded, position -> turn + position, ended));
                 }),
                 then);
     }
@@ -57,6 +61,7 @@ final class Stager {
         List<Payload> pieces = failure == null ? cut(writes.reader()) : List.of();
         CallSweep.over(
                 IntStream.range(0, pieces.size()).boxed().toList(),
+                i -> pieces.get(i).length(),
                 (i, ended) -> stagePiece(slot, turnOf.applyAsLong(i), pieces.set(i, Payload.EMPTY), ended),
                 then);
     }

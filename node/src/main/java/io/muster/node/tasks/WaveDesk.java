@@ -101,6 +101,11 @@ final class WaveDesk implements WaveExchange.Holder {
     }
 
     @Override
+    public TaskSources sources() {
+        return node.sources;
+    }
+
+    @Override
     public void leave() {
         port.execute(() -> abandon(WorkerCall.SEND_AGAIN));
     }
@@ -256,7 +261,7 @@ final class WaveDesk implements WaveExchange.Holder {
             } else if (SetAddress.valueOf(result) instanceof List<?> answer) {
                 then.accept(answer);
                 if (answer.getFirst() instanceof long[] order && order.length > 0) {
-                    new WaveDriver(port, node.waves.pulls, batcher.set, order, stuck).start();
+                    new WaveDriver(port, node.waves.pulls, node.sources, batcher.set, order, stuck).start();
                 }
             } else {
                 batcher.onEnded(port, close(), BatchEnding.ALL_DONE);

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class WaveDriver {
     private final BatcherPort port;
     private final Pulls pulls;
+    private final TaskSources sources;
     private final SetAddress set;
     private final long id;
     private final Runnable stuck;
@@ -43,9 +44,10 @@ final class WaveDriver {
     private @Nullable Setback setback;
 
     /** @param stuck is run if this node may be unable to end the try, so that it lets its lease lapse */
-    WaveDriver(BatcherPort port, Pulls pulls, SetAddress set, long[] order, Runnable stuck) {
+    WaveDriver(BatcherPort port, Pulls pulls, TaskSources sources, SetAddress set, long[] order, Runnable stuck) {
         this.port = port;
         this.pulls = pulls;
+        this.sources = sources;
         this.set = set;
         this.stuck = stuck;
         id = order[0];
@@ -133,7 +135,7 @@ final class WaveDriver {
         var decide = set.operation("decide-wave", id, receipts.toLongArray());
         port.callOnce(set.namespace(), NO_WAIT_LIMIT, decide, stuck, result -> {
             if (Arrays.equals(result, CommonResults.of(true))) {
-                staged.apply(_ -> {});
+                staged.apply(this::shareSources, _ -> {});
             } else if (SetAddress.isOk(result)) {
                 staged.discard();
             } else if (result[0] == Status.FULL.code()) {
@@ -144,6 +146,23 @@ final class WaveDriver {
                 giveUp(Setback.REFUSED);
             }
         });
+    }
+
+    /** Every worker must learn which entries hold its writes, so that it notices if one is later lost. */
+    private void shareSources(Runnable then) {
+        ByteWriter entries = new ByteWriter();
+        int[] slots = bySlot.keySet().stream().mapToInt(slot -> slot).toArray();
+        sources.forEachOwning(slots, (range, index) -> range.write(entries).varint(index));
+        CallSweep.over(
+                homes.stream().filter(home -> home.node() != pulls.self()).toList(),
+                (home, ended) -> {
+                    byte[] request = new ByteWriter()
+                            .i64(home.desk())
+                            .raw(entries.toArray())
+                            .toArray();
+                    ask(home.node(), Service.WAVE_SOURCES, request, _ -> ended.run());
+                },
+                then);
     }
 
     @SuppressWarnings("EnumOrdinal")

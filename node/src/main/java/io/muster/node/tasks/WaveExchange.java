@@ -6,6 +6,7 @@ import io.muster.node.pile.Pulls.Service;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
+import io.muster.protocol.eras.EraRange;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -21,10 +22,12 @@ public final class WaveExchange {
 
     /** Any thread may call it. */
     interface Holder {
-        /** Gives the sums, on a thread that frees none meanwhile, once they hold exactly those batches. Null if they never will. */
+        /** Gives the sums once they hold exactly those batches. Null if they never will. */
         void whenComplete(ReservedSums name, Consumer<@Nullable PiledWrites> then);
 
         void leave();
+
+        TaskSources sources();
     }
 
     public WaveExchange(Pulls pulls, Adders adders) {
@@ -35,6 +38,14 @@ public final class WaveExchange {
                 (_, request, answer) -> find(
                         ReservedSums.read(new ByteReader(request)),
                         sums -> answer.accept(sums == null ? null : slotsOf(sums))));
+        pulls.serve(Service.WAVE_SOURCES, (_, request, answer) -> {
+            ByteReader in = new ByteReader(request);
+            Holder holder = byDesk.get(in.i64());
+            while (holder != null && in.hasMore()) {
+                holder.sources().onAnswer(EraRange.read(in), in.varint());
+            }
+            answer.accept(null);
+        });
         pulls.serve(Service.WAVE_PARTS, (_, request, answer) -> givePart(new ByteReader(request), answer));
     }
 
@@ -69,7 +80,8 @@ public final class WaveExchange {
 
     private static Payload slotsOf(PiledWrites sums) {
         ByteWriter out = new ByteWriter();
-        sums.stops().forEach(stop -> out.varint(stop.slot()).varint(sums.mostEncodedBytes(stop)));
+        sums.stops()
+                .forEach(stop -> out.varint(stop.slot()).varint(sums.allAt(stop).mostEncodedBytes()));
         return out.takePayload();
     }
 
@@ -83,7 +95,8 @@ public final class WaveExchange {
             if (sums == null) {
                 answer.accept(null);
             } else {
-                adders.execute(sums.mostEncodedBytes(stop), () -> answer.accept(sums.encode(stop)));
+                PiledWrites.Stretch part = sums.allAt(stop);
+                adders.execute(part.mostEncodedBytes(), () -> answer.accept(sums.encode(part)));
             }
         });
     }

@@ -1,5 +1,6 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +21,7 @@ import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.RunningNode;
 import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.state.apply.GoneBackMethods;
 import io.muster.state.core.Slots;
 import io.muster.storage.memory.MemoryDisk;
@@ -117,6 +119,30 @@ class EraStoriesTest extends Story {
             task.counter(TREES).add(1);
             return CompletableFuture.completedFuture(task);
         })));
+
+        assertGoneBack(witness.counter(TREES).getAsync());
+    }
+
+    @Test
+    void soIsOneWhoseTasksWaveWasAppliedByAnotherHome() {
+        Muster witness = client(null);
+        SimulatedClient last = clientOnlyOf(holders.getFirst());
+        CompletableFuture<Boolean> lastEnds = new CompletableFuture<>();
+        last.follow(last.muster().tasks(ELSEWHERE + "level", 2).runAsync(task -> {
+            task.map(TAG + "sums").merge("k", WaveStory.wide(1, WaveStory.LENGTH));
+            return lastEnds;
+        }));
+        world.runFor(SECOND);
+        CompletableFuture<Void> run = witness.tasks(ELSEWHERE + "level", 2).runAsync(task -> {
+            task.map(TAG + "sums").merge("k", WaveStory.wide(1, WaveStory.LENGTH));
+            return CompletableFuture.completedFuture(task);
+        });
+        world.runFor(30 * MILLISECOND);
+        lose(() -> {
+            lastEnds.complete(true);
+            valueOf(run);
+            last.kill();
+        });
 
         assertGoneBack(witness.counter(TREES).getAsync());
     }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.DoubleStream;
 
 /** A worker, as a process of its own, that does level after level of tasks. No two of its attempts are alike. */
 final class TaskProgram {
@@ -20,6 +21,9 @@ final class TaskProgram {
     private static final Duration LEASE = Duration.ofMillis(300);
 
     private static final long MOST_THINKING_NANOS = 40_000_000;
+
+    /** Two such vectors join a wave. */
+    private static final int WAVE_LENGTH = 1100;
 
     private TaskProgram() {}
 
@@ -50,14 +54,18 @@ final class TaskProgram {
                 .run(task -> write(task, level));
     }
 
-    /** Each vector counts the task at its own place, and has noise in its last. */
+    /** Each vector counts the task at its own place, and has noise after those. In half of the levels, the maps' are long. */
     private static void write(Task task, int level) {
         LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MOST_THINKING_NANOS));
         double[] mark = new double[TASKS + 1];
         mark[task.index()] = 1;
         mark[TASKS] = ThreadLocalRandom.current().nextDouble();
+        long padding = level % 4 < 2 ? 0 : WAVE_LENGTH;
+        double[] padded = DoubleStream.concat(
+                        DoubleStream.of(mark), ThreadLocalRandom.current().doubles(padding))
+                .toArray();
         List<Runnable> writes = new ArrayList<>();
-        MAPS.forEach(map -> writes.add(() -> task.map(map).merge(nameOf(level), mark)));
+        MAPS.forEach(map -> writes.add(() -> task.map(map).merge(nameOf(level), padded)));
         writes.add(() -> task.allreduce("sum-" + level, TASKS).contribute(0, mark));
         Collections.shuffle(writes);
         writes.forEach(Runnable::run);
