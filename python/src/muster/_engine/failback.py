@@ -36,6 +36,10 @@ class Failback:
             self._eager_tries_left = 0 if troubled or by_silence else _EAGER_TRIES
             self._plan(now)
 
+    def invited(self, address: str, now: float) -> None:
+        """The node gets one try."""
+        self._favourite, self.try_at, self._tries, self._eager_tries_left = address, now, _MAX_TRIES, 0
+
     def begin_try(self, now: float) -> str:
         """Returns the node to try."""
         address = self._favourite

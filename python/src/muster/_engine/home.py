@@ -115,6 +115,10 @@ class Home:
             if fairer is not None:
                 self._open(fairer, now)
 
+    def invited(self, address: str, now: float) -> None:
+        if self._sender.settings.nodes == "any":
+            self._failback.invited(address, now)
+
     def told_to_move(self, channel: Channel, nodes: list[str], now: float) -> None:
         if nodes:
             self._addresses.learn(channel.address, nodes)

@@ -17,6 +17,7 @@ NO_WAIT_LIMIT = -1
 HELLO, WELCOME, GOODBYE, CALL, REPLY, PING, PONG, MOVE_ON = range(1, 9)
 CHAIN, ROOM_WANTED, ROOM, PART = range(10, 14)
 ERAS_WANTED, REACHED, ERA_QUESTION, ERA_END, ADDRESSES = range(20, 25)
+INVITATION = 30
 #: A frame of this length or more is sent only when the node has room for it.
 BULK_BYTES = 192 << 10
 #: The kinds of identity, as they stand in the flags.

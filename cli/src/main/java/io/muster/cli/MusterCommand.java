@@ -1,5 +1,6 @@
 package io.muster.cli;
 
+import io.muster.cli.admin.CordonCommand;
 import io.muster.cli.admin.DrainCommand;
 import io.muster.cli.admin.InitCommand;
 import io.muster.cli.admin.NodeCommand;
@@ -84,6 +85,7 @@ public final class MusterCommand {
             InitCommand.class,
             NodeCommand.class,
             SafeToStopCommand.class,
+            CordonCommand.class,
             DrainCommand.class,
             TrustDiskCommand.class,
             BackupCommand.class,

@@ -8,6 +8,7 @@ import io.muster.node.identity.Epochs;
 import io.muster.node.identity.Epochs.Origin;
 import io.muster.node.link.ForwardingHeader;
 import io.muster.node.link.Junctions;
+import io.muster.node.outlier.Outliers;
 import io.muster.node.link.Leadership;
 import io.muster.node.link.LinkHealth;
 import io.muster.node.link.Topic;
@@ -35,6 +36,7 @@ record Inbound(
         ClusterUpgrade upgrade,
         Epochs epochs,
         LinkHealth links,
+        Outliers outliers,
         Junctions junctions,
         Replicas groups,
         Router router,
@@ -119,6 +121,7 @@ record Inbound(
             case HANDSHAKE -> epochs.onHandshake(origin, in, changes -> housekeeper.adopt(peer, changes));
             case WATERMARKS -> epochs.onWatermarks(origin, in);
             case MARK, MARK_RECEIPT, PADDING, ARRIVALS_WANTED, ARRIVALS -> links.receive(peer, topic, in);
+            case TIMING, TIMING_ECHO, TESTIMONY -> outliers.receive(peer, topic, in);
             case VIA -> onForwarded(origin, in);
         }
     }

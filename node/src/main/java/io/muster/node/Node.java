@@ -14,6 +14,7 @@ import io.muster.node.flow.NodeCondition;
 import io.muster.node.identity.Epochs;
 import io.muster.node.identity.NodeIdentity;
 import io.muster.node.link.Junctions;
+import io.muster.node.outlier.Outliers;
 import io.muster.node.link.Peers;
 import io.muster.node.pile.Adders;
 import io.muster.node.pile.Gatherings;
@@ -115,6 +116,7 @@ public final class Node {
     private final PressureWatch pressureWatch;
     private final Housekeeper housekeeper;
     private final CutOff cutOff;
+    private final Outliers outliers;
     private final Readiness readiness;
     private final Inbound inbound;
     private final AtomicReference<ClusterMap> map;
@@ -238,6 +240,7 @@ public final class Node {
                 settings.housekeeping(),
                 outside.random(),
                 outside.self());
+        outliers = new Outliers(id, map(), clock, peers, systemCalls, relays);
         inbound = new Inbound(
                 id,
                 clock,
@@ -245,6 +248,7 @@ public final class Node {
                 upgrade,
                 epochs,
                 peers.health(),
+                outliers,
                 junctions,
                 groups,
                 router,
@@ -280,6 +284,7 @@ public final class Node {
     public void receive(int peer, String address, byte[] packet) {
         if (peer != id) {
             readiness.onPeerHeard();
+            peers.countReceived(packet.length);
         }
         try {
             inbound.receive(peer, address, packet);
@@ -496,6 +501,7 @@ public final class Node {
         sharedResults.tick();
         resultCache.tick();
         readiness.tick(now);
+        outliers.tick(now, !ticker.isResting(), readiness.takesClients());
         if (now >= nextHousekeepingAt) {
             nextHousekeepingAt = now + HOUSEKEEPING_MILLIS;
             housekeeper.tick();
@@ -506,6 +512,7 @@ public final class Node {
         map.set(newer);
         peers.noticeMap();
         router.useMap(newer);
+        outliers.useMap(newer);
         new NodeIdentity(id, newer).join(outside.store());
     }
 

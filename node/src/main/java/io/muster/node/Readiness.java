@@ -72,7 +72,7 @@ final class Readiness {
     void open() {
         openedAt = clock.now();
         timeAtLastTick = clock.clusterTime();
-        boolean alone = map.get().servingAddresses().size() == 1;
+        boolean alone = map.get().activeMembers().size() == 1;
         serving = alone && !groups.all().isEmpty();
         knowsTime = serving;
         restarted = !alone && groups.all().stream().anyMatch(group -> group.appliedIndex() > LogPosition.BIRTH.index());
@@ -107,6 +107,10 @@ final class Readiness {
     /** Any thread may ask. */
     long largestCallBytes() {
         return condition.largestCallBytes();
+    }
+
+    boolean takesClients() {
+        return serving && !sheddingClients;
     }
 
     long largestAttemptBytes() {

@@ -97,6 +97,9 @@ public final class Frames {
     /** Client: varint count and that many addresses. The node answers alike, with those that were never a member's. */
     public static final int ADDRESSES = 24;
 
+    /** From a node: the address of another with fewer clients, as text. The client may move there when it suits. */
+    public static final int INVITATION = 30;
+
     public static final int ERA_LABELS = 1024;
 
     /** A welcome lists this many nodes, unless the cluster has fewer. */

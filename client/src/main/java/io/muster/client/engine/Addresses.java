@@ -74,6 +74,10 @@ final class Addresses {
         return homes != Homes.ONLY_GIVEN;
     }
 
+    boolean takesAnyNode() {
+        return homes == Homes.ANY;
+    }
+
     boolean hasChoice() {
         return known.size() > 1;
     }

@@ -51,6 +51,8 @@ final class Channel implements Link.Listener {
 
         default void toldToMove(Channel channel, long now) {}
 
+        default void invited(String address, long now) {}
+
         default void toldOfNodes(Channel channel, List<String> nodes) {}
 
         /** Those of the addresses that were asked about which were never a member's. */
@@ -285,6 +287,7 @@ final class Channel implements Link.Listener {
             case Frames.ROOM -> roomGranted = true;
             case Frames.ROUTES -> owner.routesReceived(Routes.read(frame));
             case Frames.OFFER -> keeper.offered(frame);
+            case Frames.INVITATION -> keeper.invited(frame.text(), now);
             case Frames.MOVE_ON -> {
                 if (frame.hasMore()) {
                     keeper.toldOfNodes(this, Welcome.readNodes(frame));

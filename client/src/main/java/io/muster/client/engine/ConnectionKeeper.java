@@ -209,6 +209,14 @@ final class ConnectionKeeper implements Channel.Keeper {
     }
 
     @Override
+    public void invited(String address, long now) {
+        if (addresses.takesAnyNode()) {
+            failback.invited(address, now);
+            isContent = false;
+        }
+    }
+
+    @Override
     public void toldOfStrangers(List<String> strangers) {
         if (proof != null) {
             proof.onAnswer(strangers, Objects.requireNonNull(clusterId));

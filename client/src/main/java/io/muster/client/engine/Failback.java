@@ -50,6 +50,14 @@ final class Failback {
         return tryAt != NEVER;
     }
 
+    /** The node gets one try. */
+    void invited(String address, long now) {
+        favourite = address;
+        tryAt = now;
+        tries = MAX_TRIES;
+        eagerTriesLeft = 0;
+    }
+
     boolean isDue(long now) {
         return now >= tryAt;
     }

@@ -26,9 +26,13 @@ public final class Ticker {
         stirredAt = clock.now();
     }
 
+    public boolean isResting() {
+        return tickedAt - stirredAt >= REST_AFTER_MILLIS;
+    }
+
     /** By the node's clock. */
     public long nextAt() {
-        long period = tickedAt - stirredAt < REST_AFTER_MILLIS ? BUSY_MILLIS : restingMillis;
+        long period = isResting() ? restingMillis : BUSY_MILLIS;
         return (tickedAt / period + 1) * period;
     }
 

@@ -8,6 +8,7 @@ import io.muster.placement.map.Member;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * The active nodes, standing in a grid. Two nodes have two junctions, where the row of each crosses the other's
@@ -31,6 +32,7 @@ final class JunctionGrid {
     private final CallRate rate;
     private final Int2ObjectMap<CallRate> sendsByNode = new Int2ObjectOpenHashMap<>();
     private int[] nodes = {};
+    private IntPredicate isAside = _ -> false;
     private int width;
     private int ownPlace = -1;
 
@@ -47,6 +49,7 @@ final class JunctionGrid {
                 .filter(member -> member.state() == Member.State.ACTIVE)
                 .mapToInt(Member::id)
                 .toArray();
+        isAside = Arrays.stream(nodes).anyMatch(map::isAside) ? map::isAside : _ -> false;
         sendsByNode.clear();
         width = (int) Math.ceil(Math.sqrt(nodes.length));
         peers.useGridWidth(width);
@@ -111,7 +114,12 @@ final class JunctionGrid {
         if (place < 0 || ownPlace < 0) {
             return Way.DIRECT;
         }
-        int junction = inOwnRow ? crossing(ownPlace, place) : crossing(place, ownPlace);
+        int row = inOwnRow ? ownPlace : place;
+        int column = inOwnRow ? place : ownPlace;
+        int junction = crossing(row, column);
+        if (junction != self && junction != node && isAside.test(junction)) {
+            junction = crossing(row, column + 1);
+        }
         return Way.between(self, node, junction, junction);
     }
 

@@ -34,6 +34,7 @@ public final class LinkHealth {
     private long nextReviewAt;
     private long noWorseAt;
     private boolean givesWay;
+    private boolean isAside;
 
     LinkHealth(int self, Peers peers, Network network, NodeClock clock) {
         this.self = self;
@@ -58,7 +59,12 @@ public final class LinkHealth {
 
     /** Whether this node should leave its primaries and clients to others. */
     public boolean givesWay() {
-        return givesWay;
+        return givesWay || isAside;
+    }
+
+    /** Whether the map has set this node aside. */
+    public void setAside(boolean value) {
+        isAside = value;
     }
 
     public void onLinkClosed(int peer, Lane lane) {

@@ -44,6 +44,7 @@ public final class Peers {
     private @Nullable Header header;
     private @Nullable Outbox lastBegun;
     private long anyHeardAt;
+    private long bytesMoved;
     private int gridWidth = PROMPT_WIDTH;
 
     /** Says, for every packet, which processes it is between. */
@@ -259,6 +260,15 @@ public final class Peers {
         anyHeardAt = node == self ? anyHeardAt : clock.now();
     }
 
+    public void countReceived(int bytes) {
+        bytesMoved += bytes;
+    }
+
+    /** To and from other nodes, since the start. */
+    public long bytesMoved() {
+        return bytesMoved;
+    }
+
     /** For how long no other node has been heard. */
     public long millisAlone() {
         return clock.now() - anyHeardAt;
@@ -278,6 +288,7 @@ public final class Peers {
         if (outbox.hasWork && outbox.lane != Lane.CONTROL && outbox.node != self) {
             outbox.check.markIfDue(outbox.lane, packet, outbox.packet.size());
         }
+        bytesMoved += outbox.node == self ? 0 : outbox.packet.size();
         if (outbox.node == self) {
             toSelf.accept(packet.toArray());
         } else if (!outbox.packet.isFlat()) {

@@ -41,7 +41,7 @@ public enum Topic {
     PULL,
     /** A step of an upgrade's roll call. */
     UPGRADE,
-    /** Whether it is on the bulk lane, and its number. This and the rest are a {@link LinkCheck}'s. */
+    /** Whether it is on the bulk lane, and its number. This and the rest only check links. */
     MARK,
     /** The same two fields. */
     MARK_RECEIPT,
@@ -50,7 +50,13 @@ public enum Topic {
     /** The sender's time, whether it is fit, and whether it finds this link faulty. */
     ARRIVALS_WANTED,
     /** That time, whether the sender is fit, then for the data and the bulk lane the latest mark and a measure of arrivals. */
-    ARRIVALS;
+    ARRIVALS,
+    /** The sender's time. */
+    TIMING,
+    /** The same time. */
+    TIMING_ECHO,
+    /** How the receiver's timings compare with those of the sender's other neighbours. */
+    TESTIMONY;
 
     private static final List<Topic> ALL = List.of(values());
 

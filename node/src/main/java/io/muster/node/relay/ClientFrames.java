@@ -56,7 +56,7 @@ final class ClientFrames implements SessionHost {
                 }
             }
             case Frames.ROUTES_WANTED -> session.sendFrame(Frames.ROUTES, out -> out.raw(home.routes()));
-            case Frames.SHORTCUT -> session.becomeShortcut();
+            case Frames.SHORTCUT -> { relay.sessions.setInvitable(session, false); session.becomeShortcut(); }
             case Frames.ERAS_WANTED -> session.tellErasBy(new EraTeller(eraLabels));
             case Frames.ERA_QUESTION -> ClientQuestion.receive(relay.eraJudge, home, relay.sessions, session, in);
             case Frames.ADDRESSES -> new MemberAddresses(home, relay.tasks, relay.sessions, session).answer(in);
@@ -76,6 +76,7 @@ final class ClientFrames implements SessionHost {
         } else {
             boolean mustMoveOn = relay.sessions.isShedding() || !home.isServing() || home.isStuck();
             session.welcome(body -> Greeting.write(body, home, relay.random), mustMoveOn);
+            relay.sessions.setInvitable(session, true);
         }
     }
 

@@ -1,6 +1,10 @@
 package io.muster.node.relay;
 
 import java.util.LinkedHashSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import io.muster.protocol.Frames;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -11,6 +15,11 @@ public final class Sessions {
 
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final Queue<Session> toMove = new ConcurrentLinkedQueue<>();
+    private final Set<Session> invitable = new LinkedHashSet<>();
+    private final Map<Session, String> invitations = new HashMap<>();
+    private final Map<String, Integer> invitedByAddress = new ConcurrentHashMap<>();
+    private volatile int uninvited;
+    private double invitationsOwed;
     private boolean shedding;
     private int movedAtOnce;
     private int opened;
@@ -46,6 +55,36 @@ public final class Sessions {
         return !toMove.isEmpty();
     }
 
+    /** Asks this share of the clients to move to the address when it suits them. */
+    public void invite(double share, String address) {
+        for (invitationsOwed += share * invitable.size(); invitationsOwed >= 1 && !invitable.isEmpty(); invitationsOwed--) {
+            Session session = invitable.iterator().next();
+            setInvitable(session, false);
+            invitations.put(session, address);
+            invitedByAddress.merge(address, 1, Integer::sum);
+            session.sendFrame(Frames.INVITATION, out -> out.text(address));
+        }
+    }
+
+    /** How many clients have this node as their home, and no invitation. Any thread may ask. */
+    public int uninvited() {
+        return uninvited;
+    }
+
+    /** How many have yet to go. Any thread may ask. */
+    public int invitedTo(String address) {
+        return invitedByAddress.getOrDefault(address, 0);
+    }
+
+    void setInvitable(Session session, boolean value) {
+        if (!value) {
+            invitable.remove(session);
+        } else if (sessions.contains(session)) {
+            invitable.add(session);
+        }
+        uninvited = invitable.size();
+    }
+
     boolean isShedding() {
         return shedding;
     }
@@ -60,6 +99,11 @@ public final class Sessions {
 
     void remove(Session session) {
         sessions.remove(session);
+        setInvitable(session, false);
+        String address = invitations.remove(session);
+        if (address != null) {
+            invitedByAddress.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1);
+        }
     }
 
     void tellToMoveOn(Session session) {

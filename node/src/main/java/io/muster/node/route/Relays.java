@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import java.util.function.ToIntFunction;
 
 /** A node's relays, each reached through the thread that owns it. */
 public final class Relays {
@@ -61,6 +62,10 @@ public final class Relays {
 
     public void tellSessions(Consumer<Sessions> news) {
         tellAll(relay -> news.accept(relay.sessions()));
+    }
+
+    public int sumOverSessions(ToIntFunction<Sessions> count) {
+        return all.stream().map(hosted -> hosted.relay().sessions()).mapToInt(count).sum();
     }
 
     public boolean haveClientsToMove() {

@@ -34,6 +34,7 @@ public final class Directory implements LiveObject {
     public static final String ANNOUNCE = "$announce";
     public static final String REPORT = "$report";
     public static final String DECIDE = "$decide";
+    public static final String STAND_ASIDE = "$stand-aside";
 
     /** {@code MAP VERSION}: the first call in a directory that version 0.1.0 forced. Only replayed. */
     static final String LEGACY_RENEW = "$renew";
@@ -41,27 +42,7 @@ public final class Directory implements LiveObject {
     static final DeclaredType TYPE = new DeclaredType(
             SystemTypes.CLUSTER,
             Directory::new,
-            Map.of(
-                    "map",
-                    READS,
-                    "join",
-                    UPDATES,
-                    "drain",
-                    UPDATES,
-                    "cancel-drain",
-                    UPDATES,
-                    SEED,
-                    UPDATES,
-                    LEGACY_RENEW,
-                    UPDATES,
-                    CHANGES,
-                    READS,
-                    ANNOUNCE,
-                    UPDATES,
-                    REPORT,
-                    UPDATES,
-                    DECIDE,
-                    UPDATES));
+            Map.ofEntries(Map.entry("map", READS), Map.entry("join", UPDATES), Map.entry("drain", UPDATES), Map.entry("cancel-drain", UPDATES), Map.entry("cordon", UPDATES), Map.entry("cancel-cordon", UPDATES), Map.entry(SEED, UPDATES), Map.entry(LEGACY_RENEW, UPDATES), Map.entry(CHANGES, READS), Map.entry(ANNOUNCE, UPDATES), Map.entry(STAND_ASIDE, UPDATES), Map.entry(REPORT, UPDATES), Map.entry(DECIDE, UPDATES)));
 
     private static final int BYTES_PER_ENTRY = 250;
 
@@ -86,6 +67,10 @@ public final class Directory implements LiveObject {
                 case "drain" -> call.complete(Values.result(edit(edit -> edit.drain(toDrain(in, call)))));
                 case "cancel-drain" ->
                     call.complete(Values.result(edit(edit -> edit.cancelDrain(named(in.object("NODE"), in)))));
+                case "cordon" -> call.complete(Values.result(edit(edit -> edit.cordon(named(in.object("NODE"), in)))));
+                case "cancel-cordon" ->
+                    call.complete(Values.result(edit(edit -> edit.cancelCordon(named(in.object("NODE"), in)))));
+                case STAND_ASIDE -> editForNode(edit -> standAside(in, edit), call);
                 case ANNOUNCE -> editForNode(edit -> edit.announce(readMember(in)), call);
                 case REPORT -> editForNode(edit -> report(in, edit), call);
                 case DECIDE ->
@@ -162,6 +147,11 @@ public final class Directory implements LiveObject {
         int id = edit.join(details);
         map = edit.result();
         return Values.result(List.of(id, map.encode()));
+    }
+
+    private static void standAside(Arguments in, MapEdit edit) {
+        edit.standAside(
+                (int) in.integer("NODE"), in.integer("VERSION"), Member.Aside.valueOf(String.valueOf(in.object("WHY"))));
     }
 
     private static void report(Arguments in, MapEdit edit) {

@@ -9,8 +9,8 @@ import java.util.stream.Stream;
  * The directory's object types. Each has one object, which {@link #objectOf} names.
  *
  * <p>For operators, {@code $cluster} has {@code map} (the newest {@code ClusterMap}, as bytes; null in the first moments
- * of a cluster), {@code drain NODE} and {@code cancel-drain NODE} (by id or address; whether anything changed), and the
- * call of {@link Joining}. Methods that start with {@code $} are for nodes alone.
+ * of a cluster), {@code drain}, {@code cordon}, {@code cancel-drain} and {@code cancel-cordon} (given a node's id or address;
+ * whether anything changed), and the call of {@link Joining}. Methods that start with {@code $} are for nodes alone.
  */
 public final class SystemTypes {
     public static final String CLUSTER = "$cluster";

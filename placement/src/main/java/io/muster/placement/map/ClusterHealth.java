@@ -140,7 +140,7 @@ public final class ClusterHealth {
             // Its clients return at the same time. Without them, one node could be left with nearly all.
             GroupPlacement planned = map.group(group);
             int preferred = planned == null ? node : planned.preferredPrimary();
-            if (preferred != node && voters.contains(preferred) && preferred != primaryOf(group)) {
+            if (preferred != node && voters.contains(preferred) && preferred != primaryOf(group) && !map.isAside(preferred)) {
                 return diagnosis.addresses(List.of(preferred)) + " has not yet taken " + nameOf(group) + " back";
             }
         }
@@ -233,7 +233,7 @@ public final class ClusterHealth {
             return "with a replica that is down or catching up";
         } else if (!group.isSettled() || !group.isReachedBy(primary) || primary.end() != group.end()) {
             return "to move or split";
-        } else if (primary.primary() != group.preferredPrimary()) {
+        } else if (primary.primary() != group.preferredPrimary() && !map.isAside(group.preferredPrimary())) {
             return "to hand over to the preferred primary";
         }
         return null;

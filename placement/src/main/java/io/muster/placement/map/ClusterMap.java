@@ -25,6 +25,7 @@ public final class ClusterMap {
     /** Replicas of each group, where there are that many nodes. */
     public static final int REPLICAS = 3;
 
+    private static final int MEMBERS_FOR_EACH_ASIDE = 20;
     private static final int FORMAT = 1;
     private static final String ID_SEPARATOR = ":";
     private static final int IDS_SKIPPED_AT_RENEWAL = 1000;
@@ -186,7 +187,44 @@ public final class ClusterMap {
 
     /** The addresses of the members that clients should use. */
     public List<String> servingAddresses() {
-        return activeMembers().stream().map(Member::address).toList();
+        List<Member> active = activeMembers();
+        List<Member> inService = active.stream().filter(member -> member.aside() == Member.Aside.NO).toList();
+        return (inService.isEmpty() ? active : inService).stream().map(Member::address).toList();
+    }
+
+    public Member.Aside asideOf(int node) {
+        Member member = member(node);
+        return member == null || !member.isLive() ? Member.Aside.NO : member.aside();
+    }
+
+    public boolean isAside(int node) {
+        return asideOf(node) != Member.Aside.NO;
+    }
+
+    public List<String> describeAside() {
+        return members.stream()
+                .filter(member -> isAside(member.id()))
+                .map(member -> "node " + member.id() + " at " + member.address() + " " + member.aside().description)
+                .toList();
+    }
+
+    /**
+     * Whether a member's own finding changes its standing. A cordon is the operator's alone. Slow nodes stand aside only while
+     * they are few, and one of a group, so that a fault in the judging cannot take much of the cluster.
+     */
+    public boolean allowsOwnVerdict(Member member, Member.Aside verdict) {
+        if (!member.isLive()
+                || member.aside() == Member.Aside.CORDONED
+                || (member.aside() == Member.Aside.NO) == (verdict == Member.Aside.NO)) {
+            return false;
+        }
+        List<Integer> aside = members.stream().map(Member::id).filter(this::isAside).toList();
+        return verdict == Member.Aside.NO
+                || (aside.size() < Math.max(1, activeMembers().size() / MEMBERS_FOR_EACH_ASIDE)
+                        && groups.stream()
+                                .map(GroupPlacement::nodes)
+                                .filter(nodes -> nodes.contains(member.id()))
+                                .allMatch(nodes -> Collections.disjoint(nodes, aside)));
     }
 
     /** Every group in rising order of id, the directory last. Their ranges cover every slot once. */

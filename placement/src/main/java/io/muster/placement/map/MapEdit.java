@@ -94,6 +94,34 @@ public final class MapEdit {
         }
     }
 
+    public void cordon(Member member) {
+        if (member.aside() == Member.Aside.CORDONED) {
+            return;
+        }
+        for (GroupPlacement group : base.groups()) {
+            if (group.target().stream().allMatch(node -> node == member.id() || base.isAside(node))) {
+                throw new Refusal(
+                        Status.FAILED,
+                        "without " + member.address() + ", no node would be left to lead group " + group.id());
+            }
+        }
+        put(member.setAside(Member.Aside.CORDONED, version));
+    }
+
+    public void cancelCordon(Member member) {
+        if (member.aside() == Member.Aside.CORDONED) {
+            put(member.setAside(Member.Aside.NO, version));
+        }
+    }
+
+    /** A member has found itself slow, or sound again, while its entry was that of {@code changedAt}. */
+    public void standAside(int node, long changedAt, Member.Aside verdict) {
+        Member known = base.member(node);
+        if (known != null && known.changedAt() == changedAt && base.allowsOwnVerdict(known, verdict)) {
+            put(known.setAside(verdict, version));
+        }
+    }
+
     public void giveUp(Member member) {
         setState(member, Member.State.DEAD);
     }

@@ -25,14 +25,34 @@ public record Member(
         State state,
         long changedAt,
         long firstEpoch,
-        List<String> formerAddresses) {
+        List<String> formerAddresses,
+        Aside aside) {
     public static final int MAX_ID = (1 << 22) - 1;
     private static final int MAX_TEXT_LENGTH = 300;
     private static final int FORMER_ADDRESSES_KEPT = 8;
     private static final Pattern SPACE = Pattern.compile(" ");
 
-    /** Set in the written id if the last two fields follow. Formats 1 and 2 never have it. */
+    /** Set in the written id if the first epoch and former addresses follow. Formats 1 and 2 never have it. */
     private static final int HAS_PAST = MAX_ID + 1;
+
+    /** Likewise, for a member that is set aside. */
+    private static final int IS_ASIDE = HAS_PAST << 1;
+
+    /** Whether a member leaves its primaries and clients to the others, and why. It keeps its replicas. */
+    public enum Aside {
+        NO("takes primaries and clients again"),
+        CORDONED("is cordoned, so it takes no primaries or clients until `muster cordon --cancel`"),
+        SLOW_NETWORK("is slow, so it gives up its primaries and clients. Look for delay, lost packets or a thin link"),
+        SLOW_PROCESS("is slow, so it gives up its primaries and clients. Its process keeps stalling: look for a starved"
+                + " processor, swapping or long collections");
+
+        /** To follow the node's name. */
+        public final String description;
+
+        Aside(String description) {
+            this.description = description;
+        }
+    }
 
     public enum State {
         ACTIVE,
@@ -59,7 +79,7 @@ public record Member(
 
     /** A node as it describes itself. */
     public static Member of(int id, String address, String resp, String http, String zone, String machine) {
-        return new Member(id, address, resp, http, zone, machine, State.ACTIVE, 0, 0, List.of());
+        return new Member(id, address, resp, http, zone, machine, State.ACTIVE, 0, 0, List.of(), Aside.NO);
     }
 
     /** Whether the node is expected to be running. */
@@ -69,11 +89,15 @@ public record Member(
 
     /** This node's addresses, zone and machine under another standing. */
     Member as(int newId, State newState, long version) {
-        return new Member(newId, address, resp, http, zone, machine, newState, version, firstEpoch, formerAddresses);
+        return new Member(newId, address, resp, http, zone, machine, newState, version, firstEpoch, formerAddresses, aside);
+    }
+
+    Member setAside(Aside why, long version) {
+        return new Member(id, address, resp, http, zone, machine, state, version, firstEpoch, formerAddresses, why);
     }
 
     Member at(String newAddress) {
-        return new Member(id, newAddress, resp, http, zone, machine, state, changedAt, firstEpoch, formerAddresses);
+        return new Member(id, newAddress, resp, http, zone, machine, state, changedAt, firstEpoch, formerAddresses, aside);
     }
 
     /** These details in place of that entry, which passes on what it knows of the node's past. */
@@ -91,7 +115,7 @@ public record Member(
                 Stream.concat(Stream.of(entry.address), entry.formerAddresses.stream())
                         .filter(former -> !former.equals(address))
                         .limit(FORMER_ADDRESSES_KEPT)
-                        .toList());
+                        .toList(), entry.aside);
     }
 
     /** Where it was before it last moved, and may have left a folder behind. */
@@ -107,7 +131,7 @@ public record Member(
 
     public void write(ByteWriter out) {
         boolean hasPast = firstEpoch > 0 || !formerAddresses.isEmpty();
-        out.varint(hasPast ? id | HAS_PAST : id)
+        out.varint(id | (hasPast ? HAS_PAST : 0) | (aside == Aside.NO ? 0 : IS_ASIDE))
                 .text(address)
                 .text(resp)
                 .text(http)
@@ -117,6 +141,9 @@ public record Member(
         if (hasPast) {
             out.varint(firstEpoch).text(String.join(" ", formerAddresses));
         }
+        if (aside != Aside.NO) {
+            out.text(aside.name());
+        }
     }
 
     public static Member read(ByteReader in) {
@@ -124,7 +151,7 @@ public record Member(
         boolean hasPast = (id & HAS_PAST) != 0;
         try {
             return new Member(
-                    id & ~HAS_PAST,
+                    id & ~(HAS_PAST | IS_ASIDE),
                     in.text(),
                     in.text(),
                     in.text(),
@@ -137,7 +164,7 @@ public record Member(
                             ? SPACE.splitAsStream(in.text())
                                     .filter(each -> !each.isEmpty())
                                     .toList()
-                            : List.of());
+                            : List.of(), (id & IS_ASIDE) == 0 ? Aside.NO : Aside.valueOf(in.text()));
         } catch (IllegalArgumentException e) {
             throw new MalformedException(String.valueOf(e.getMessage()));
         }

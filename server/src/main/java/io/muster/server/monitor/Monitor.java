@@ -43,6 +43,8 @@ public final class Monitor {
         String whyNotReady() {
             if (status.credentials().expired()) {
                 return "the node's certificate has expired";
+            } else if (map.isAside(status.node())) {
+                return "it " + map.asideOf(status.node()).description;
             } else if (status.faultyLinks().givesWay()) {
                 return "its links to other nodes are faulty";
             } else if (!serving

@@ -55,6 +55,11 @@ public final class Operator {
                 _ -> {});
     }
 
+    public void setCordon(Machine machine, boolean isOn) {
+        String method = isOn ? "cordon" : "cancel-cordon";
+        insist(muster -> muster.callAsync(SystemTypes.CLUSTER, SystemTypes.CLUSTER_OBJECT, method, machine.id()), _ -> {});
+    }
+
     /** Returns false if the command would refuse at once. */
     public boolean trustDisk(Machine machine) {
         ClusterHealth health = cluster.health();

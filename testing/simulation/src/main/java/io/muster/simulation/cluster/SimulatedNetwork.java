@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class SimulatedNetwork {
     private Weather weather = Weather.FAIR;
     private int largestClientFrameBytes;
     private long bulkNanosPerByte;
+    private ToLongFunction<Packet> extraDelay = _ -> 0;
     private final Uplinks uplinks = new Uplinks();
 
     /** The chances that a packet is lost, that it breaks its link, that it comes twice and that it comes late. */
@@ -82,6 +84,11 @@ public final class SimulatedNetwork {
     /** From now on, each bulk lane carries only so much. */
     public void limitBulk(long bytesPerSecond) {
         bulkNanosPerByte = SECOND / bytesPerSecond;
+    }
+
+    /** From now on, each packet takes so much longer, and holds up those behind it in its lane. */
+    public void delay(ToLongFunction<Packet> nanos) {
+        extraDelay = nanos;
     }
 
     public Uplinks uplinks() {
@@ -166,7 +173,7 @@ public final class SimulatedNetwork {
 
     private void deliverInOrder(Packet packet) {
         long lane = laneOf(packet);
-        long arrival = Math.max(uplinks.carry(packet, world.now()) + delay(), lastArrivalByLane.get(lane));
+        long arrival = Math.max(uplinks.carry(packet, world.now()) + delay() + extraDelay.applyAsLong(packet), lastArrivalByLane.get(lane));
         arrival += packet.lane == Lane.BULK && packet.bytes != null ? packet.bytes.length * bulkNanosPerByte : 0;
         lastArrivalByLane.put(lane, arrival);
         world.at(arrival, () -> arrive(packet));

@@ -37,6 +37,8 @@ public enum Fault {
     CLEAN_RESTART_BESIDE_A_DEAD_NODE(2),
     JOIN(2),
     DRAIN(2),
+    CORDON(2),
+    LIMPING_LINK(2),
     LONG_DEATH(1),
     RETURN_OF_A_DRAINED_NODE(4);
 

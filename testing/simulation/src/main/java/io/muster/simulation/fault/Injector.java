@@ -64,6 +64,15 @@ final class Injector {
                 victim.cutPower();
                 undoAfter(dice.nextLong(3 * SECOND, 15 * SECOND), victim::start);
             }
+            case CORDON -> {
+                cluster.operator().setCordon(victim, true);
+                undoLater(() -> cluster.operator().setCordon(victim, false));
+            }
+            case LIMPING_LINK -> {
+                long most = dice.spread(10 * MILLISECOND, 300 * MILLISECOND);
+                cluster.network().delay(packet -> packet.from().equals(victim) ? dice.nextLong(most) : 0);
+                undoLater(() -> cluster.network().delay(_ -> 0));
+            }
             case PAUSE -> undoLater(victim.pause());
             case CLOCK_JUMP -> jumpClock(victim);
             case ISOLATION -> isolate(victim);

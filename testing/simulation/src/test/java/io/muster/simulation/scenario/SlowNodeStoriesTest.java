@@ -1,0 +1,113 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.placement.map.Member.Aside;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.model.ModelRequest;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Six nodes under a light load, of which one limps. */
+class SlowNodeStoriesTest extends Story {
+    private final Dice dice = world.newDice();
+    private List<SimulatedClient> fleet = List.of();
+
+    @Override
+    Setup setup() {
+        return new Setup(6);
+    }
+
+    @BeforeEach
+    void warmUp() {
+        fleet = IntStream.range(0, 120).mapToObj(_ -> cluster.connect("worker", null)).toList();
+        IntStream.range(0, fleet.size()).forEach(i -> world.after(i * 8 * MILLISECOND, () -> keepCalling(i)));
+        world.runFor(11 * SECOND);
+    }
+
+    @Test
+    void aDelayedNodeGivesUpItsWorkAndTakesItBackOnceItIsSound() {
+        network.delay(packet -> packet.from().equals(a) ? 30 * MILLISECOND : 0);
+        untilItHasGivenWay(Aside.SLOW_NETWORK);
+        assertThat(cluster.newestMap().servingAddresses()).hasSize(5).doesNotContain(a.address());
+        untilHealthy();
+
+        network.delay(_ -> 0);
+        within(20 * SECOND, () -> primariesOn(a) > 0 && clientsOn(a) > 10);
+        assertThat(cluster.newestMap().describeAside()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatLosesPacketsGivesWay() {
+        network.delay(packet -> SimulatedNetwork.around(a).test(packet) && dice.chance(0.03) ? 200 * MILLISECOND : 0);
+        untilItHasGivenWay(Aside.SLOW_NETWORK);
+    }
+
+    @Test
+    void aStarvedNodeGivesWayButOneLongPauseMovesNothing() {
+        world.after(3 * SECOND, a.pause());
+        assertNobodyStandsAside();
+
+        for (int i = 0; i < 40; i++) {
+            world.after(i * 200 * MILLISECOND, () -> world.after(150 * MILLISECOND, a.pause()));
+        }
+        untilItHasGivenWay(Aside.SLOW_PROCESS);
+    }
+
+    @Test
+    void nothingMovesForOneSlowLinkOrWhenAllAreSlow() {
+        network.delay(packet -> SimulatedNetwork.between(a, b).test(packet) ? 60 * MILLISECOND : 0);
+        assertNobodyStandsAside();
+        network.delay(_ -> dice.nextLong(60 * MILLISECOND));
+        assertNobodyStandsAside();
+        network.delay(_ -> dice.chance(0.01) ? 100 * MILLISECOND : 0);
+        assertNobodyStandsAside();
+    }
+
+    @Test
+    void ofTwoSlowNodesOnlyOneStandsAside() {
+        network.delay(packet -> List.of(a, b).contains(packet.from()) ? 60 * MILLISECOND : 0);
+        world.runFor(8 * SECOND);
+        assertThat(cluster.newestMap().describeAside()).hasSize(1);
+    }
+
+    @Test
+    void runningClientsSpreadOntoANewNode() {
+        Machine newcomer = cluster.operator().join();
+        world.runFor(30 * SECOND);
+        assertThat(clientsOn(newcomer)).isBetween(7L, 25L);
+    }
+
+    private void keepCalling(int worker) {
+        SimulatedClient client = fleet.get(worker);
+        client.call(ModelRequest.of("counter", "c" + worker, "add", 1))
+                .then(_ -> client.process().after(SECOND, () -> keepCalling(worker)));
+    }
+
+    private void untilItHasGivenWay(Aside why) {
+        assertThat(primariesOn(a)).isPositive();
+        within(5 * SECOND, () -> primariesOn(a) == 0 && clientsOn(a) == 0);
+        assertThat(cluster.newestMap().asideOf(a.id())).isEqualTo(why);
+    }
+
+    private void assertNobodyStandsAside() {
+        world.pollUntil(() -> !cluster.newestMap().describeAside().isEmpty(), 50 * MILLISECOND, 12 * SECOND);
+        assertThat(cluster.newestMap().describeAside()).isEmpty();
+    }
+
+    private static long primariesOn(Machine machine) {
+        return machine.replicas().stream().filter(replica -> replica.primary() == machine.id()).count();
+    }
+
+    private long clientsOn(Machine machine) {
+        return fleet.stream().flatMap(client -> client.openSockets().stream()).filter(socket -> socket.machine().equals(machine)).count();
+    }
+}
