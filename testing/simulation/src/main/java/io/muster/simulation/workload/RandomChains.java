@@ -13,7 +13,10 @@ import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.model.ModelRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +37,18 @@ final class RandomChains implements Workload {
     private final double impatience;
     private final List<Chain> program = new ArrayList<>();
     private final List<SimulatedClient> runs = new ArrayList<>();
+    private final Map<SimulatedClient, Chain> leftInDoubt = new HashMap<>();
     private long nextNumber = 1;
     private boolean finishing;
 
-    private record Chain(List<List<ModelRequest>> stages, List<String> identities) {}
+    private record Chain(List<List<ModelRequest>> stages, List<String> identities) {
+        boolean beginsLike(@Nullable Chain other) {
+            List<ModelRequest> own = stages.getFirst();
+            List<ModelRequest> others = other == null ? List.of() : other.stages.getFirst();
+            return IntStream.range(0, Math.min(own.size(), others.size()))
+                    .anyMatch(i -> own.get(i).withWaitLimit(0).equals(others.get(i).withWaitLimit(0)));
+        }
+    }
 
     RandomChains(Cluster cluster, @Nullable Namespace namespace, String name, RandomRequests requests, long meanPause) {
         this.cluster = cluster;
@@ -65,6 +76,10 @@ final class RandomChains implements Workload {
             program.add(draw());
         }
         Chain chain = program.get(place);
+        if (chain.beginsLike(leftInDoubt.get(run))) {
+            play(run, place + 1); // It has that chain's numbers, so an equal call is a retry, and may get its record.
+            return;
+        }
         Muster view = !finishing && dice.chance(impatience)
                 ? run.muster().withDeadline(Duration.ofMillis(dice.spread(2, 500)))
                 : run.muster();
@@ -76,6 +91,9 @@ final class RandomChains implements Workload {
             int next = result.status().outcome() == Status.Outcome.UNKNOWN && !result.saysNamespaceIsGone()
                     ? place
                     : place + 1;
+            if (result.saysNamespaceIsGone()) {
+                leftInDoubt.putIfAbsent(run, chain);
+            }
             boolean catchingUp = next > place && next < program.size();
             run.process().after(catchingUp ? 0 : dice.nextLong(2 * meanPause), () -> play(run, next));
         });
