@@ -1,5 +1,6 @@
 package io.muster.cli;
 
+import io.muster.cli.data.ExplainCommand;
 import io.muster.cli.admin.CordonCommand;
 import io.muster.cli.admin.DrainCommand;
 import io.muster.cli.admin.InitCommand;
@@ -81,6 +82,7 @@ public final class MusterCommand {
             UsageCommand.class,
             ObjectsCommand.class,
             BarriersCommand.class,
+            ExplainCommand.class,
             SecureCommand.class,
             InitCommand.class,
             NodeCommand.class,

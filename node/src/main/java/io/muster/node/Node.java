@@ -117,6 +117,7 @@ public final class Node {
     private final Housekeeper housekeeper;
     private final CutOff cutOff;
     private final Outliers outliers;
+    private final RoundReporter roundReporter;
     private final Readiness readiness;
     private final Inbound inbound;
     private final AtomicReference<ClusterMap> map;
@@ -241,6 +242,7 @@ public final class Node {
                 outside.random(),
                 outside.self());
         outliers = new Outliers(id, map(), clock, peers, systemCalls, relays);
+        roundReporter = new RoundReporter(clock, outside.wallClockMillis(), systemCalls, outliers.troubles);
         inbound = new Inbound(
                 id,
                 clock,
@@ -313,6 +315,7 @@ public final class Node {
         peers.health().onLinkClosed(peer, lane);
         if (lane == Lane.CONTROL) { // A peer's death closes this one too. The others also close when they stall.
             groups.onLinkClosed(peer);
+            outliers.troubles.note(peer, "down");
         }
         router.onLinkClosed(peer);
     }
@@ -501,6 +504,7 @@ public final class Node {
         sharedResults.tick();
         resultCache.tick();
         readiness.tick(now);
+        roundReporter.tick(now, groups.all(), map());
         outliers.tick(now, !ticker.isResting(), readiness.takesClients());
         if (now >= nextHousekeepingAt) {
             nextHousekeepingAt = now + HOUSEKEEPING_MILLIS;

@@ -41,6 +41,7 @@ public final class Outliers {
     /** Twice the time between a busy node's ticks. */
     private static final long PROMPT_TICK_NANOS = 20_000_000;
 
+    public final Troubles troubles;
     private final int self;
     private final NodeClock clock;
     private final Peers peers;
@@ -51,6 +52,7 @@ public final class Outliers {
     private final Map<Integer, Testimony> heard = new TreeMap<>();
     private ClusterMap map;
     private List<Integer> neighbours;
+    private List<Integer> aside = List.of();
     private boolean isAsking;
     private long nextTimingAt;
     private long periods;
@@ -66,6 +68,7 @@ public final class Outliers {
         this.clock = clock;
         this.peers = peers;
         this.systemCalls = systemCalls;
+        troubles = new Troubles(clock);
         spread = new ClientSpread(relays);
         neighbours = new Neighbours(map).of(self);
         nextTimingAt = clock.now() + WARM_AFTER_MILLIS;
@@ -76,6 +79,7 @@ public final class Outliers {
     public void useMap(ClusterMap newer) {
         if (newer.header().rosterVersion() != map.header().rosterVersion()) {
             neighbours = new Neighbours(newer).of(self);
+            aside = newer.members().stream().map(Member::id).filter(newer::isAside).toList();
         }
         if (newer.asideOf(self) != map.asideOf(self)) {
             LOG.warn("This node {}", newer.asideOf(self).description);
@@ -122,14 +126,23 @@ public final class Outliers {
             heard.forEach((node, testimony) -> spread.evenOut(map.addressOf(node), testimony.clients(), neighbours.size()));
         }
         LOG.debug("Moved {} bytes a second, stalled for {} ns, and heard {}", bytes, stalledNanos, heard);
+        noteTroubles(now);
         heard.clear();
         bytesBefore = peers.bytesMoved();
         periodBeganNanos = nanos;
         stalledNanos = 0;
     }
 
+    private void noteTroubles(long now) {
+        neighbours.stream().filter(node -> now - peers.lastHeard(node) >= SILENT_MILLIS).forEach(node -> troubles.note(node, "down"));
+        aside.forEach(node -> troubles.note(node, map.asideOf(node) == Aside.CORDONED ? "cordoned" : "slow"));
+    }
+
     private void testify(Map<Integer, Lateness> scores, int clients) {
         scores.forEach((node, lateness) -> {
+            if (lateness.veryLate() >= 50) {
+                troubles.note(node, "slow");
+            }
             List<Lateness> others = new ArrayList<>(scores.values());
             others.remove(lateness);
             new Testimony(lateness, Lateness.mean(others, others.size() > 2), peakBytes, clients)

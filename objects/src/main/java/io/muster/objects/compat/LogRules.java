@@ -335,6 +335,11 @@ public enum LogRules {
         return isSince(5);
     }
 
+    /** Before, the directory kept nothing of a dropped namespace but its name. */
+    public boolean keepsRunHistories() {
+        return isSince(5);
+    }
+
     /** Before, no namespace could be marked as gone back in time. */
     public boolean hasEras() {
         return isSince(5);

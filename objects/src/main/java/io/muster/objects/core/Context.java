@@ -25,8 +25,8 @@ public interface Context {
     }
 
     /** For monitoring: one of the object's rounds has ended. It is timed from the end of the one before. */
-    default void roundEnded() {}
+    default void roundEnded(long round, Latecomers latecomers) {}
 
     /** The same for an object that has one round, and knows how long that took. */
-    default void roundEnded(long millis) {}
+    default void onlyRoundEnded(long millis, Latecomers latecomers) {}
 }

@@ -5,6 +5,7 @@ import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.SHRINKS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 
+import io.muster.objects.core.Latecomers;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Combiner;
@@ -293,6 +294,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         }
         open.put(round.number, round);
         openBytes += round.bytes() - bytesBefore;
+        round.latecomers.note((long) given.party(given.members() - 1), round.count(), round.terms.parties(), call.now());
         if (round.count() < round.terms.parties()) {
             return null;
         }
@@ -309,7 +311,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         OpenRound round = open.remove(ended.number);
         openBytes -= round == null ? 0 : round.bytes();
         finished.add(ended);
-        context.roundEnded();
+        context.roundEnded(ended.number, round == null ? new Latecomers() : round.latecomers);
         release(ended.number, ended.result, context);
         forgetOldest(context);
     }

@@ -3,6 +3,7 @@ package io.muster.objects.rendezvous;
 import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 
+import io.muster.objects.core.Latecomers;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
@@ -51,6 +52,7 @@ public final class LiveBarrier extends Rendezvous {
     /** Differs from that of every earlier barrier with this name, whose rounds had the same numbers. */
     private long incarnation;
 
+    private @Nullable Latecomers latecomers;
     private int parties;
     private long round;
     private long abortedRound = NEVER;
@@ -96,7 +98,11 @@ public final class LiveBarrier extends Rendezvous {
             return;
         }
         parties = count;
-        if (arrivals() + (party == null ? 1 : 0) >= parties) {
+        int place = arrivals() + (party == null ? 1 : 0);
+        latecomers = latecomers == null ? new Latecomers() : latecomers;
+        latecomers.note(party, place, parties, call.now());
+        if (place >= parties) {
+            call.roundEnded(round, latecomers);
             call.complete(open(call));
         } else if (!waits) {
             goneOn += party == null ? 1 : 0;
@@ -152,7 +158,6 @@ public final class LiveBarrier extends Rendezvous {
     }
 
     private byte[] open(Invocation call) {
-        call.roundEnded();
         byte[] release = withIncarnation(round);
         if (isAnyAwaitedBut(round)) {
             anonymous.wakeEach(release, call);
@@ -187,6 +192,7 @@ public final class LiveBarrier extends Rendezvous {
         named.endRound(round, parties, rules);
         anonymous.clear();
         goneOn = 0;
+        latecomers = null;
     }
 
     private Map<String, Object> status() {

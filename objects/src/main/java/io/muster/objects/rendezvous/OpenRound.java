@@ -1,5 +1,6 @@
 package io.muster.objects.rendezvous;
 
+import io.muster.objects.core.Latecomers;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.rendezvous.Contribution.Terms;
 import io.muster.objects.values.Footprint;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 abstract sealed class OpenRound permits OpenSum, OpenGather {
     final long number;
     final Terms terms;
+    final Latecomers latecomers = new Latecomers();
     private final BitSet counted;
     private int count;
 

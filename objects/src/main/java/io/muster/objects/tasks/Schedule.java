@@ -1,5 +1,6 @@
 package io.muster.objects.tasks;
 
+import io.muster.objects.core.Latecomers;
 import io.muster.objects.core.RecordRuns;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -42,6 +43,8 @@ final class Schedule {
     private static final int REVIEWED_PER_MILLI = 200;
     private static final long LEAST_REVIEW_INTERVAL_MILLIS = 10;
 
+    final Latecomers latecomers = new Latecomers();
+    private final int taskCount;
     private final Unclaimed unclaimed;
     private final TaskLeases taskLeases = new TaskLeases();
     private final Pace pace = new Pace();
@@ -64,6 +67,7 @@ final class Schedule {
     }
 
     Schedule(int count) {
+        taskCount = count;
         unclaimed = new Unclaimed(count);
     }
 
@@ -273,6 +277,9 @@ final class Schedule {
     }
 
     private void noteFinished(OpenTask task, long now) {
+        // The first holder is the one that the set waited for, even if another's attempt has won.
+        String holder = task.leases.isEmpty() ? null : task.leases.get(0).holder;
+        latecomers.note(holder, taskCount - unclaimed.size() - taskLeases.tasks().size() + reserved + 1L, taskCount, now);
         if (task.attempts == 1) {
             pace.onProgress(now);
         }

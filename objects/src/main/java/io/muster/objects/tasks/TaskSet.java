@@ -82,7 +82,7 @@ public final class TaskSet implements LiveObject {
         boolean wasRunning = set.schedule != null;
         change(arguments, call);
         if (set.done == set.count && set.schedule != null) {
-            call.roundEnded(call.now() - set.joinedAt);
+            call.onlyRoundEnded(call.now() - set.joinedAt, set.schedule.latecomers);
             set.end(CommonResults.NULL, call);
         }
         if (wasRunning && set.schedule == null && call.rules().hasWaves()) {

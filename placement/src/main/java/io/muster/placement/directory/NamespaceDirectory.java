@@ -4,6 +4,8 @@ import static io.muster.objects.core.ObjectType.Effect.GROWS;
 import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 
+import io.muster.state.api.SlowRound;
+import java.util.stream.Stream;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
@@ -50,6 +52,8 @@ final class NamespaceDirectory implements LiveObject {
                     Map.entry("resolve", READS),
                     Map.entry("list", READS),
                     Map.entry("limits", READS),
+                    Map.entry("explain", READS),
+                    Map.entry(SystemTypes.NOTE_ROUNDS, UPDATES),
                     Map.entry("extend", UPDATES),
                     Map.entry("set-quota", UPDATES),
                     Map.entry("drop", UPDATES),
@@ -71,6 +75,9 @@ final class NamespaceDirectory implements LiveObject {
     /** In a saved state, in place of a quota's generation: the dropped names follow. */
     private static final long DROPPED_NAMES = 0;
 
+    /** Likewise, for the runs' histories. */
+    private static final long HISTORIES = Long.MAX_VALUE;
+
     /** A drop under way, and the calls that wait for it, the one that caused it first. */
     private static final class Drop {
         final List<Long> waiters = new ArrayList<>();
@@ -88,6 +95,7 @@ final class NamespaceDirectory implements LiveObject {
     private final Map<Long, Drop> drops = new TreeMap<>();
     private final Map<Long, Long> quotas = new TreeMap<>();
     private final DroppedNames droppedNames = new DroppedNames();
+    private final RunHistories histories = new RunHistories();
     private long lastGeneration;
 
     @Override
@@ -108,6 +116,8 @@ final class NamespaceDirectory implements LiveObject {
             }
             case "drop" -> drop(in, call);
             case "limits" -> limits(in, call);
+            case "explain" -> explain(in, call);
+            case SystemTypes.NOTE_ROUNDS -> noteRounds(in, call);
             case "extend" -> extend(in, call);
             case "set-quota" -> setQuota(in, call);
             case PENDING ->
@@ -138,6 +148,7 @@ final class NamespaceDirectory implements LiveObject {
 
     @Override
     public void shiftTimes(long millis) {
+        histories.shiftTimes(millis);
         for (Namespace old : List.copyOf(byName.values())) {
             boolean endless = old.expiresAt() == NEVER || old.expiresAt() >= NEVER - Math.max(0, millis);
             put(new Namespace(old.name(), old.generation(), endless ? NEVER : Math.max(0, old.expiresAt() + millis)));
@@ -158,6 +169,9 @@ final class NamespaceDirectory implements LiveObject {
         quotas.forEach((generation, quota) -> saved.varint(generation).varint(quota));
         if (!droppedNames.isEmpty()) {
             droppedNames.write(saved.varint(DROPPED_NAMES));
+        }
+        if (!histories.isEmpty()) {
+            histories.write(saved.varint(HISTORIES));
         }
         return out -> {
             out.raw(saved.array(), 0, saved.size());
@@ -183,6 +197,8 @@ final class NamespaceDirectory implements LiveObject {
             long generation = part.varint();
             if (generation == DROPPED_NAMES) {
                 droppedNames.restore(part);
+            } else if (generation == HISTORIES) {
+                histories.restore(part);
             } else {
                 quotas.put(generation, part.varint());
             }
@@ -191,7 +207,7 @@ final class NamespaceDirectory implements LiveObject {
 
     @Override
     public long bytes() {
-        return BYTES_PER_NAMESPACE * (1L + byName.size() + drops.size()) + droppedNames.bytes();
+        return BYTES_PER_NAMESPACE * (1L + byName.size() + drops.size()) + droppedNames.bytes() + histories.bytes();
     }
 
     /** A worker resolves its namespace's name, which must not lead it from one run into the next. */
@@ -240,6 +256,24 @@ final class NamespaceDirectory implements LiveObject {
         in.end();
         call.complete(Values.result(
                 byName.values().stream().map(each -> describe(each, call)).toList()));
+    }
+
+    private void noteRounds(Arguments in, Invocation call) {
+        Map<Long, String> names = byName.values().stream().collect(Collectors.toMap(Namespace::generation, Namespace::name));
+        SlowRound.decode(in.bytes("ROUNDS")).forEach(round -> histories.add(round, names.get(round.namespace())));
+        call.complete(Values.result(null));
+    }
+
+    /** Reads a name and a generation, which is 0 for the latest with that name. */
+    private void explain(Arguments in, Invocation call) {
+        String name = in.text("NAME");
+        long wanted = in.integer("GENERATION");
+        in.end();
+        long generation = Stream.concat(Stream.ofNullable(byName.get(name)).map(Namespace::generation), histories.generationsCalled(name))
+                .filter(each -> wanted == 0 || each == wanted)
+                .findFirst()
+                .orElseThrow(() -> new Refusal(Status.FAILED, "there is no namespace " + name + ", and none that was dropped lately"));
+        call.complete(Values.result(histories.roundsOf(generation)));
     }
 
     /** Never shortens a life, so that runs which share a namespace may each extend it. */
@@ -327,6 +361,9 @@ final class NamespaceDirectory implements LiveObject {
             if (generations.contains(namespace.generation())) {
                 byName.remove(namespace.name());
                 byExpiry.remove(namespace);
+                if (call.rules().keepsRunHistories()) {
+                    histories.onDropped(namespace.generation(), namespace.name(), call.now());
+                }
                 if (call.rules().remembersDroppedNames()) {
                     droppedNames.add(namespace.name());
                 }

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
  * whether anything changed), and the call of {@link Joining}. Methods that start with {@code $} are for nodes alone.
  */
 public final class SystemTypes {
+    /** Of {@code $namespaces}, given some runs' slowest rounds. */
+    public static final String NOTE_ROUNDS = "$note-rounds";
+
     public static final String CLUSTER = "$cluster";
     public static final String CLUSTER_OBJECT = "cluster";
     public static final String NAMESPACES = "$namespaces";

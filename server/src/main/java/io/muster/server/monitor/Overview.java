@@ -101,11 +101,12 @@ record Overview(
                 .map(summary -> row(summary, reports.get(summary.member().id())))
                 .toList();
         List<String> warnings =
-                warnings(reports.values().stream().map(Report::status).toList(), work);
+                Stream.concat(map.describeAside().stream(), NodeStatus.warningsOf(reports.values().stream().map(Report::status).toList()).stream()).toList();
+        boolean isAnyOverQuota = work.runs() != null && work.runs().rows().stream().anyMatch(Run::overQuota);
         return new Overview(
                 map.clusterId(),
                 node,
-                Verdict.of(map, health, nodes, !warnings.isEmpty()),
+                Verdict.of(map, health, nodes, isAnyOverQuota || !warnings.isEmpty()),
                 health.problems(),
                 warnings,
                 health.stuckGroups().stream()
@@ -118,14 +119,6 @@ record Overview(
                 map.groups().stream().map(group -> row(group, health, replicas)).toList(),
                 hottest(activities, names),
                 work);
-    }
-
-    private static List<String> warnings(List<NodeStatus> nodes, Work work) {
-        Stream<String> quotas = Stream.ofNullable(work.runs())
-                .flatMap(runs -> runs.rows().stream())
-                .filter(Run::overQuota)
-                .map(run -> "namespace " + run.name() + " is over its quota, so calls that add data to it are refused");
-        return Stream.concat(quotas, NodeStatus.warningsOf(nodes).stream()).toList();
     }
 
     /** Periods are lined up by their age, which needs no agreement between clocks. */

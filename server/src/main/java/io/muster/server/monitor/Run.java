@@ -9,8 +9,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param name null for the default one
  * @param bytes null if a group did not answer
  * @param rounds the latest first
+ * @param lastSeconds how long the latest round took
  */
 record Run(
         @Nullable String name,
@@ -26,16 +25,17 @@ record Run(
         @Nullable Long quotaBytes,
         boolean overQuota,
         @Nullable Long secondsLeft,
-        List<Point> rounds) {
-    private static final int POINTS = 120;
+        List<Point> rounds, @Nullable Double lastSeconds, List<ExplainedRound> slowest) {
+    private static final int POINTS = 480;
 
-    /** The rounds that ended in one second. */
-    record Point(long secondsAgo, long count, double meanSeconds, double longestSeconds) {}
+    /** The rounds that one object ended in one second. All sets of tasks count as one, which has no name. */
+    record Point(@Nullable String object, long secondsAgo, long count, double meanSeconds, double longestSeconds) {}
 
     /** Those that are over their quotas come first, and then the most recently active. */
     static List<Run> all(List<NamespaceLimits> namespaces, Ranges.Partial usage, Ranges.Partial rounds, long now) {
         Map<Long, NamespaceUsage> used = NamespaceUsage.of(usage.answers());
         Map<Long, List<Point>> points = pointsOf(rounds.answers(), now);
+        Map<Long, Double> lastSeconds = lastSecondsOf(rounds.answers());
         List<Run> runs = new ArrayList<>();
         for (NamespaceLimits limits : namespaces.reversed()) {
             long generation = limits.namespace().generation();
@@ -46,12 +46,12 @@ record Run(
                     limits.quota().isPresent() ? limits.quota().getAsLong() : null,
                     own.overQuota(),
                     limits.timeLeft().map(Duration::toSeconds).orElse(null),
-                    points.getOrDefault(generation, List.of())));
+                    points.getOrDefault(generation, List.of()), lastSeconds.get(generation), List.of()));
         }
         NamespaceUsage common = used.get(CallHeader.DEFAULT_NAMESPACE);
         if (common != null && common.bytes() > 0) {
             List<Point> own = points.getOrDefault(CallHeader.DEFAULT_NAMESPACE, List.of());
-            runs.add(new Run(null, usage.isWhole() ? common.bytes() : null, null, false, null, own));
+            runs.add(new Run(null, usage.isWhole() ? common.bytes() : null, null, false, null, own, lastSeconds.get(CallHeader.DEFAULT_NAMESPACE), List.of()));
         }
         runs.sort(Comparator.comparing((Run run) -> !run.overQuota).thenComparingLong(Run::idleMinutes));
         return runs;
@@ -62,33 +62,38 @@ record Run(
         return rounds.isEmpty() ? Long.MAX_VALUE : rounds.getFirst().secondsAgo / 60;
     }
 
+    Run with(List<ExplainedRound> explained) {
+        return new Run(name, bytes, quotaBytes, overQuota, secondsLeft, rounds, lastSeconds, explained);
+    }
+
+    private static Map<Long, Double> lastSecondsOf(List<Ranges.Answer> groups) {
+        Map<Long, Double> seconds = new HashMap<>();
+        groups.stream()
+                .flatMap(group -> group.maps("namespaces").stream())
+                .sorted(Comparator.comparingLong(space -> space.vector("latest")[0]))
+                .forEach(space -> seconds.put(space.number("namespace"), space.vector("latest")[1] / 1e3));
+        return seconds;
+    }
+
     private static Map<Long, List<Point>> pointsOf(List<Ranges.Answer> groups, long now) {
-        Map<Long, NavigableMap<Long, RoundSummary>> bySecond = new HashMap<>();
+        record Key(long generation, @Nullable String object, long secondsAgo) {}
+        Map<Key, RoundSummary> sums = new HashMap<>();
         for (Ranges.Answer group : groups) {
             for (Fields space : group.maps("namespaces")) {
                 long generation = space.number("namespace");
                 long[] cells = space.vector("seconds");
                 for (int i = 0; i < cells.length; i += 4) {
-                    bySecond.computeIfAbsent(generation, _ -> new TreeMap<>())
-                            .merge(
-                                    cells[i],
-                                    new RoundSummary(generation, cells[i + 1], cells[i + 2], cells[i + 3]),
-                                    RoundSummary::plus);
+                    sums.merge(
+                            new Key(generation, (String) space.list("objects").get(i / 4), Math.max(0, now / 1000 - cells[i])),
+                            new RoundSummary(generation, cells[i + 1], cells[i + 2], cells[i + 3]),
+                            RoundSummary::plus);
                 }
             }
         }
         Map<Long, List<Point>> points = new HashMap<>();
-        bySecond.forEach((generation, seconds) -> points.put(
-                generation,
-                seconds.descendingMap().entrySet().stream()
-                        .limit(POINTS)
-                        .map(second -> pointOf(second.getValue(), Math.max(0, now / 1000 - second.getKey())))
-                        .toList()));
+        sums.forEach((key, rounds) -> points.computeIfAbsent(key.generation, _ -> new ArrayList<>())
+                .add(new Point(key.object, key.secondsAgo, rounds.count(), rounds.totalMillis() / 1e3 / rounds.count(), rounds.longestMillis() / 1e3)));
+        points.replaceAll((_, all) -> all.stream().sorted(Comparator.comparingLong(Point::secondsAgo)).limit(POINTS).toList());
         return points;
-    }
-
-    private static Point pointOf(RoundSummary rounds, long secondsAgo) {
-        return new Point(
-                secondsAgo, rounds.count(), rounds.totalMillis() / 1e3 / rounds.count(), rounds.longestMillis() / 1e3);
     }
 }

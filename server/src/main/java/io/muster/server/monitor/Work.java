@@ -32,6 +32,15 @@ record Work(
         }
     }
 
+    private static Cut<Run> explained(Cut<Run> runs, Muster muster) {
+        List<CompletableFuture<Run>> asked = runs.rows.stream()
+                .map(run -> run.name() == null
+                        ? CompletableFuture.completedFuture(run)
+                        : ExplainedRound.ask(muster, run.name(), 0).thenApply(run::with).exceptionally(_ -> run))
+                .toList();
+        return new Cut<>(asked.stream().map(CompletableFuture::join).toList(), runs.more);
+    }
+
     /** Asks all groups at once, and fills in the namespaces' names by generation. */
     static Work ask(Muster muster, ClusterMap map, Names names) {
         Ranges ranges = new Ranges(muster);
@@ -52,7 +61,7 @@ record Work(
         long now = muster.clusterTimeMillis().orElse(0);
         Waiting waiting = Waiting.of(waits.join().answers(), names::of, now);
         return new Work(
-                limits == null ? null : Cut.of(Run.all(limits, usage.join(), rounds.join(), now)),
+                limits == null ? null : explained(Cut.of(Run.all(limits, usage.join(), rounds.join(), now)), muster),
                 Cut.of(waiting.barriers()),
                 Cut.of(waiting.tasks()),
                 Cut.of(waiting.others()),

@@ -1,10 +1,13 @@
 // The cluster's health, traffic, nodes and groups, and the loop that refreshes the page.
-import { badge, chart, count, html, note, objectName, part, quiet, show, size, table, time, withCode } from "./parts.js";
+import { badge, chart, count, html, name, note, objectName, part, quiet, show, size, table, time, withCode } from "./parts.js";
 import { showWork } from "./work.js";
 
 const REFRESH_MILLIS = 2000;
+const HISTORY_MILLIS = 300_000;
 
 let latest;
+let latestAt;
+let shown = [];
 let chosenGroup;
 
 const sum = (rows, field) => (rows.some((row) => row[field] == null) ? null : rows.reduce((total, row) => total + row[field], 0));
@@ -27,12 +30,22 @@ function showSummary(view) {
   show("cluster", `${view.cluster_id}, seen from node ${view.node}`);
   show("verdict", badge(view.verdict.state), " ", view.verdict.text);
   const advice = view.advice.map((text) => `A group is stuck. ${text}`);
-  show("problems", [...view.warnings, ...advice, ...view.problems].map((problem) => html("li", {}, withCode(problem))));
+  const quotas = (view.work.runs?.rows ?? []).filter((run) => run.over_quota)
+    .map((run) => html("li", {}, "namespace ", name(run.name), " is over its quota, so calls that add data to it are refused"));
+  show("problems", quotas, [...view.warnings, ...advice, ...view.problems].map((problem) => html("li", {}, withCode(problem))));
   show("figures", Object.entries(figures).map(([label, value]) => html("div", {}, html("dt", {}, label), html("dd", {}, value))));
 }
 
-function showHistory(id, view, fields, format) {
-  const points = (field) => view.history.map((period, i) => [i * view.period_seconds, period[field]]);
+/** A node that dies takes its part of the history with it, so the page keeps what it has shown, and adds only what is newer. */
+function remember(view) {
+  const periodMillis = view.period_seconds * 1000;
+  const newer = view.history.map((period, i) => ({ ...period, at: latestAt - i * periodMillis }))
+    .filter((period) => period.at > (shown[0]?.at ?? 0) + periodMillis / 2);
+  shown = [...newer, ...shown].filter((period) => latestAt - period.at < HISTORY_MILLIS);
+}
+
+function showHistory(id, fields, format) {
+  const points = (field) => shown.map((period) => [(latestAt - period.at) / 1000, period[field]]);
   const series = Object.fromEntries(fields.map((field) => [field, points(field)]));
   show(id, chart({ label: id, width: part(id).clientWidth, height: 140, series, format }));
 }
@@ -74,8 +87,8 @@ function showNodes(nodes) {
 function showAll(view) {
   showSummary(view);
   showWork(view.work);
-  showHistory("rate", view, ["rate"], count);
-  showHistory("latency", view, ["tail", "median"], time);
+  showHistory("rate", ["rate"], count);
+  showHistory("latency", ["tail", "median"], time);
   showNodes(view.nodes);
   show("hottest", table(view.hottest, (hot) => [hot.namespace, hot.name], [
     ["Object", "name first", objectName],
@@ -90,10 +103,14 @@ async function refresh() {
     // A relative address would carry along a password from the page's own, which fetch refuses.
     const response = await fetch(new URL("status.json", location.origin + location.pathname), { signal: AbortSignal.timeout(10_000) });
     if (!response.ok) throw new Error(await response.text());
-    showAll((latest = await response.json()));
+    latest = await response.json();
+    latestAt = Date.now();
+    remember(latest);
+    showAll(latest);
     document.body.classList.remove("stale");
   } catch (failure) {
-    show("verdict", badge("down", "no answer"), ` This node does not answer (${failure.message.trim()}), so what is shown is old. Try another node's page.`);
+    const age = latest ? `${time(Math.round((Date.now() - latestAt) / 1000))} ` : "";
+    show("verdict", badge("down", "no answer"), ` This node does not answer (${failure.message.trim()}), so what is shown is ${age}old. Try another node's page.`);
     document.body.classList.add("stale");
   }
   setTimeout(refresh, REFRESH_MILLIS);

@@ -2,25 +2,37 @@
 import { badge, chart, folded, html, name, note, objectName, part, progress, quiet, show, size, table, time } from "./parts.js";
 
 const SHOWN = 8;
+const LINES = 5;
 const RUN_WIDTH = 340;
 
 const keyOf = (row) => [row.namespace, row.name];
 const age = (millis) => time(millis == null ? null : Math.floor(millis / 1000) || millis / 1000);
 const cut = (more, what, command) => more > 0 && note(`${more} more ${what} not shown. \`muster ${command}\` lists them.`);
 
+function slowRound(round) {
+  return html("li", {}, html("b", {}, time(round.seconds)), " ", name(round.object), round.type !== "tasks" && `, round ${round.round}`,
+    quiet(` at ${new Date(round.ended).toLocaleTimeString()}`),
+    round.last.length > 0 && quiet("; last: ", name(round.last.join(", ")), ` by ${time(round.late_seconds)}`),
+    round.commit_seconds > 0 && quiet(`; commit: ${time(round.commit_seconds)}`),
+    Object.entries(round.troubles).map(([node, trouble]) => `; ${node} was ${trouble}`));
+}
+
 function run(row, width) {
   const latest = row.rounds[0];
-  const points = (field) => row.rounds.map((point) => [point.seconds_ago, point[field]]);
+  const lines = [...Map.groupBy(row.rounds, (point) => point.object)].slice(0, LINES).sort(([one], [other]) => `${one}`.localeCompare(other));
   const facts = {
     Memory: row.quota_bytes == null ? `${size(row.bytes)}, no quota` : `${size(row.bytes)} of ${size(row.quota_bytes)}`,
     "Time left": row.seconds_left == null ? "no limit" : time(row.seconds_left),
-    "Last round": latest ? `${time(latest.mean_seconds)}, ended ${latest.seconds_ago > 1 ? `${time(latest.seconds_ago)} ago` : "just now"}` : "none yet",
+    "Last round": latest ? `${time(row.last_seconds)}, ended ${latest.seconds_ago > 1 ? `${time(latest.seconds_ago)} ago` : "just now"}` : "none yet",
   };
-  const series = { tail: points("longest_seconds"), median: points("mean_seconds") };
+  const series = Object.fromEntries(lines.map(([, points], i) => [`line-${i}`, points.map((point) => [point.seconds_ago, point.longest_seconds])]));
   return html("article", { "data-key": JSON.stringify(row.name) },
     html("h3", {}, row.name == null ? quiet("the default namespace") : name(row.name), " ", row.over_quota && badge("stuck", "over its quota")),
     html("dl", {}, Object.entries(facts).flatMap(([label, value]) => [html("dt", {}, label), html("dd", {}, value)])),
-    latest && chart({ label: "round times", width, height: 104, series, format: time }));
+    latest && chart({ label: "round times", width, height: 104, series, format: time }),
+    html("small", {}, lines.flatMap(([object], i) => [html("span", { class: `key line-${i}` }), object == null ? "sets of tasks" : name(object)])),
+    row.slowest.length > 0 && html("details", { "data-key": "slowest" },
+      html("summary", {}, "Slowest rounds"), html("ul", {}, row.slowest.map(slowRound))));
 }
 
 function showRuns(runs) {

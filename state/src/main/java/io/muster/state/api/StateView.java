@@ -65,6 +65,9 @@ public interface StateView {
     /** For each namespace, the rounds that have ended since this was last called. */
     List<RoundSummary> takeRounds();
 
+    /** The slowest few of each namespace, since this was last called. */
+    List<SlowRound> takeSlowRounds();
+
     /**
      * The bytes that count toward a {@link Room}'s ceiling.
      *

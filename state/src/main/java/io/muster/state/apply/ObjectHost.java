@@ -1,5 +1,10 @@
 package io.muster.state.apply;
 
+import io.muster.protocol.CallHeader;
+import io.muster.objects.core.Latecomers;
+import io.muster.state.api.SlowRound;
+import io.muster.state.namespace.EndedRounds;
+import java.util.Map;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Context;
@@ -56,6 +61,7 @@ public final class ObjectHost implements Invocation, ObjectChanges {
 
     final LegacyEntryBudget budget = new LegacyEntryBudget();
     final RoomAccount account;
+    final EndedRounds endedRounds = new EndedRounds();
 
     private final GroupClocks clocks;
     private final CopyOnWrite snapshots;
@@ -86,6 +92,9 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     private boolean timerChanged;
     private long timerTime;
     private boolean changedOutsideCalls;
+    private @Nullable EndedRound endedRound;
+
+    private record EndedRound(long number, long millis, Latecomers latecomers, boolean recurs) {}
 
     ObjectHost(GroupClocks clocks, CopyOnWrite snapshots) {
         this.clocks = clocks;
@@ -167,7 +176,7 @@ public final class ObjectHost implements Invocation, ObjectChanges {
         } else {
             combined = null;
             arguments.wrap(total.array(), total.position(), total.remaining());
-            invoke(target, Combiner.METHOD);
+            invokeAndReport(target, Combiner.METHOD, call);
         }
         if (target.weight >= LARGE_OBJECT_BYTES) {
             snapshots.limitByRoom(freeBytes());
@@ -483,13 +492,24 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     }
 
     @Override
-    public void roundEnded() {
-        space().roundTimes().endCycle(key, object().waits, clocks);
+    public void roundEnded(long round, Latecomers latecomers) {
+        long cycle = space().roundTimes().endCycle(key, object().waits, clocks);
+        long millis = cycle < 0 ? latecomers.millisSinceFirst(now()) : cycle;
+        endedRound = millis < 0 ? null : new EndedRound(round, millis, latecomers, true);
     }
 
     @Override
-    public void roundEnded(long millis) {
-        space().roundTimes().add(millis, clocks.clusterTime);
+    public void onlyRoundEnded(long millis, Latecomers latecomers) {
+        endedRound = new EndedRound(0, millis, latecomers, false);
+    }
+
+    private void report(EndedRound ended, CallView call) {
+        String name = call.name().toString();
+        Latecomers late = ended.latecomers;
+        String caller = call.kind() == CallHeader.GENERATED || call.kind() == CallHeader.UNRECORDED ? "" : call.client().toString();
+        space().roundTimes().add(ended.recurs ? name : null, ended.millis, clocks.clusterTime);
+        endedRounds.add(new SlowRound(space().generation, call.type().toString(), name, ended.number, ended.millis,
+                late.last(caller), late.lateMillis(), late.millisSinceLast(now()), clocks.clusterTime, Map.of()));
     }
 
     private void enter(NamespaceState in, long targetKey, StoredObject target, Replies to) {
@@ -511,7 +531,15 @@ public final class ObjectHost implements Invocation, ObjectChanges {
         if (target.live instanceof Format4Semaphore old) {
             old.noteCaller(call, rules());
         }
+        invokeAndReport(target, name, call);
+    }
+
+    private void invokeAndReport(StoredObject target, String name, CallView call) {
+        endedRound = null;
         invoke(target, name);
+        if (endedRound != null) {
+            report(endedRound, call);
+        }
     }
 
     private void invoke(StoredObject target, String name) {

@@ -1,6 +1,8 @@
 package io.muster.state.apply;
 
 import io.muster.objects.core.LiveObject;
+import io.muster.state.api.SlowRound;
+import io.muster.state.namespace.EndedRounds;
 import io.muster.protocol.CallView;
 import io.muster.state.api.AbandonedBatch;
 import io.muster.state.api.HalfDoneWorkers;
@@ -29,6 +31,7 @@ record StateReport(
         Floors floors,
         Staging staging,
         HotSampler sampler,
+        EndedRounds endedRounds,
         WholeReads wholeReads)
         implements StateView {
     @Override
@@ -160,5 +163,10 @@ record StateReport(
     @Override
     public List<RoundSummary> takeRounds() {
         return RoundTimes.take(namespaces);
+    }
+
+    @Override
+    public List<SlowRound> takeSlowRounds() {
+        return endedRounds.take();
     }
 }

@@ -1,5 +1,6 @@
 package io.muster.state.namespace;
 
+import java.util.Iterator;
 import io.muster.state.api.RoundSummary;
 import io.muster.state.core.GroupClocks;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RoundTimes {
     private static final int SECONDS_KEPT = 120;
+    private static final int MOST_POINTS = 4 * SECONDS_KEPT;
     private static final int OBJECTS_KEPT = 256;
     private static final int NAMESPACES_REPORTED = 100;
     private static final long BYTES = 300;
@@ -28,17 +30,19 @@ public final class RoundTimes {
     private final Deque<Second> history = new ArrayDeque<>(1);
     private final Long2LongLinkedOpenHashMap lastEndByObject = new Long2LongLinkedOpenHashMap(1);
     private @Nullable RoundSummary untaken;
+    private long latestMillis;
+    private long latestAt;
 
-    /** The rounds that ended in one second. */
-    private record Second(long second, RoundSummary rounds) {}
+    /** The rounds that one object, or else all sets of tasks, ended in one second. */
+    private record Second(long second, @Nullable String object, RoundSummary rounds) {}
 
     RoundTimes(long namespace) {
         this.namespace = namespace;
         lastEndByObject.defaultReturnValue(Waits.UNKNOWN);
     }
 
-    /** A round lasts from the end of the object's last. Its first lasts from its first wait, if that is known. */
-    public void endCycle(long key, @Nullable Waits waits, GroupClocks clocks) {
+    /** A round lasts from the end of the object's last. Its first lasts from its first wait. Returns its time, or -1. */
+    public long endCycle(long key, @Nullable Waits waits, GroupClocks clocks) {
         long now = clocks.steadyTime();
         long began = lastEndByObject.putAndMoveToLast(key, now);
         if (lastEndByObject.size() > OBJECTS_KEPT) {
@@ -48,18 +52,26 @@ public final class RoundTimes {
             began = began == Waits.UNKNOWN ? waits.since : began;
             waits.since = now;
         }
-        if (began != Waits.UNKNOWN) {
-            add(now - began, clocks.clusterTime);
-        }
+        return began == Waits.UNKNOWN ? -1 : now - began;
     }
 
-    public void add(long millis, long now) {
-        RoundSummary one = new RoundSummary(namespace, 1, millis, millis);
-        untaken = untaken == null ? one : untaken.plus(one);
+    public void add(@Nullable String object, long millis, long now) {
+        RoundSummary sum = new RoundSummary(namespace, 1, millis, millis);
+        untaken = untaken == null ? sum : untaken.plus(sum);
+        latestMillis = millis;
+        latestAt = now;
         long second = now / 1000;
-        boolean sameSecond = !history.isEmpty() && history.getLast().second == second;
-        history.add(new Second(second, sameSecond ? history.removeLast().rounds.plus(one) : one));
-        if (history.size() > SECONDS_KEPT) {
+        for (Iterator<Second> back = history.descendingIterator(); back.hasNext(); ) {
+            Second point = back.next();
+            if (point.second != second) {
+                break;
+            } else if (Objects.equals(point.object, object)) {
+                sum = sum.plus(point.rounds);
+                back.remove();
+            }
+        }
+        history.add(new Second(second, object, sum));
+        if (history.size() > MOST_POINTS || (history.size() > SECONDS_KEPT && second - history.getFirst().second > SECONDS_KEPT)) {
             history.removeFirst();
         }
     }
@@ -85,7 +97,7 @@ public final class RoundTimes {
                 .filter(times -> !times.history.isEmpty())
                 .sorted(Comparator.comparingLong(times -> -times.history.getLast().second))
                 .limit(NAMESPACES_REPORTED)
-                .map(times -> Map.<String, Object>of("namespace", times.namespace, "seconds", times.flatHistory()))
+                .map(times -> Map.<String, Object>of("namespace", times.namespace, "seconds", times.flatHistory(), "objects", times.history.stream().map(Second::object).toList(), "latest", new long[] {times.latestAt, times.latestMillis}))
                 .toList();
         return Map.of("namespaces", namespaces, "end", end);
     }
