@@ -1,6 +1,5 @@
 package io.muster.cli;
 
-import io.muster.cli.data.ExplainCommand;
 import io.muster.cli.admin.CordonCommand;
 import io.muster.cli.admin.DrainCommand;
 import io.muster.cli.admin.InitCommand;
@@ -19,6 +18,7 @@ import io.muster.cli.common.StandardText;
 import io.muster.cli.data.BarriersCommand;
 import io.muster.cli.data.CallCommand;
 import io.muster.cli.data.DeployCommand;
+import io.muster.cli.data.ExplainCommand;
 import io.muster.cli.data.NamespaceCommand;
 import io.muster.cli.data.ObjectsCommand;
 import io.muster.cli.data.TasksCommand;

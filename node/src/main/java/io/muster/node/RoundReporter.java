@@ -57,7 +57,8 @@ final class RoundReporter {
     private void consider(SlowRound round, ClusterMap map) {
         if (round.namespace() != CallHeader.DEFAULT_NAMESPACE && isAmongSlowest(round)) {
             long unixMillis = wallClockMillis.getAsLong() - (clock.clusterTime() - round.endedAt());
-            unsent.add(round.reported(unixMillis, troubles.between(round.endedAt() - round.millis(), round.endedAt(), map)));
+            unsent.add(round.reported(
+                    unixMillis, troubles.between(round.endedAt() - round.millis(), round.endedAt(), map)));
         }
     }
 

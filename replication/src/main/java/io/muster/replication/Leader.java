@@ -189,7 +189,9 @@ public final class Leader {
         }
         if (state.host.isFitToLead() && !state.host.isRefused()) {
             fitAt = now;
-            if (state.host.givesWay() && hasPromptHeir() && log.membership().voters().stream().noneMatch(state.host::isLinkFaulty)) {
+            if (state.host.givesWay()
+                    && hasPromptHeir()
+                    && log.membership().voters().stream().noneMatch(state.host::isLinkFaulty)) {
                 handOverToAny(log.membership().voters());
             }
         } else if (now - fitAt >= SLOW_HEIR_TIMEOUTS * state.timing.electionMillis() || hasPromptHeir()) {

@@ -9,7 +9,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "cordon", description = "Has a node leave its primaries and clients to the others. It keeps its replicas.")
+@Command(
+        name = "cordon",
+        description = "Has a node leave its primaries and clients to the others. It keeps its replicas.")
 public final class CordonCommand implements Runnable {
     @Parameters(paramLabel = "NODE", description = "The node's address or id, as `status` shows them.")
     private String node = "";

@@ -111,7 +111,11 @@ public final class StatusCommand implements Callable<Integer> {
                         .map(node -> row(node, view.statuses().get(node.member().id())))
                         .toList(),
                 problems,
-                Stream.of(view.map().describeAside(), Zones.warnings(view.map()), NodeStatus.warningsOf(view.statuses().values())).flatMap(List::stream)
+                Stream.of(
+                                view.map().describeAside(),
+                                Zones.warnings(view.map()),
+                                NodeStatus.warningsOf(view.statuses().values()))
+                        .flatMap(List::stream)
                         .toList(),
                 NodeStatus.upgradeNoticesOf(view.statuses().values()),
                 health.stuckGroups().stream()

@@ -18,9 +18,13 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "explain", description = "Shows a run's slowest rounds, who came last, and any node that was down or slow.")
+@Command(
+        name = "explain",
+        description = "Shows a run's slowest rounds, who came last, and any node that was down or slow.")
 public final class ExplainCommand implements Runnable {
-    @Parameters(paramLabel = "NAMESPACE", description = "Its name or token. It may have been dropped within the last day.")
+    @Parameters(
+            paramLabel = "NAMESPACE",
+            description = "Its name or token. It may have been dropped within the last day.")
     private String namespace = "";
 
     @Option(names = "--json", description = "Prints one JSON object.")
@@ -43,8 +47,10 @@ public final class ExplainCommand implements Runnable {
 
     private List<ExplainedRound> ask() {
         Namespace token = namespace.contains("/") ? Namespace.parse(namespace) : null;
-        try (Muster muster = (token == null ? options.client() : options.client().namespace(token)).build()) {
-            return ExplainedRound.ask(muster, token == null ? namespace : token.name(), token == null ? 0 : token.generation())
+        try (Muster muster =
+                (token == null ? options.client() : options.client().namespace(token)).build()) {
+            return ExplainedRound.ask(
+                            muster, token == null ? namespace : token.name(), token == null ? 0 : token.generation())
                     .join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof MusterException refusal ? refusal : e;
@@ -55,9 +61,15 @@ public final class ExplainCommand implements Runnable {
         boolean isSet = round.type().equals(TaskCalls.TYPE);
         List<String> lines = new ArrayList<>();
         lines.add("%s %s%s took %s, until %s"
-                .formatted(round.type(), round.object(), isSet ? "" : ", round " + round.round() + ",", time(round.seconds()), round.ended()));
+                .formatted(
+                        round.type(),
+                        round.object(),
+                        isSet ? "" : ", round " + round.round() + ",",
+                        time(round.seconds()),
+                        round.ended()));
         String last = round.last().stream().map(String::valueOf).collect(Collectors.joining(", "));
-        lines.add("  last: %s, %s after half had come".formatted(last.isEmpty() ? "not named" : last, time(round.lateSeconds())));
+        lines.add("  last: %s, %s after half had come"
+                .formatted(last.isEmpty() ? "not named" : last, time(round.lateSeconds())));
         if (isSet) {
             lines.add("  workers: %s; commit: %s".formatted(time(round.workersSeconds()), time(round.commitSeconds())));
         }

@@ -79,7 +79,10 @@ public final class Outliers {
     public void useMap(ClusterMap newer) {
         if (newer.header().rosterVersion() != map.header().rosterVersion()) {
             neighbours = new Neighbours(newer).of(self);
-            aside = newer.members().stream().map(Member::id).filter(newer::isAside).toList();
+            aside = newer.members().stream()
+                    .map(Member::id)
+                    .filter(newer::isAside)
+                    .toList();
         }
         if (newer.asideOf(self) != map.asideOf(self)) {
             LOG.warn("This node {}", newer.asideOf(self).description);
@@ -123,7 +126,8 @@ public final class Outliers {
         score.judge(heard.values(), (int) (100 * stalledNanos / length), bytes, now);
         tellDirectory(score.verdict());
         if (++periods % PERIODS_PER_INVITATION == 0 && takesClients) {
-            heard.forEach((node, testimony) -> spread.evenOut(map.addressOf(node), testimony.clients(), neighbours.size()));
+            heard.forEach(
+                    (node, testimony) -> spread.evenOut(map.addressOf(node), testimony.clients(), neighbours.size()));
         }
         LOG.debug("Moved {} bytes a second, stalled for {} ns, and heard {}", bytes, stalledNanos, heard);
         noteTroubles(now);
@@ -134,7 +138,9 @@ public final class Outliers {
     }
 
     private void noteTroubles(long now) {
-        neighbours.stream().filter(node -> now - peers.lastHeard(node) >= SILENT_MILLIS).forEach(node -> troubles.note(node, "down"));
+        neighbours.stream()
+                .filter(node -> now - peers.lastHeard(node) >= SILENT_MILLIS)
+                .forEach(node -> troubles.note(node, "down"));
         aside.forEach(node -> troubles.note(node, map.asideOf(node) == Aside.CORDONED ? "cordoned" : "slow"));
     }
 

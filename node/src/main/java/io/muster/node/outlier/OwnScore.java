@@ -42,7 +42,11 @@ final class OwnScore {
 
     /** Most of its neighbours have not shown that they could carry its load any better. */
     private static boolean isMerelyBusy(Collection<Testimony> heard, long bytes) {
-        return 2 * heard.stream().filter(each -> bytes > each.peakBytes() * 5 / 4).count() > heard.size();
+        return 2
+                        * heard.stream()
+                                .filter(each -> bytes > each.peakBytes() * 5 / 4)
+                                .count()
+                > heard.size();
     }
 
     /** Lost packets make only a few trips late, so those count only as far as the node's own work does not explain them. */

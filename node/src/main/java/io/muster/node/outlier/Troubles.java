@@ -25,7 +25,11 @@ public final class Troubles {
         long now = clock.clusterTime();
         Trouble last = byNode.get(node);
         // A node that has just died is late too.
-        byNode.put(node, last != null && now - last.until < SAME_SPELL_MILLIS ? new Trouble(last.what.equals("down") ? last.what : what, last.from, now) : new Trouble(what, now, now));
+        byNode.put(
+                node,
+                last != null && now - last.until < SAME_SPELL_MILLIS
+                        ? new Trouble(last.what.equals("down") ? last.what : what, last.from, now)
+                        : new Trouble(what, now, now));
     }
 
     /** By the nodes' addresses. */
@@ -36,7 +40,8 @@ public final class Troubles {
                 .filter(trouble -> trouble.getValue().until >= from && trouble.getValue().from <= until)
                 .sorted(Comparator.comparingInt(Map.Entry::getKey))
                 .limit(MOST_NAMED)
-                .forEach(trouble -> found.put(String.valueOf(map.addressOf(trouble.getKey())), trouble.getValue().what));
+                .forEach(
+                        trouble -> found.put(String.valueOf(map.addressOf(trouble.getKey())), trouble.getValue().what));
         return found;
     }
 }

@@ -56,7 +56,10 @@ final class ClientFrames implements SessionHost {
                 }
             }
             case Frames.ROUTES_WANTED -> session.sendFrame(Frames.ROUTES, out -> out.raw(home.routes()));
-            case Frames.SHORTCUT -> { relay.sessions.setInvitable(session, false); session.becomeShortcut(); }
+            case Frames.SHORTCUT -> {
+                relay.sessions.setInvitable(session, false);
+                session.becomeShortcut();
+            }
             case Frames.ERAS_WANTED -> session.tellErasBy(new EraTeller(eraLabels));
             case Frames.ERA_QUESTION -> ClientQuestion.receive(relay.eraJudge, home, relay.sessions, session, in);
             case Frames.ADDRESSES -> new MemberAddresses(home, relay.tasks, relay.sessions, session).answer(in);

@@ -1,12 +1,12 @@
 package io.muster.node.relay;
 
-import java.util.LinkedHashSet;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import io.muster.protocol.Frames;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** A relay's clients that can be sent to another node, which trusted connections cannot. Owned by the relay's thread. */
@@ -57,7 +57,9 @@ public final class Sessions {
 
     /** Asks this share of the clients to move to the address when it suits them. */
     public void invite(double share, String address) {
-        for (invitationsOwed += share * invitable.size(); invitationsOwed >= 1 && !invitable.isEmpty(); invitationsOwed--) {
+        for (invitationsOwed += share * invitable.size();
+                invitationsOwed >= 1 && !invitable.isEmpty();
+                invitationsOwed--) {
             Session session = invitable.iterator().next();
             setInvitable(session, false);
             invitations.put(session, address);

@@ -13,8 +13,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A node's relays, each reached through the thread that owns it. */
 public final class Relays {
@@ -65,7 +65,10 @@ public final class Relays {
     }
 
     public int sumOverSessions(ToIntFunction<Sessions> count) {
-        return all.stream().map(hosted -> hosted.relay().sessions()).mapToInt(count).sum();
+        return all.stream()
+                .map(hosted -> hosted.relay().sessions())
+                .mapToInt(count)
+                .sum();
     }
 
     public boolean haveClientsToMove() {

@@ -5,7 +5,6 @@ import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.SHRINKS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 
-import io.muster.objects.core.Latecomers;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Combiner;
@@ -13,6 +12,7 @@ import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.Forecast;
 import io.muster.objects.core.Invocation;
+import io.muster.objects.core.Latecomers;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.RecordRuns;
@@ -294,7 +294,8 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         }
         open.put(round.number, round);
         openBytes += round.bytes() - bytesBefore;
-        round.latecomers.note((long) given.party(given.members() - 1), round.count(), round.terms.parties(), call.now());
+        round.latecomers.note(
+                (long) given.party(given.members() - 1), round.count(), round.terms.parties(), call.now());
         if (round.count() < round.terms.parties()) {
             return null;
         }

@@ -3,12 +3,12 @@ package io.muster.objects.rendezvous;
 import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 
-import io.muster.objects.core.Latecomers;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.Invocation;
+import io.muster.objects.core.Latecomers;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.RecordRuns;
 import io.muster.objects.core.Roster;

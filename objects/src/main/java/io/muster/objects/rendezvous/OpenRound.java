@@ -1,7 +1,7 @@
 package io.muster.objects.rendezvous;
 
-import io.muster.objects.core.Latecomers;
 import io.muster.objects.core.Invocation;
+import io.muster.objects.core.Latecomers;
 import io.muster.objects.rendezvous.Contribution.Terms;
 import io.muster.objects.values.Footprint;
 import io.muster.protocol.ByteReader;

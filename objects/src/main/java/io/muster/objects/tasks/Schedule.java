@@ -279,7 +279,8 @@ final class Schedule {
     private void noteFinished(OpenTask task, long now) {
         // The first holder is the one that the set waited for, even if another's attempt has won.
         String holder = task.leases.isEmpty() ? null : task.leases.get(0).holder;
-        latecomers.note(holder, taskCount - unclaimed.size() - taskLeases.tasks().size() + reserved + 1L, taskCount, now);
+        latecomers.note(
+                holder, taskCount - unclaimed.size() - taskLeases.tasks().size() + reserved + 1L, taskCount, now);
         if (task.attempts == 1) {
             pace.onProgress(now);
         }

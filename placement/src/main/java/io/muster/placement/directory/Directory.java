@@ -42,7 +42,20 @@ public final class Directory implements LiveObject {
     static final DeclaredType TYPE = new DeclaredType(
             SystemTypes.CLUSTER,
             Directory::new,
-            Map.ofEntries(Map.entry("map", READS), Map.entry("join", UPDATES), Map.entry("drain", UPDATES), Map.entry("cancel-drain", UPDATES), Map.entry("cordon", UPDATES), Map.entry("cancel-cordon", UPDATES), Map.entry(SEED, UPDATES), Map.entry(LEGACY_RENEW, UPDATES), Map.entry(CHANGES, READS), Map.entry(ANNOUNCE, UPDATES), Map.entry(STAND_ASIDE, UPDATES), Map.entry(REPORT, UPDATES), Map.entry(DECIDE, UPDATES)));
+            Map.ofEntries(
+                    Map.entry("map", READS),
+                    Map.entry("join", UPDATES),
+                    Map.entry("drain", UPDATES),
+                    Map.entry("cancel-drain", UPDATES),
+                    Map.entry("cordon", UPDATES),
+                    Map.entry("cancel-cordon", UPDATES),
+                    Map.entry(SEED, UPDATES),
+                    Map.entry(LEGACY_RENEW, UPDATES),
+                    Map.entry(CHANGES, READS),
+                    Map.entry(ANNOUNCE, UPDATES),
+                    Map.entry(STAND_ASIDE, UPDATES),
+                    Map.entry(REPORT, UPDATES),
+                    Map.entry(DECIDE, UPDATES)));
 
     private static final int BYTES_PER_ENTRY = 250;
 
@@ -151,7 +164,9 @@ public final class Directory implements LiveObject {
 
     private static void standAside(Arguments in, MapEdit edit) {
         edit.standAside(
-                (int) in.integer("NODE"), in.integer("VERSION"), Member.Aside.valueOf(String.valueOf(in.object("WHY"))));
+                (int) in.integer("NODE"),
+                in.integer("VERSION"),
+                Member.Aside.valueOf(String.valueOf(in.object("WHY"))));
     }
 
     private static void report(Arguments in, MapEdit edit) {

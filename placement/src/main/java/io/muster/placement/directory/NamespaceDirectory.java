@@ -4,8 +4,6 @@ import static io.muster.objects.core.ObjectType.Effect.GROWS;
 import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 
-import io.muster.state.api.SlowRound;
-import java.util.stream.Stream;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
@@ -17,6 +15,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.api.SlowRound;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The {@code $namespaces} object. A drop has two sweeps, which {@link NamespaceDrops} makes: every group seals the
@@ -259,7 +259,8 @@ final class NamespaceDirectory implements LiveObject {
     }
 
     private void noteRounds(Arguments in, Invocation call) {
-        Map<Long, String> names = byName.values().stream().collect(Collectors.toMap(Namespace::generation, Namespace::name));
+        Map<Long, String> names =
+                byName.values().stream().collect(Collectors.toMap(Namespace::generation, Namespace::name));
         SlowRound.decode(in.bytes("ROUNDS")).forEach(round -> histories.add(round, names.get(round.namespace())));
         call.complete(Values.result(null));
     }
@@ -269,10 +270,13 @@ final class NamespaceDirectory implements LiveObject {
         String name = in.text("NAME");
         long wanted = in.integer("GENERATION");
         in.end();
-        long generation = Stream.concat(Stream.ofNullable(byName.get(name)).map(Namespace::generation), histories.generationsCalled(name))
+        long generation = Stream.concat(
+                        Stream.ofNullable(byName.get(name)).map(Namespace::generation),
+                        histories.generationsCalled(name))
                 .filter(each -> wanted == 0 || each == wanted)
                 .findFirst()
-                .orElseThrow(() -> new Refusal(Status.FAILED, "there is no namespace " + name + ", and none that was dropped lately"));
+                .orElseThrow(() -> new Refusal(
+                        Status.FAILED, "there is no namespace " + name + ", and none that was dropped lately"));
         call.complete(Values.result(histories.roundsOf(generation)));
     }
 

@@ -20,8 +20,9 @@ final class RunHistories {
     private static final byte[] NO_ROUNDS = SlowRound.encode(List.of());
 
     /** Runs that have no rounds go first, then those dropped longest ago, and then the oldest. */
-    private static final Comparator<Map.Entry<Long, Run>> BY_WORTH = Map.Entry.comparingByValue(
-            Comparator.comparing((Run run) -> run.rounds.length > NO_ROUNDS.length).thenComparingLong(Run::droppedAt));
+    private static final Comparator<Map.Entry<Long, Run>> BY_WORTH =
+            Map.Entry.comparingByValue(Comparator.comparing((Run run) -> run.rounds.length > NO_ROUNDS.length)
+                    .thenComparingLong(Run::droppedAt));
 
     private final NavigableMap<Long, Run> byGeneration = new TreeMap<>();
 
@@ -29,7 +30,8 @@ final class RunHistories {
 
     /** A round can come after its namespace's drop, and can come twice. The name is null unless the namespace exists. */
     void add(SlowRound round, @Nullable String name) {
-        Run run = byGeneration.getOrDefault(round.namespace(), name == null ? null : new Run(name, NOT_DROPPED, NO_ROUNDS));
+        Run run = byGeneration.getOrDefault(
+                round.namespace(), name == null ? null : new Run(name, NOT_DROPPED, NO_ROUNDS));
         if (run != null && SlowRound.decode(run.rounds).stream().noneMatch(round::isSameRoundAs)) {
             List<SlowRound> slowest = Stream.concat(SlowRound.decode(run.rounds).stream(), Stream.of(round))
                     .sorted(SlowRound.SLOWEST_FIRST)
@@ -57,8 +59,9 @@ final class RunHistories {
     }
 
     void shiftTimes(long millis) {
-        byGeneration.replaceAll((_, run) ->
-                run.droppedAt == NOT_DROPPED ? run : new Run(run.name, Math.max(0, run.droppedAt + millis), run.rounds));
+        byGeneration.replaceAll((_, run) -> run.droppedAt == NOT_DROPPED
+                ? run
+                : new Run(run.name, Math.max(0, run.droppedAt + millis), run.rounds));
     }
 
     boolean isEmpty() {
@@ -66,12 +69,15 @@ final class RunHistories {
     }
 
     long bytes() {
-        return byGeneration.values().stream().mapToLong(run -> 160 + 2L * run.name.length() + run.rounds.length).sum();
+        return byGeneration.values().stream()
+                .mapToLong(run -> 160 + 2L * run.name.length() + run.rounds.length)
+                .sum();
     }
 
     void write(ByteWriter out) {
         out.varint(byGeneration.size());
-        byGeneration.forEach((generation, run) -> out.varint(generation).text(run.name).varint(run.droppedAt).blob(run.rounds));
+        byGeneration.forEach((generation, run) ->
+                out.varint(generation).text(run.name).varint(run.droppedAt).blob(run.rounds));
     }
 
     void restore(ByteReader in) {
@@ -82,7 +88,8 @@ final class RunHistories {
 
     private void put(long generation, Run run) {
         if (byGeneration.size() == MOST_RUNS && !byGeneration.containsKey(generation)) {
-            byGeneration.remove(byGeneration.entrySet().stream().min(BY_WORTH).orElseThrow().getKey());
+            byGeneration.remove(
+                    byGeneration.entrySet().stream().min(BY_WORTH).orElseThrow().getKey());
         }
         byGeneration.put(generation, run);
     }

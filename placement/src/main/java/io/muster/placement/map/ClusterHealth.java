@@ -140,7 +140,10 @@ public final class ClusterHealth {
             // Its clients return at the same time. Without them, one node could be left with nearly all.
             GroupPlacement planned = map.group(group);
             int preferred = planned == null ? node : planned.preferredPrimary();
-            if (preferred != node && voters.contains(preferred) && preferred != primaryOf(group) && !map.isAside(preferred)) {
+            if (preferred != node
+                    && voters.contains(preferred)
+                    && preferred != primaryOf(group)
+                    && !map.isAside(preferred)) {
                 return diagnosis.addresses(List.of(preferred)) + " has not yet taken " + nameOf(group) + " back";
             }
         }

@@ -188,8 +188,11 @@ public final class ClusterMap {
     /** The addresses of the members that clients should use. */
     public List<String> servingAddresses() {
         List<Member> active = activeMembers();
-        List<Member> inService = active.stream().filter(member -> member.aside() == Member.Aside.NO).toList();
-        return (inService.isEmpty() ? active : inService).stream().map(Member::address).toList();
+        List<Member> inService = active.stream()
+                .filter(member -> member.aside() == Member.Aside.NO)
+                .toList();
+        return (inService.isEmpty() ? active : inService)
+                .stream().map(Member::address).toList();
     }
 
     public Member.Aside asideOf(int node) {
@@ -218,7 +221,8 @@ public final class ClusterMap {
                 || (member.aside() == Member.Aside.NO) == (verdict == Member.Aside.NO)) {
             return false;
         }
-        List<Integer> aside = members.stream().map(Member::id).filter(this::isAside).toList();
+        List<Integer> aside =
+                members.stream().map(Member::id).filter(this::isAside).toList();
         return verdict == Member.Aside.NO
                 || (aside.size() < Math.max(1, activeMembers().size() / MEMBERS_FOR_EACH_ASIDE)
                         && groups.stream()

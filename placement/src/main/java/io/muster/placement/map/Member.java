@@ -89,7 +89,8 @@ public record Member(
 
     /** This node's addresses, zone and machine under another standing. */
     Member as(int newId, State newState, long version) {
-        return new Member(newId, address, resp, http, zone, machine, newState, version, firstEpoch, formerAddresses, aside);
+        return new Member(
+                newId, address, resp, http, zone, machine, newState, version, firstEpoch, formerAddresses, aside);
     }
 
     Member setAside(Aside why, long version) {
@@ -97,7 +98,8 @@ public record Member(
     }
 
     Member at(String newAddress) {
-        return new Member(id, newAddress, resp, http, zone, machine, state, changedAt, firstEpoch, formerAddresses, aside);
+        return new Member(
+                id, newAddress, resp, http, zone, machine, state, changedAt, firstEpoch, formerAddresses, aside);
     }
 
     /** These details in place of that entry, which passes on what it knows of the node's past. */
@@ -115,7 +117,8 @@ public record Member(
                 Stream.concat(Stream.of(entry.address), entry.formerAddresses.stream())
                         .filter(former -> !former.equals(address))
                         .limit(FORMER_ADDRESSES_KEPT)
-                        .toList(), entry.aside);
+                        .toList(),
+                entry.aside);
     }
 
     /** Where it was before it last moved, and may have left a folder behind. */
@@ -164,7 +167,8 @@ public record Member(
                             ? SPACE.splitAsStream(in.text())
                                     .filter(each -> !each.isEmpty())
                                     .toList()
-                            : List.of(), (id & IS_ASIDE) == 0 ? Aside.NO : Aside.valueOf(in.text()));
+                            : List.of(),
+                    (id & IS_ASIDE) == 0 ? Aside.NO : Aside.valueOf(in.text()));
         } catch (IllegalArgumentException e) {
             throw new MalformedException(String.valueOf(e.getMessage()));
         }

@@ -52,7 +52,8 @@ public final class Balancer {
         // With three nodes, each applies every call whichever is primary, so a swap is not worth its pause.
         if (!loadByGroup.isEmpty()
                 && suspects.isEmpty()
-                && map.isSettled() && map.members().stream().noneMatch(member -> map.isAside(member.id()))
+                && map.isSettled()
+                && map.members().stream().noneMatch(member -> map.isAside(member.id()))
                 && map.activeMembers().size() > ClusterMap.REPLICAS) {
             Map<Integer, List<GroupPlacement>> led = map.dataGroups().stream()
                     .collect(

@@ -34,7 +34,11 @@ public record ExplainedRound(
     /** The slowest first. The generation 0 stands for the latest run with this name. */
     public static CompletableFuture<List<ExplainedRound>> ask(Muster muster, String name, long generation) {
         return muster.readAsync(
-                        SystemTypes.NAMESPACES, SystemTypes.objectOf(SystemTypes.NAMESPACES), "explain", name, generation)
+                        SystemTypes.NAMESPACES,
+                        SystemTypes.objectOf(SystemTypes.NAMESPACES),
+                        "explain",
+                        name,
+                        generation)
                 .thenApply(bytes -> SlowRound.decode((byte[]) Objects.requireNonNull(bytes)).stream()
                         .map(ExplainedRound::of)
                         .toList());
@@ -45,7 +49,9 @@ public record ExplainedRound(
                 round.type(),
                 round.object(),
                 round.round(),
-                Instant.ofEpochMilli(round.endedAt()).truncatedTo(ChronoUnit.SECONDS).toString(),
+                Instant.ofEpochMilli(round.endedAt())
+                        .truncatedTo(ChronoUnit.SECONDS)
+                        .toString(),
                 round.millis() / 1e3,
                 round.last(),
                 round.lateMillis() / 1e3,

@@ -100,9 +100,14 @@ record Overview(
                 .filter(summary -> summary.member().state() != Member.State.REMOVED)
                 .map(summary -> row(summary, reports.get(summary.member().id())))
                 .toList();
-        List<String> warnings =
-                Stream.concat(map.describeAside().stream(), NodeStatus.warningsOf(reports.values().stream().map(Report::status).toList()).stream()).toList();
-        boolean isAnyOverQuota = work.runs() != null && work.runs().rows().stream().anyMatch(Run::overQuota);
+        List<String> warnings = Stream.concat(
+                        map.describeAside().stream(),
+                        NodeStatus.warningsOf(
+                                reports.values().stream().map(Report::status).toList())
+                                .stream())
+                .toList();
+        boolean isAnyOverQuota =
+                work.runs() != null && work.runs().rows().stream().anyMatch(Run::overQuota);
         return new Overview(
                 map.clusterId(),
                 node,

@@ -25,7 +25,9 @@ record Run(
         @Nullable Long quotaBytes,
         boolean overQuota,
         @Nullable Long secondsLeft,
-        List<Point> rounds, @Nullable Double lastSeconds, List<ExplainedRound> slowest) {
+        List<Point> rounds,
+        @Nullable Double lastSeconds,
+        List<ExplainedRound> slowest) {
     private static final int POINTS = 480;
 
     /** The rounds that one object ended in one second. All sets of tasks count as one, which has no name. */
@@ -46,12 +48,22 @@ record Run(
                     limits.quota().isPresent() ? limits.quota().getAsLong() : null,
                     own.overQuota(),
                     limits.timeLeft().map(Duration::toSeconds).orElse(null),
-                    points.getOrDefault(generation, List.of()), lastSeconds.get(generation), List.of()));
+                    points.getOrDefault(generation, List.of()),
+                    lastSeconds.get(generation),
+                    List.of()));
         }
         NamespaceUsage common = used.get(CallHeader.DEFAULT_NAMESPACE);
         if (common != null && common.bytes() > 0) {
             List<Point> own = points.getOrDefault(CallHeader.DEFAULT_NAMESPACE, List.of());
-            runs.add(new Run(null, usage.isWhole() ? common.bytes() : null, null, false, null, own, lastSeconds.get(CallHeader.DEFAULT_NAMESPACE), List.of()));
+            runs.add(new Run(
+                    null,
+                    usage.isWhole() ? common.bytes() : null,
+                    null,
+                    false,
+                    null,
+                    own,
+                    lastSeconds.get(CallHeader.DEFAULT_NAMESPACE),
+                    List.of()));
         }
         runs.sort(Comparator.comparing((Run run) -> !run.overQuota).thenComparingLong(Run::idleMinutes));
         return runs;
@@ -84,7 +96,10 @@ record Run(
                 long[] cells = space.vector("seconds");
                 for (int i = 0; i < cells.length; i += 4) {
                     sums.merge(
-                            new Key(generation, (String) space.list("objects").get(i / 4), Math.max(0, now / 1000 - cells[i])),
+                            new Key(
+                                    generation,
+                                    (String) space.list("objects").get(i / 4),
+                                    Math.max(0, now / 1000 - cells[i])),
                             new RoundSummary(generation, cells[i + 1], cells[i + 2], cells[i + 3]),
                             RoundSummary::plus);
                 }
@@ -92,8 +107,16 @@ record Run(
         }
         Map<Long, List<Point>> points = new HashMap<>();
         sums.forEach((key, rounds) -> points.computeIfAbsent(key.generation, _ -> new ArrayList<>())
-                .add(new Point(key.object, key.secondsAgo, rounds.count(), rounds.totalMillis() / 1e3 / rounds.count(), rounds.longestMillis() / 1e3)));
-        points.replaceAll((_, all) -> all.stream().sorted(Comparator.comparingLong(Point::secondsAgo)).limit(POINTS).toList());
+                .add(new Point(
+                        key.object,
+                        key.secondsAgo,
+                        rounds.count(),
+                        rounds.totalMillis() / 1e3 / rounds.count(),
+                        rounds.longestMillis() / 1e3)));
+        points.replaceAll((_, all) -> all.stream()
+                .sorted(Comparator.comparingLong(Point::secondsAgo))
+                .limit(POINTS)
+                .toList());
         return points;
     }
 }

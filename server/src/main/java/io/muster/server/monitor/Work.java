@@ -36,7 +36,9 @@ record Work(
         List<CompletableFuture<Run>> asked = runs.rows.stream()
                 .map(run -> run.name() == null
                         ? CompletableFuture.completedFuture(run)
-                        : ExplainedRound.ask(muster, run.name(), 0).thenApply(run::with).exceptionally(_ -> run))
+                        : ExplainedRound.ask(muster, run.name(), 0)
+                                .thenApply(run::with)
+                                .exceptionally(_ -> run))
                 .toList();
         return new Cut<>(asked.stream().map(CompletableFuture::join).toList(), runs.more);
     }

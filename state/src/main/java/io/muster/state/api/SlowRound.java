@@ -44,7 +44,9 @@ public record SlowRound(
                 shortened(object),
                 round,
                 millis,
-                last.stream().map(each -> each instanceof String name ? shortened(name) : each).toList(),
+                last.stream()
+                        .map(each -> each instanceof String name ? shortened(name) : each)
+                        .toList(),
                 lateMillis,
                 commitMillis,
                 unixMillis,
@@ -57,7 +59,12 @@ public record SlowRound(
     }
 
     public void write(ByteWriter out) {
-        out.varint(namespace).text(type).text(object).varint(round).signed(millis).varint(last.size());
+        out.varint(namespace)
+                .text(type)
+                .text(object)
+                .varint(round)
+                .signed(millis)
+                .varint(last.size());
         last.forEach(each -> Values.write(out, each));
         out.signed(lateMillis).signed(commitMillis).signed(endedAt).varint(troubles.size());
         new TreeMap<>(troubles).forEach((address, trouble) -> out.text(address).text(trouble));
@@ -70,7 +77,9 @@ public record SlowRound(
                 in.text(),
                 in.varint(),
                 in.signed(),
-                Stream.generate(() -> Objects.requireNonNullElse(Values.read(in), "")).limit(in.count()).toList(),
+                Stream.generate(() -> Objects.requireNonNullElse(Values.read(in), ""))
+                        .limit(in.count())
+                        .toList(),
                 in.signed(),
                 in.signed(),
                 in.signed(),

@@ -1,23 +1,21 @@
 package io.muster.state.apply;
 
-import io.muster.protocol.CallHeader;
-import io.muster.objects.core.Latecomers;
-import io.muster.state.api.SlowRound;
-import io.muster.state.namespace.EndedRounds;
-import java.util.Map;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.Invocation;
+import io.muster.objects.core.Latecomers;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.api.SlowRound;
 import io.muster.state.compat.Format4Semaphore;
 import io.muster.state.compat.LegacyEntryBudget;
 import io.muster.state.compat.ObjectChanges;
@@ -26,6 +24,7 @@ import io.muster.state.core.GroupClocks;
 import io.muster.state.core.OldNumbers;
 import io.muster.state.core.Replies;
 import io.muster.state.namespace.Alarm;
+import io.muster.state.namespace.EndedRounds;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.namespace.Waiter;
@@ -36,6 +35,7 @@ import io.muster.state.records.Envelope;
 import io.muster.state.records.ResultPool;
 import io.muster.state.table.CopyOnWrite;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -506,10 +506,21 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     private void report(EndedRound ended, CallView call) {
         String name = call.name().toString();
         Latecomers late = ended.latecomers;
-        String caller = call.kind() == CallHeader.GENERATED || call.kind() == CallHeader.UNRECORDED ? "" : call.client().toString();
+        String caller = call.kind() == CallHeader.GENERATED || call.kind() == CallHeader.UNRECORDED
+                ? ""
+                : call.client().toString();
         space().roundTimes().add(ended.recurs ? name : null, ended.millis, clocks.clusterTime);
-        endedRounds.add(new SlowRound(space().generation, call.type().toString(), name, ended.number, ended.millis,
-                late.last(caller), late.lateMillis(), late.millisSinceLast(now()), clocks.clusterTime, Map.of()));
+        endedRounds.add(new SlowRound(
+                space().generation,
+                call.type().toString(),
+                name,
+                ended.number,
+                ended.millis,
+                late.last(caller),
+                late.lateMillis(),
+                late.millisSinceLast(now()),
+                clocks.clusterTime,
+                Map.of()));
     }
 
     private void enter(NamespaceState in, long targetKey, StoredObject target, Replies to) {

@@ -77,7 +77,14 @@ public final class StateMachine implements GroupState {
         staging = new Staging(types, namespaces, host, dispatcher);
         once = new ExactlyOnce(dispatcher, sampler);
         view = new StateReport(
-                namespaces, gate, host.account, floors, staging, sampler, host.endedRounds, new WholeReads(namespaces, extension));
+                namespaces,
+                gate,
+                host.account,
+                floors,
+                staging,
+                sampler,
+                host.endedRounds,
+                new WholeReads(namespaces, extension));
     }
 
     @Override

@@ -1,8 +1,6 @@
 package io.muster.state.apply;
 
 import io.muster.objects.core.LiveObject;
-import io.muster.state.api.SlowRound;
-import io.muster.state.namespace.EndedRounds;
 import io.muster.protocol.CallView;
 import io.muster.state.api.AbandonedBatch;
 import io.muster.state.api.HalfDoneWorkers;
@@ -10,9 +8,11 @@ import io.muster.state.api.HotObject;
 import io.muster.state.api.Reminder;
 import io.muster.state.api.ResultHolder;
 import io.muster.state.api.RoundSummary;
+import io.muster.state.api.SlowRound;
 import io.muster.state.api.StateView;
 import io.muster.state.compat.OldWorkerSurvey;
 import io.muster.state.core.GroupClocks;
+import io.muster.state.namespace.EndedRounds;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.Intent;
 import io.muster.state.namespace.NamespaceState;

@@ -25,7 +25,8 @@ public final class EndedRounds {
     }
 
     public List<SlowRound> take() {
-        List<SlowRound> all = byNamespace.values().stream().flatMap(List::stream).toList();
+        List<SlowRound> all =
+                byNamespace.values().stream().flatMap(List::stream).toList();
         byNamespace.clear();
         return all;
     }

@@ -1,12 +1,12 @@
 package io.muster.state.namespace;
 
-import java.util.Iterator;
 import io.muster.state.api.RoundSummary;
 import io.muster.state.core.GroupClocks;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,7 +71,8 @@ public final class RoundTimes {
             }
         }
         history.add(new Second(second, object, sum));
-        if (history.size() > MOST_POINTS || (history.size() > SECONDS_KEPT && second - history.getFirst().second > SECONDS_KEPT)) {
+        if (history.size() > MOST_POINTS
+                || (history.size() > SECONDS_KEPT && second - history.getFirst().second > SECONDS_KEPT)) {
             history.removeFirst();
         }
     }
@@ -97,7 +98,15 @@ public final class RoundTimes {
                 .filter(times -> !times.history.isEmpty())
                 .sorted(Comparator.comparingLong(times -> -times.history.getLast().second))
                 .limit(NAMESPACES_REPORTED)
-                .map(times -> Map.<String, Object>of("namespace", times.namespace, "seconds", times.flatHistory(), "objects", times.history.stream().map(Second::object).toList(), "latest", new long[] {times.latestAt, times.latestMillis}))
+                .map(times -> Map.<String, Object>of(
+                        "namespace",
+                        times.namespace,
+                        "seconds",
+                        times.flatHistory(),
+                        "objects",
+                        times.history.stream().map(Second::object).toList(),
+                        "latest",
+                        new long[] {times.latestAt, times.latestMillis}))
                 .toList();
         return Map.of("namespaces", namespaces, "end", end);
     }

@@ -43,7 +43,10 @@ class ExplainIT {
         Namespace night = driver.namespaces().create("night");
         assertThat(shell.run("explain night").succeeds()).startsWith("No round");
         try (Muster early = cluster.client().namespace(night).connect();
-                Muster late = cluster.client().namespace(night).clientName("ada\u001b[2J").connect()) {
+                Muster late = cluster.client()
+                        .namespace(night)
+                        .clientName("ada\u001b[2J")
+                        .connect()) {
             early.call("barrier", "epoch", "arrive", 2);
             Thread.sleep(1500);
             late.call("barrier", "epoch", "arrive", 2);
@@ -70,7 +73,8 @@ class ExplainIT {
 
     @Test
     void aNodeThatWasDownDuringARoundIsNamed() throws Exception {
-        try (Muster worker = cluster.client().namespace(driver.namespaces().create("storm")).connect()) {
+        try (Muster worker =
+                cluster.client().namespace(driver.namespaces().create("storm")).connect()) {
             worker.call("barrier", "epoch", "arrive", 2, 1, 0);
             String primary = cluster.view().locate("epoch").primary();
             int follower = cluster.node(0).address().equals(primary) ? 1 : 0;
@@ -80,7 +84,9 @@ class ExplainIT {
 
             JsonNode round = awaitRounds("storm", 1).get(0);
             assertThat(round.get("last").toString()).isEqualTo("[0]");
-            assertThat(round.get("nodes")).map(JsonNode::asText).contains(cluster.node(follower).address());
+            assertThat(round.get("nodes"))
+                    .map(JsonNode::asText)
+                    .contains(cluster.node(follower).address());
             cluster.start(follower);
             cluster.awaitHealthy();
         }

@@ -57,7 +57,9 @@ public final class Operator {
 
     public void setCordon(Machine machine, boolean isOn) {
         String method = isOn ? "cordon" : "cancel-cordon";
-        insist(muster -> muster.callAsync(SystemTypes.CLUSTER, SystemTypes.CLUSTER_OBJECT, method, machine.id()), _ -> {});
+        insist(
+                muster -> muster.callAsync(SystemTypes.CLUSTER, SystemTypes.CLUSTER_OBJECT, method, machine.id()),
+                _ -> {});
     }
 
     /** Returns false if the command would refuse at once. */

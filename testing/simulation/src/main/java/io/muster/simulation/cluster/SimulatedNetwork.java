@@ -173,7 +173,9 @@ public final class SimulatedNetwork {
 
     private void deliverInOrder(Packet packet) {
         long lane = laneOf(packet);
-        long arrival = Math.max(uplinks.carry(packet, world.now()) + delay() + extraDelay.applyAsLong(packet), lastArrivalByLane.get(lane));
+        long arrival = Math.max(
+                uplinks.carry(packet, world.now()) + delay() + extraDelay.applyAsLong(packet),
+                lastArrivalByLane.get(lane));
         arrival += packet.lane == Lane.BULK && packet.bytes != null ? packet.bytes.length * bulkNanosPerByte : 0;
         lastArrivalByLane.put(lane, arrival);
         world.at(arrival, () -> arrive(packet));

@@ -46,7 +46,8 @@ final class RandomChains implements Workload {
             List<ModelRequest> own = stages.getFirst();
             List<ModelRequest> others = other == null ? List.of() : other.stages.getFirst();
             return IntStream.range(0, Math.min(own.size(), others.size()))
-                    .anyMatch(i -> own.get(i).withWaitLimit(0).equals(others.get(i).withWaitLimit(0)));
+                    .anyMatch(i ->
+                            own.get(i).withWaitLimit(0).equals(others.get(i).withWaitLimit(0)));
         }
     }
 

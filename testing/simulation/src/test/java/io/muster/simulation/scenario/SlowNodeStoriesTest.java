@@ -28,8 +28,10 @@ class SlowNodeStoriesTest extends Story {
 
     @BeforeEach
     void warmUp() {
-        fleet = IntStream.range(0, 120).mapToObj(_ -> cluster.connect("worker", null)).toList();
-        IntStream.range(0, fleet.size()).forEach(i -> world.after(i * 8 * MILLISECOND, () -> keepCalling(i)));
+        fleet = IntStream.range(0, 120)
+                .mapToObj(_ -> cluster.connect("worker", null))
+                .toList();
+        IntStream.range(0, fleet.size()).forEach(i -> world.after(i * 8L * MILLISECOND, () -> keepCalling(i)));
         world.runFor(11 * SECOND);
     }
 
@@ -57,7 +59,7 @@ class SlowNodeStoriesTest extends Story {
         assertNobodyStandsAside();
 
         for (int i = 0; i < 40; i++) {
-            world.after(i * 200 * MILLISECOND, () -> world.after(150 * MILLISECOND, a.pause()));
+            world.after(i * 200L * MILLISECOND, () -> world.after(150 * MILLISECOND, a.pause()));
         }
         untilItHasGivenWay(Aside.SLOW_PROCESS);
     }
@@ -104,10 +106,15 @@ class SlowNodeStoriesTest extends Story {
     }
 
     private static long primariesOn(Machine machine) {
-        return machine.replicas().stream().filter(replica -> replica.primary() == machine.id()).count();
+        return machine.replicas().stream()
+                .filter(replica -> replica.primary() == machine.id())
+                .count();
     }
 
     private long clientsOn(Machine machine) {
-        return fleet.stream().flatMap(client -> client.openSockets().stream()).filter(socket -> socket.machine().equals(machine)).count();
+        return fleet.stream()
+                .flatMap(client -> client.openSockets().stream())
+                .filter(socket -> socket.machine().equals(machine))
+                .count();
     }
 }
