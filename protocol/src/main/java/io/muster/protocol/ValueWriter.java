@@ -61,10 +61,6 @@ public final class ValueWriter {
         return gapBytes;
     }
 
-    public byte[] withoutGaps() {
-        return out.toArray();
-    }
-
     public byte[] toArray() {
         ByteWriter whole = new ByteWriter(Math.toIntExact(size()));
         int copied = 0;

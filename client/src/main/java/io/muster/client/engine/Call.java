@@ -142,9 +142,9 @@ final class Call extends LinkedItems.Item<Call> {
         int headers = 2 * Long.BYTES + body.count() * (HEADER_BYTES + identity.nameBytes());
         if (!(body instanceof Chain chain)) {
             OutgoingFrame frame = OutgoingFrame.begin(
-                    Frames.CALL, requestId, headers + body.current().copiedBytes());
+                    Frames.CALL, requestId, headers + body.current().encoding.copiedBytes());
             identity.write(frame.out, flags, namespace, limit, body, 0);
-            body.current().addTo(frame);
+            frame.add(body.current().encoding);
             return frame.end();
         }
         OutgoingFrame frame = OutgoingFrame.begin(Frames.CHAIN, requestId, headers + chain.copiedBytes());
@@ -152,7 +152,7 @@ final class Call extends LinkedItems.Item<Call> {
             int link = frame.out.beginSection();
             int start = frame.length();
             identity.write(frame.out, flags, namespace, limit, chain, i);
-            chain.operation(i).addTo(frame);
+            frame.add(chain.operation(i).encoding);
             int flag = chain.runsBesideNext(i) ? Frames.BESIDE_NEXT : 0;
             LittleEndian.putInt(frame.out.array(), link, (frame.length() - start) | flag);
         }

@@ -41,7 +41,7 @@ final class Chain implements CallBody {
         }
         links[count++] = link;
         size += link.body.size();
-        copiedBytes += link.body.current().copiedBytes();
+        copiedBytes += link.body.current().encoding.copiedBytes();
     }
 
     /** Only before it is sent. */

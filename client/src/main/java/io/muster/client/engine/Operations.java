@@ -15,7 +15,6 @@ import io.muster.protocol.ValueWriter.ArrayForm;
 import io.muster.protocol.Values;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class Operations {
     /** Also that of a varint of one byte. */
     private static final int ASCII_LIMIT = 128;
+
+    /** Smaller arrays cost less to copy than to check. */
+    private static final int LEAST_LENT_BYTES = 2048;
 
     private Operations() {}
 
@@ -43,27 +45,38 @@ public final class Operations {
 
     static EncodedOperation of(boolean borrows, String type, String name, String method, @Nullable Object[] arguments) {
         ByteWriter names = new ByteWriter();
+        OutgoingFrame encoding = new OutgoingFrame(names);
         ValueWriter out = new ValueWriter(names, arrayFormFor(type, method, arguments));
         try {
             writeName(names, "a type's name", type);
             writeName(names, "an object's name", name);
             writeName(names, "a method's name", method);
-            if (type.equals(TaskCalls.TYPE) && Arrays.stream(arguments).anyMatch(TaskWrite.Several.class::isInstance)) {
-                return withWrites(names, name, method, arguments);
-            }
             long start = out.size();
+            int gapsFilled = 0;
             for (Object argument : arguments) {
                 checkSize("a vector's length", vectorLength(argument), maxLength(argument));
                 if (argument instanceof byte[] bytes) {
                     checkSize("an argument's size in bytes", bytes.length, Limits.MAX_PAYLOAD_BYTES);
                 }
-                out.write(argument);
-                checkSize("the arguments' size in bytes", out.size() - start, Limits.MAX_PAYLOAD_BYTES);
+                long filledBytes = out.gapBytes();
+                if (argument instanceof TaskWrite.Several writes) {
+                    writes.addTo(encoding);
+                } else {
+                    out.write(argument);
+                }
+                long gapBytes = out.gapBytes() - filledBytes;
+                checkSize(
+                        "the arguments' size in bytes", encoding.length() + gapBytes - start, Limits.MAX_PAYLOAD_BYTES);
+                boolean isLent = borrows && gapBytes >= LEAST_LENT_BYTES;
+                while (gapsFilled < out.gaps().size()) {
+                    ValueWriter.Gap gap = out.gaps().get(gapsFilled++);
+                    encoding.splice(gap.at(), isLent ? Piece.borrowing(gap.elements()) : Piece.copying(gap.elements()));
+                }
             }
         } catch (IllegalArgumentException e) {
             throw new DidNotHappenException(Status.BAD_ARGUMENT, String.valueOf(e.getMessage()));
         }
-        return new EncodedOperation(type, name, method, MethodEffect.of(type, method, arguments), out, borrows);
+        return new EncodedOperation(type, name, method, MethodEffect.of(type, method, arguments), encoding);
     }
 
     private static ArrayForm arrayFormFor(String type, String method, @Nullable Object[] arguments) {
@@ -79,23 +92,6 @@ public final class Operations {
         }
         Object op = placeOfOp < arguments.length ? arguments[placeOfOp] : null;
         return op == null || op.equals("sum") ? ArrayForm.PACKED_FOR_SUM : ArrayForm.PACKED;
-    }
-
-    private static EncodedOperation withWrites(
-            ByteWriter out, String name, String method, @Nullable Object[] arguments) {
-        int start = out.size();
-        List<EncodedOperation.Loan> loans = List.of();
-        for (Object argument : arguments) {
-            if (argument instanceof TaskWrite.Several writes) {
-                loans = writes.writeTo(out);
-            } else {
-                Values.write(out, argument);
-            }
-        }
-        MethodEffect effect = MethodEffect.of(TaskCalls.TYPE, method, arguments);
-        var operation = new EncodedOperation(TaskCalls.TYPE, name, method, effect, out.toArray(), loans);
-        checkSize("the arguments' size in bytes", operation.length - start, Limits.MAX_PAYLOAD_BYTES);
-        return operation;
     }
 
     static List<@Nullable Object> argumentsOf(byte[] operation) {

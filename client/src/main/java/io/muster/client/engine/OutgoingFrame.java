@@ -1,16 +1,17 @@
 package io.muster.client.engine;
 
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Elements;
 import io.muster.protocol.Frames;
 import io.muster.protocol.LittleEndian;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Bytes to send. Small things are copied into it, and large ones are fetched from where they are as it is written. */
+/** A frame, or an operation that goes into one. Small things are copied into it, and large ones are fetched from where they are as it is written. */
 public final class OutgoingFrame {
     /** Up to this, a copy costs less than a piece of its own. */
-    static final int MAX_COPIED_BYTES = 1024;
+    private static final int MAX_COPIED_BYTES = 1024;
 
     /** Everything but the pieces. */
     final ByteWriter out;
@@ -18,38 +19,70 @@ public final class OutgoingFrame {
     private List<Splice> splices = List.of();
     private int splicedBytes;
 
-    private record Splice(int at, Piece piece) {}
+    /** The piece follows {@code at} bytes of {@link #out}, and ends at byte {@code end} of the whole. */
+    private record Splice(int at, Piece piece, int end) {}
 
-    OutgoingFrame(int capacity) {
-        out = new ByteWriter(capacity);
+    OutgoingFrame(ByteWriter out) {
+        this.out = out;
     }
 
     /** Keeps the array. */
     public static OutgoingFrame of(byte[] bytes) {
-        OutgoingFrame frame = new OutgoingFrame(0);
-        frame.add(Piece.owning(bytes));
+        OutgoingFrame frame = new OutgoingFrame(new ByteWriter(0));
+        frame.splice(0, Piece.owning(Elements.of(bytes)));
         return frame;
     }
 
     static OutgoingFrame begin(int type, long requestId, int capacity) {
-        OutgoingFrame frame = new OutgoingFrame(capacity);
+        OutgoingFrame frame = new OutgoingFrame(new ByteWriter(capacity));
         Frames.begin(frame.out, type);
         frame.out.varint(requestId);
         return frame;
     }
 
-    void add(byte[] bytes) {
-        if (bytes.length <= MAX_COPIED_BYTES) {
-            out.raw(bytes);
+    /** The piece goes after so many bytes of {@link #out}, and after all other pieces. */
+    void splice(int at, Piece piece) {
+        splices = splices.isEmpty() ? new ArrayList<>(2) : splices;
+        splicedBytes = Math.addExact(splicedBytes, piece.length);
+        splices.add(new Splice(at, piece, at + splicedBytes));
+    }
+
+    /** Shares the other's pieces, and the long stretches between them. */
+    void add(OutgoingFrame other) {
+        int from = 0;
+        for (int i = 0; i < other.splices.size(); i++) {
+            Splice splice = other.splices.get(i);
+            add(other.out.array(), from, splice.at - from);
+            splice(out.size(), splice.piece);
+            from = splice.at;
+        }
+        add(other.out.array(), from, other.out.size() - from);
+    }
+
+    private void add(byte[] bytes, int from, int count) {
+        if (count <= MAX_COPIED_BYTES) {
+            out.raw(bytes, from, count);
         } else {
-            add(Piece.owning(bytes));
+            splice(out.size(), Piece.owning(new Elements(bytes, from, count, 1)));
         }
     }
 
-    void add(Piece piece) {
-        splices = splices.isEmpty() ? new ArrayList<>(2) : splices;
-        splices.add(new Splice(out.size(), piece));
-        splicedBytes += piece.length;
+    /** About how much of it is copied when it is added to another. */
+    int copiedBytes() {
+        return out.size() <= MAX_COPIED_BYTES ? out.size() : 0;
+    }
+
+    void giveBack() {
+        splices.forEach(splice -> splice.piece.giveBack());
+    }
+
+    boolean isSpoiled() {
+        for (int i = 0; i < splices.size(); i++) {
+            if (splices.get(i).piece.isChanged()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     OutgoingFrame end() {
@@ -63,9 +96,10 @@ public final class OutgoingFrame {
 
     /** Copies as much as fits, from that byte on. May throw {@link LentArrayChangedException}. */
     public void copyTo(ByteBuffer target, int from) {
-        int skip = from;
-        int start = 0;
-        for (int i = 0; i < splices.size() && target.hasRemaining(); i++) {
+        int passed = splicesEndingBy(from);
+        int skip = passed == 0 ? from : from - splices.get(passed - 1).end;
+        int start = passed == 0 ? 0 : splices.get(passed - 1).at;
+        for (int i = passed; i < splices.size() && target.hasRemaining(); i++) {
             Splice splice = splices.get(i);
             skip = copyOwn(target, start, splice.at, skip);
             if (skip < splice.piece.length) {
@@ -82,6 +116,19 @@ public final class OutgoingFrame {
         ByteBuffer whole = ByteBuffer.allocate(length());
         copyTo(whole, 0);
         return whole.array();
+    }
+
+    private int splicesEndingBy(int position) {
+        int low = 0;
+        for (int high = splices.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (splices.get(middle).end <= position) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     /** Returns how many bytes are still to be skipped. */

@@ -30,8 +30,14 @@ final class Piece {
         length = Math.toIntExact(elements.bytes());
     }
 
-    static Piece owning(byte[] bytes) {
-        return new Piece(Elements.of(bytes));
+    static Piece owning(Elements bytes) {
+        return new Piece(bytes);
+    }
+
+    static Piece copying(Elements elements) {
+        ByteWriter copy = new ByteWriter(Math.toIntExact(elements.bytes()));
+        elements.writeTo(copy);
+        return new Piece(Elements.of(copy.array()));
     }
 
     static Piece borrowing(Elements elements) {
@@ -53,7 +59,8 @@ final class Piece {
     synchronized void copyTo(ByteBuffer target, int from) {
         long[] expected = checksums;
         if (expected == null) {
-            target.put((byte[]) elements.array(), from, Math.min(length - from, target.remaining()));
+            target.put(
+                    (byte[]) elements.array(), elements.offset() + from, Math.min(length - from, target.remaining()));
             return;
         }
         for (int at = from; at < length && target.hasRemaining(); ) {
