@@ -59,6 +59,9 @@ public final class HomePile {
     /** Whether the node thread has yet to look at a change. */
     volatile boolean isNews;
 
+    /** Whether a member's client has gone. */
+    volatile boolean hasOrphan;
+
     /** The calls that share a pile. Copies are kept from first copies, since one may run elsewhere at any moment. */
     record Kin(Target target, @Nullable Cohort cohort, boolean areCopies) {}
 

@@ -105,6 +105,14 @@ public final class HomePiles {
         }
     }
 
+    /** A member's client has gone. Its rerun would spoil the total by taking the turn, so the pile waits for its cohort no longer. */
+    public void onOrphan(HomePile pile) {
+        if (!pile.hasOrphan && !pile.isClosed()) {
+            pile.hasOrphan = true;
+            news.add(new News(pile, null, false));
+        }
+    }
+
     public void flush() {
         if (!news.isEmpty()) {
             wakeSender.run();

@@ -106,8 +106,6 @@ public final class PileSender {
         }
     }
 
-    private record Awaited(List<HomePile> piles, Runnable then) {}
-
     private final HomePiles piles;
     private final Routes routes;
     private final Adders adders;
@@ -120,7 +118,6 @@ public final class PileSender {
     /** For each group, what has been sent without its asking and is not settled. */
     private final Int2LongOpenHashMap unaskedBytes = new Int2LongOpenHashMap();
 
-    private final List<Awaited> awaited = new ArrayList<>(0);
     private long nextScanAt;
     private long nanosUntilDue = Long.MAX_VALUE;
 
@@ -135,7 +132,7 @@ public final class PileSender {
     public void turn() {
         takeNews();
         nanosUntilDue = Long.MAX_VALUE;
-        if (trips.isEmpty() && awaited.isEmpty()) {
+        if (trips.isEmpty()) {
             return;
         }
         held.entrySet().removeIf(line -> release(line.getKey(), line.getValue()));
@@ -146,23 +143,11 @@ public final class PileSender {
         if (!toTell.isEmpty()) {
             tellGroups();
         }
-        while (!awaited.isEmpty() && awaited.getFirst().piles.stream().allMatch(HomePile::isSettled)) {
-            awaited.removeFirst().then.run();
-        }
     }
 
     /** As of the last turn. */
     public long nanosUntilDue() {
         return toTell.isEmpty() ? nanosUntilDue : 0;
-    }
-
-    /** Ends every hold, here and at the primaries. The task runs once the piles that there are now have been settled. */
-    public void sendAll(Runnable then) {
-        takeNews();
-        held.values().forEach(line -> line.forEach(this::offer));
-        held.clear();
-        trips.values().forEach(this::hurry);
-        awaited.add(new Awaited(trips.values().stream().map(trip -> trip.pile).toList(), then));
     }
 
     /** The group has a new primary, or the link to it was broken. */
@@ -240,7 +225,16 @@ public final class PileSender {
                 begin(next);
             } else if (trip != null && trip.stage == Stage.OFFERING) {
                 toTell.add(trip);
+            } else if (trip != null && trip.pile.hasOrphan) {
+                endHold(trip);
             }
+        }
+    }
+
+    private void endHold(Trip trip) {
+        Deque<Trip> line = held.get(trip.pile.kin.cohort());
+        if (line != null && line.remove(trip)) {
+            offer(trip);
         }
     }
 

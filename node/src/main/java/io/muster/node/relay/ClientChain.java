@@ -38,6 +38,9 @@ final class ClientChain extends PendingCall {
 
     @Override
     long touch(int depth) {
+        if (depth > 1 && goesOn()) {
+            return 0; // Nothing will be written to its client yet.
+        }
         return super.touch(depth) + (depth == 1 ? held.touch() + bytes.length : 0);
     }
 

@@ -172,6 +172,10 @@ sealed class PendingCall permits ClientChain {
         return partIndex >= 0;
     }
 
+    final @Nullable HomePile pile() {
+        return memberOf;
+    }
+
     final boolean isMember() {
         return memberOf != null;
     }

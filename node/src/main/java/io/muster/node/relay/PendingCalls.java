@@ -133,7 +133,7 @@ final class PendingCalls {
     }
 
     boolean isAbandoned(PendingCall call) {
-        return call.isPart() ? chainOf(call) == null : call.session().isClosed();
+        return call.session().isClosed() || (call.isPart() && chainOf(call) == null);
     }
 
     void remove(PendingCall call) {

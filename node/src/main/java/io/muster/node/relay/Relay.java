@@ -85,7 +85,7 @@ public final class Relay {
 
         eraJudge = new EraJudge(tasks, counters);
         replyWriter = new ReplyWriter(eras, new EraWitness(eraJudge));
-        resender = new Resender(home, pending, shares, handedBack, sender, replyWriter);
+        resender = new Resender(home, pending, shares, handedBack, sender, replyWriter, combiner::onAbandoned);
         runner = new CallRunner(this, admission);
         replies = new ReplyQueue(runner::onReply, eras, pending);
         frames = new ClientFrames(this);

@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.node.combine.HomePile;
 import io.muster.node.combine.HomePiles;
 import io.muster.node.status.PathEvent;
 import io.muster.objects.core.Combiner;
@@ -65,6 +66,14 @@ final class RelayCombiner {
             }
         }
         piles.flush();
+    }
+
+    /** The call's client has gone. */
+    void onAbandoned(PendingCall call) {
+        HomePile pile = call.pile();
+        if (pile != null) {
+            piles.onOrphan(pile);
+        }
     }
 
     boolean isIdle() {

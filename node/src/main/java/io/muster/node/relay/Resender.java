@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Scans a relay's pending calls for those that must be sent again, that have stalled, or whose client has gone. */
@@ -29,6 +30,7 @@ final class Resender {
     private final HandedBack handedBack;
     private final CallSender sender;
     private final WaitingCalls waiting;
+    private final Consumer<PendingCall> onAbandoned;
     private final LateRefusals lateRefusals = new LateRefusals();
     private final Object2LongMap<Session> refetched = new Object2LongOpenHashMap<>();
     private long nextScanAt;
@@ -43,7 +45,9 @@ final class Resender {
             RelayShares shares,
             HandedBack handedBack,
             CallSender sender,
-            ReplyWriter replies) {
+            ReplyWriter replies,
+            Consumer<PendingCall> onAbandoned) {
+        this.onAbandoned = onAbandoned;
         this.home = home;
         this.pending = pending;
         this.handedBack = handedBack;
@@ -120,6 +124,7 @@ final class Resender {
                 if (call.isPart()) { // Its chain may have been handed back.
                     lateRefusals.onDropped(call.tag, call.group, call.receivedAt);
                 }
+                onAbandoned.accept(call);
                 pending.remove(call);
                 return;
             }

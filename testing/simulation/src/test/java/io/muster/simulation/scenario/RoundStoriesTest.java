@@ -4,6 +4,7 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.MusterException;
+import io.muster.node.status.PathEvent;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
@@ -91,6 +92,25 @@ class RoundStoriesTest extends RoundStory {
 
         workers.set(worker, runAgain(worker));
         assertExact(2, begin(workers));
+    }
+
+    @Test
+    void aDeadWorkersTotalsGoBeforeItsRerunCanSpoilThem() {
+        world.runFor(5000 * MILLISECOND); // After a long round, a cohort is waited for longest.
+        assertExact(2, begin(workers));
+        List<CompletableFuture<Release>> rounds = begin(workers.subList(0, WORKERS - 3));
+        world.runFor(MILLISECOND);
+
+        workers.getFirst().kill();
+        world.runFor(100 * MILLISECOND);
+        SimulatedClient rerun = runAgain(0);
+        valueOf(roundOf(rerun));
+        rounds.set(0, roundOf(rerun));
+        world.runFor(50 * MILLISECOND);
+
+        rounds.addAll(begin(workers.subList(WORKERS - 3, WORKERS)));
+        assertExact(3, rounds);
+        assertThat(counted(PathEvent.MEMBERS_SENT_BACK)).isZero();
     }
 
     /** Whichever run's merges count, the others in their totals count once, and the other run is told that it differs. */
