@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,22 @@ final class CombinedCalls implements Gatherings.Sum {
         }
         Envelopes.end(out, begun);
         return out.takePayload();
+    }
+
+    /** Those of a run that hold any of these piles. */
+    static Payload sentBy(Set<OfferedPile.Id> piles, Payload calls) {
+        List<Payload> found = new ArrayList<>();
+        for (int chunk = 0; chunk < calls.chunkCount(); chunk++) {
+            for (Envelopes run = new Envelopes().wrap(calls.chunk(chunk)); run.next(); ) {
+                List<OfferedPile.Id> senders = new ArrayList<>();
+                CombinedView.read(run.body())
+                        .forEachSender((origin, tag) -> senders.add(new OfferedPile.Id(Envelopes.nodeOf(origin), tag)));
+                if (senders.stream().anyMatch(piles::contains)) {
+                    found.add(Payload.of(run.array(), run.start(), run.end() - run.start()));
+                }
+            }
+        }
+        return Payload.join(found);
     }
 
     @Override

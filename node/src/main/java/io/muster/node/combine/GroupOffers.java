@@ -1,5 +1,7 @@
 package io.muster.node.combine;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.muster.node.env.NodeSettings;
 import io.muster.node.pile.Gatherings;
 import io.muster.node.pile.Gatherings.Source;
@@ -17,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
@@ -39,6 +42,11 @@ final class GroupOffers {
 
     /** A batch that a slow home has held up for this long no longer holds up the next. */
     private static final long SLOW_GATHERING_MILLIS = 250;
+
+    /** Room that is set aside for a sum would lapse while the sum was gathered again, so it is kept. Heartbeats bring the offers. */
+    private static final long ROOM_MILLIS = 60;
+
+    private static final int MOST_TIMES_LOGGED = 4;
 
     final LedGroup group;
     final HeldRounds rounds;
@@ -93,12 +101,17 @@ final class GroupOffers {
         return true;
     }
 
-    /** The group has answered a total or a probe. */
-    void onAnswered(OfferedPile.Id id) {
+    /** The group has answered a total or a probe. Returns whether its home need not hear of that. */
+    boolean keepsAfterAnswer(OfferedPile.Id id, boolean awaitsRoom) {
         OfferedPile pile = known.get(id);
-        if (pile != null && pile.isLogged) {
+        if (pile == null || pile.timesLogged == 0) {
+            return false;
+        }
+        pile.awaitsRoom = awaitsRoom && pile.timesLogged < MOST_TIMES_LOGGED;
+        if (!pile.awaitsRoom) {
             forget(pile);
         }
+        return pile.awaitsRoom;
     }
 
     void turn(long now, boolean fleetIsComing) {
@@ -161,6 +174,9 @@ final class GroupOffers {
         long waitingBytes;
 
         void beginBatches(long now) {
+            for (int i = underWay.size() - 1; i >= 0; i--) {
+                underWay.get(i).logAgainIfDue(now);
+            }
             while (!waiting.isEmpty() && hasRoom(now)) {
                 Batch batch = new Batch(this, now);
                 underWay.add(batch);
@@ -193,7 +209,7 @@ final class GroupOffers {
             int count = 0;
             long bytes = 0;
             for (Batch batch : underWay) {
-                count += batch.unapplied > 0 || now - batch.beganAt < SLOW_GATHERING_MILLIS ? 1 : 0;
+                count += !batch.logged.isEmpty() || now - batch.beganAt < SLOW_GATHERING_MILLIS ? 1 : 0;
                 bytes += batch.bytes;
             }
             return count < BATCHES_UNDER_WAY
@@ -211,13 +227,16 @@ final class GroupOffers {
     private final class Batch {
         final long beganAt;
         long bytes;
-        int unapplied;
 
         private final Line line;
         private final List<OfferedPile> piles = new ArrayList<>();
         private final List<Payload> atHand = new ArrayList<>();
         private final Map<Integer, Order> orders = new LinkedHashMap<>();
         private Runnable freeRoom = () -> {};
+        private Payload logged = Payload.EMPTY;
+        private Payload putOff = Payload.EMPTY;
+        private long logAgainAt;
+        private int unapplied;
 
         Batch(Line line, long beganAt) {
             this.line = line;
@@ -257,13 +276,15 @@ final class GroupOffers {
             boolean fits = IntStream.range(0, run.chunkCount())
                     .allMatch(chunk -> run.chunk(chunk).remaining() <= Pulls.MOST_ANSWER_BYTES);
             boolean isTaken = fits;
+            logged = run;
             for (int chunk = 0; chunk < run.chunkCount() && isTaken; chunk++) {
                 isTaken = group.log(Payload.of(run.chunk(chunk)), this::onApplied);
                 unapplied += isTaken ? 1 : 0;
             }
             for (OfferedPile pile : piles) {
-                pile.isLogged = true;
-                if (!isTaken || isAmong(missing, pile)) {
+                pile.timesLogged++;
+                pile.awaitsRoom = false;
+                if ((!isTaken || isAmong(missing, pile)) && known.get(pile.id) == pile) {
                     forget(pile);
                     tell.accept(pile.id, fits ? PileVerdict.LATER : PileVerdict.WANTED_APART);
                 }
@@ -280,8 +301,29 @@ final class GroupOffers {
         }
 
         private void onApplied() {
-            if (--unapplied == 0) {
+            if (--unapplied > 0) {
+                return;
+            }
+            Set<OfferedPile.Id> awaitingRoom = piles.stream()
+                    .filter(pile -> pile.awaitsRoom)
+                    .map(pile -> pile.id)
+                    .collect(toSet());
+            putOff = awaitingRoom.isEmpty() ? Payload.EMPTY : CombinedCalls.sentBy(awaitingRoom, logged);
+            if (putOff.isEmpty()) {
                 end();
+            }
+        }
+
+        void logAgainIfDue(long now) {
+            if (putOff.isEmpty()) {
+                return;
+            } else if (logAgainAt == 0) {
+                logAgainAt = now + ROOM_MILLIS * piles.getFirst().timesLogged;
+            } else if (now >= logAgainAt) {
+                Payload run = putOff;
+                putOff = Payload.EMPTY;
+                logAgainAt = 0;
+                log(run, List.of());
             }
         }
 

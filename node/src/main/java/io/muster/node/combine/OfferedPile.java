@@ -13,7 +13,8 @@ final class OfferedPile {
     long queuedBytes;
 
     boolean goesApart;
-    boolean isLogged;
+    int timesLogged;
+    boolean awaitsRoom;
 
     record Id(int home, long pile) {}
 

@@ -72,7 +72,11 @@ public final class PileReceiver {
     /** A group's reply to the sender of a combined call. */
     public void onReply(int origin, long tag, byte[] result) {
         OfferedPile.Id id = new OfferedPile.Id(Envelopes.nodeOf(origin), tag);
-        groups.values().forEach(offers -> offers.onAnswered(id));
+        for (GroupOffers offers : groups.values()) {
+            if (offers.keepsAfterAnswer(id, PileVerdict.awaitsRoom(result))) {
+                return;
+            }
+        }
         tell(id, PileVerdict.of(Status.of(result[0])));
     }
 

@@ -8,6 +8,7 @@ import static io.muster.node.entry.MemberProbes.tellSenders;
 
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
+import io.muster.node.wire.PileVerdict;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
@@ -38,7 +39,8 @@ final class CombinedRuns {
         }
         Combined outcome = state.applyCombined(members, call.total(), full, replies);
         if (outcome == Combined.PUT_OFF) {
-            tellSenders(call, LATER, replies);
+            tellSenders(
+                    call, MemberProbes.putsOff(state, members.getFirst()) ? LATER : PileVerdict.awaitsRoom(), replies);
             return 0;
         }
         if (outcome != Combined.RAN && call.hasSeveralSenders()) {

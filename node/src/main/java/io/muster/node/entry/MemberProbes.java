@@ -67,7 +67,7 @@ public final class MemberProbes {
     }
 
     /** A group that is paused, or has split, answers every member without looking for its record. */
-    private static boolean putsOff(GroupState state, Envelope member) {
+    static boolean putsOff(GroupState state, Envelope member) {
         var answer = new Replies() {
             boolean isPutOff;
 

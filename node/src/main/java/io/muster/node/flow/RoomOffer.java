@@ -11,6 +11,8 @@ public final class RoomOffer {
     /** An offer that has been lowered may still be used for this long, until the primary has heard of it. */
     private static final long HELD_MILLIS = 300;
 
+    private static final int WANTED_PER_ARRIVING_BYTE = 2;
+
     /** Whether the replica has turned away entries that it missed, for which it will never have room. */
     public boolean wantsSnapshot;
 
@@ -19,6 +21,7 @@ public final class RoomOffer {
     private long forDeletes;
     private long charged;
     private long putOff;
+    private long arrivingBytes;
 
     // Both are values of the group's count of charged bytes.
     private long wantedCeiling;
@@ -50,7 +53,15 @@ public final class RoomOffer {
         putOff = charges.putOff();
     }
 
+    /** So much of a long call has been logged. Room is made while the rest comes, or the call would have to be logged again. */
+    public void expect(long pieceBytes) {
+        arrivingBytes = pieceBytes;
+    }
+
     public long wantedBytes(long now) {
+        if (arrivingBytes > 0) { // It may be the call that was put off, however long ago.
+            return Math.max(wantedCeiling - charged, WANTED_PER_ARRIVING_BYTE * arrivingBytes);
+        }
         return now < wantedUntil ? Math.max(0, wantedCeiling - charged) : 0;
     }
 

@@ -255,6 +255,7 @@ public final class Replicas implements ReplicaKeeper {
             stateBytes += size.bytes();
             pieceBytes += group.applier.pieces.bytes();
             group.offer.observe(size.charges(), now);
+            group.offer.expect(group.applier.pieces.bytes());
             offers.add(group.offer);
             leaders.add(group.replica.leaderId());
             long snapshotBytes = store.snapshotBytes(group.id);

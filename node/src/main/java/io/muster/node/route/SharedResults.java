@@ -29,6 +29,9 @@ public final class SharedResults {
     /** A result can be pulled for this long after it was last named. */
     static final long KEPT_MILLIS = 250;
 
+    /** And a long one for longer: a relay that asks again while it is on its way must not start a second copy. */
+    private static final int KEPT_BYTES_PER_MILLI = 2 << 10;
+
     private static final int REMEMBERED = 8;
 
     private final int self;
@@ -148,7 +151,8 @@ public final class SharedResults {
     public void tick() {
         for (int i = 0; i < REMEMBERED; i++) {
             Shared shared = recent[i];
-            if (shared != null && clock.now() - shared.namedAt >= KEPT_MILLIS) {
+            if (shared != null
+                    && clock.now() - shared.namedAt >= KEPT_MILLIS + shared.result.length / KEPT_BYTES_PER_MILLI) {
                 recent[i] = null;
             }
         }
@@ -178,7 +182,7 @@ public final class SharedResults {
         int branches = shared.nearest.size();
         boolean isFar = peer != self
                 && !junctions.areAlwaysTaken()
-                && branches >= junctions.gridWidth()
+                && branches >= Math.max(2, junctions.gridWidth() - 1)
                 && (branches + 1L) * length > heavyBytes;
         int holder = isFar ? shared.nearest.getInt(shared.holders.size() % branches) : self;
         shared.holders.put(peer, holder);

@@ -3,6 +3,7 @@ package io.muster.node.wire;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
+import java.util.Arrays;
 import java.util.List;
 
 /** What a primary tells a home of one of its piles. Each follows the pile's id, in replies to {@link #RELAY}. */
@@ -23,6 +24,10 @@ public enum PileVerdict {
     /** Stands for a node's piles in a return address. No relay has this number. */
     public static final int RELAY = Envelopes.MAX_RELAYS - 1;
 
+    /** A group's reply to a total that would run if it were logged again in a moment. */
+    private static final byte[] AWAITS_ROOM =
+            Status.LATER.result("the replicas have yet to set room aside for the total");
+
     private static final List<PileVerdict> ALL = List.of(values());
 
     /** For a group's reply to the sender of a combined call. */
@@ -32,6 +37,14 @@ public enum PileVerdict {
             case RESEND_ALONE -> WANTED_APART;
             default -> status.outcome() == Status.Outcome.SEND_AGAIN ? LATER : SETTLED;
         };
+    }
+
+    public static byte[] awaitsRoom() {
+        return AWAITS_ROOM.clone();
+    }
+
+    public static boolean awaitsRoom(byte[] reply) {
+        return Arrays.equals(reply, AWAITS_ROOM);
     }
 
     public static boolean isAddress(int origin) {
