@@ -45,8 +45,14 @@ class PayloadTest {
         assertThat(withAGap.chunkCount()).isEqualTo(2);
     }
 
-    @Test
-    void onlyASliceThatWastesItsArrayIsCopiedToBeKept() {
+    @Test void aPayloadIsCutIntoAtLeastOneSlice() {
+Payload whole = Payload.of(bytes(25));
+
+assertThat(whole.cut(10)).containsExactly(whole.slice(0, 10), whole.slice(10, 20), whole.slice(20, 25));
+assertThat(whole.cut(25)).containsExactly(whole);
+assertThat(Payload.EMPTY.cut(10)).containsExactly(Payload.EMPTY); }
+
+@Test void onlyASliceThatWastesItsArrayIsCopiedToBeKept() {
         byte[] array = bytes(100);
 
         assertThat(Payload.of(array, 5, 80).compact().reader().array()).isSameAs(array);

@@ -26,7 +26,7 @@ class BulkLogStoriesTest extends Story {
     @Test
     void bulkIsLoggedForLongerThanSmallCallsBeforeItIsSaved() {
         assertThat(longestLogOf(2 * LIMIT, Payload.BULK_BYTES / 2)).isLessThan(LIMIT / 2);
-        assertThat(longestLogOf(2 * LIMIT, Payload.BULK_BYTES)).isBetween(MORE_FOR_BULK, MORE_FOR_BULK + LIMIT / 2);
+        assertThat(longestLogOf(2 * LIMIT, Payload.BULK_BYTES)).isBetween(MORE_FOR_BULK, MORE_FOR_BULK + LIMIT / 4);
     }
 
     @Test
