@@ -1,5 +1,6 @@
 package io.muster.tools.faults;
 
+import java.util.Collection;
 import io.muster.node.env.NodeSettings;
 import io.muster.node.status.NodeStatus;
 import java.io.File;
@@ -40,15 +41,16 @@ final class DiskGauge implements AutoCloseable {
     }
 
     private void watch() {
-        long usualLimit =
-                NodeSettings.defaults((long) rig.hardware().heapMib() << 20).snapshotAfterBytes();
+        NodeSettings settings = NodeSettings.defaults((long) rig.hardware().heapMib() << 20);
         while (!closed) {
+            Collection<NodeStatus> nodes = rig.view().map(view -> view.statuses().values()).orElse(List.of());
+            long bulkBytes = nodes.stream().mapToLong(NodeStatus::bulkLogBytes).max().orElse(0);
+            long forBulk = Math.min(bulkBytes / 8 * 7, settings.bulkLogBytes());
             for (NodeMachine machine : rig.machines()) {
-                long limit = Math.max(usualLimit, 2 * bytesOf(machine, "snapshot-"));
+                long limit = forBulk + Math.max(settings.snapshotAfterBytes(), 2 * bytesOf(machine, "snapshot-"));
                 note(new Peaks(bytesOf(machine, "") >> 20, 0, limit >> 20, 0));
             }
-            for (NodeStatus node :
-                    rig.view().map(view -> view.statuses().values()).orElse(List.of())) {
+            for (NodeStatus node : nodes) {
                 note(new Peaks(0, node.logBytes() >> 20, 0, node.pressure().stateBytes() >> 20));
             }
             try {
