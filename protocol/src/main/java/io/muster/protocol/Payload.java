@@ -155,7 +155,7 @@ public final class Payload {
         for (int i = 0; i < chunkCount(); i++) {
             keptAlive += chunkAt(i).array.length;
         }
-        return keptAlive - length <= keptAlive / 4;
+        return keptAlive - length <= keptAlive / 3;
     }
 
     public void copyTo(byte[] target, int start) {

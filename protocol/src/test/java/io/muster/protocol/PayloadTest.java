@@ -45,18 +45,21 @@ class PayloadTest {
         assertThat(withAGap.chunkCount()).isEqualTo(2);
     }
 
-    @Test void aPayloadIsCutIntoAtLeastOneSlice() {
-Payload whole = Payload.of(bytes(25));
+    @Test
+    void aPayloadIsCutIntoAtLeastOneSlice() {
+        Payload whole = Payload.of(bytes(25));
 
-assertThat(whole.cut(10)).containsExactly(whole.slice(0, 10), whole.slice(10, 20), whole.slice(20, 25));
-assertThat(whole.cut(25)).containsExactly(whole);
-assertThat(Payload.EMPTY.cut(10)).containsExactly(Payload.EMPTY); }
+        assertThat(whole.cut(10)).containsExactly(whole.slice(0, 10), whole.slice(10, 20), whole.slice(20, 25));
+        assertThat(whole.cut(25)).containsExactly(whole);
+        assertThat(Payload.EMPTY.cut(10)).containsExactly(Payload.EMPTY);
+    }
 
-@Test void onlyASliceThatWastesItsArrayIsCopiedToBeKept() {
+    @Test
+    void onlyASliceThatWastesItsArrayIsCopiedToBeKept() {
         byte[] array = bytes(100);
 
-        assertThat(Payload.of(array, 5, 80).compact().reader().array()).isSameAs(array);
-        assertThat(Payload.of(array, 5, 70).compact().reader().array()).isEqualTo(Arrays.copyOfRange(array, 5, 75));
+        assertThat(Payload.of(array, 5, 67).compact().reader().array()).isSameAs(array);
+        assertThat(Payload.of(array, 5, 66).compact().reader().array()).isEqualTo(Arrays.copyOfRange(array, 5, 71));
     }
 
     @Test

@@ -1,10 +1,10 @@
 package io.muster.tools.faults;
 
-import java.util.Collection;
 import io.muster.node.env.NodeSettings;
 import io.muster.node.status.NodeStatus;
 import java.io.File;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -43,8 +43,10 @@ final class DiskGauge implements AutoCloseable {
     private void watch() {
         NodeSettings settings = NodeSettings.defaults((long) rig.hardware().heapMib() << 20);
         while (!closed) {
-            Collection<NodeStatus> nodes = rig.view().map(view -> view.statuses().values()).orElse(List.of());
-            long bulkBytes = nodes.stream().mapToLong(NodeStatus::bulkLogBytes).max().orElse(0);
+            Collection<NodeStatus> nodes =
+                    rig.view().map(view -> view.statuses().values()).orElse(List.of());
+            long bulkBytes =
+                    nodes.stream().mapToLong(NodeStatus::bulkLogBytes).max().orElse(0);
             long forBulk = Math.min(bulkBytes / 8 * 7, settings.bulkLogBytes());
             for (NodeMachine machine : rig.machines()) {
                 long limit = forBulk + Math.max(settings.snapshotAfterBytes(), 2 * bytesOf(machine, "snapshot-"));
