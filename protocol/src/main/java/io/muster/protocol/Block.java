@@ -114,8 +114,8 @@ public final class Block {
 
     /** Where in the block the given values belong, rising. */
     public int[] places() {
-        if (places.length < count) {
-            places = new int[roomToDecode()];
+        if (places.length < count + Places.BATCH) {
+            places = new int[roomToDecode() + Places.BATCH];
         }
         if (isDense()) {
             Arrays.setAll(places, place -> place);

@@ -74,6 +74,40 @@ final class Nonzeros {
         take(array, from, places, values, count);
     }
 
+    /** Writes a bitmap and its values a strip at a time. Nodes pack their sums so, with no list of places to allocate. */
+    void writeWithBitmap(long[] array, int from, int length, int width, ByteWriter out) {
+        if (values.length < STRIP) {
+            places = new int[STRIP];
+            values = new long[STRIP];
+        }
+        int bitmap = out.reserve((length + 7) / 8);
+        for (int first = 0; first < length; first += STRIP) {
+            int found = compact(array, from + first, Math.min(STRIP, length - first), values, out.array(), bitmap + first / 8);
+            PackedLongs.pack(out, values, 0, found, width);
+        }
+    }
+
+    /** A zero is copied too, and the next element overwrites it. */
+    private static int compact(long[] array, int from, int length, long[] values, byte[] bitmap, int at) {
+        checkFromIndexSize(from, length, array.length);
+        checkFromIndexSize(0, length, values.length);
+        int found = 0;
+        for (int first = 0; first < length; first += Long.SIZE) {
+            int some = Math.min(Long.SIZE, length - first);
+            long word = 0;
+            for (int i = 0; i < some; i++) {
+                long value = array[from + first + i];
+                values[found] = value;
+                found += (int) oneIfSet(value);
+                word |= oneIfSet(value) << i;
+            }
+            for (int bit = 0; bit < some; bit += Byte.SIZE) {
+                bitmap[at + (first + bit) / Byte.SIZE] = (byte) (word >>> bit);
+            }
+        }
+        return found;
+    }
+
     private static void take(Object array, int from, int[] places, long[] values, int count) {
         if (array instanceof long[] longs) {
             for (int i = 0; i < count; i++) {

@@ -2,6 +2,8 @@ package io.muster.protocol;
 
 /** The two ways in which a packed block says where its values belong: a bitmap, and a list of 16-bit places. */
 final class Places {
+    static final int BATCH = 16;
+
     private Places() {}
 
     static void writeBitmap(ByteWriter out, int[] places, int count, int length) {
@@ -43,11 +45,16 @@ final class Places {
         }
     }
 
+    /** It writes places a batch at a time, since a loop that ended with each word would be mispredicted, and so needs spare room. */
     static void fromBitmap(byte[] bytes, int at, int length, int[] places) {
         int count = 0;
         for (int first = 0; first < length; first += Long.SIZE) {
-            for (long word = wordOf(bytes, at, length, first); word != 0; word &= word - 1) {
-                places[count++] = first + Long.numberOfTrailingZeros(word);
+            long word = wordOf(bytes, at, length, first);
+            int next = count;
+            for (count += Long.bitCount(word); word != 0; next += BATCH) {
+                for (int i = 0; i < BATCH; i++, word &= word - 1) {
+                    places[next + i] = first + Long.numberOfTrailingZeros(word);
+                }
             }
         }
     }

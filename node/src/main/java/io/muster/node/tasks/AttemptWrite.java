@@ -90,7 +90,7 @@ record AttemptWrite(
                                 || (call.type().is(ALLREDUCE) && call.method().is(CONTRIBUTE))
                         : partial.isSum();
                 unpackedBytes += partial == null ? 0 : Math.max(0, partial.bytes() - length);
-                if (partial != null && (partial.growth(null) > mostGrowth || unpackedBytes > MOST_UNPACKED_BYTES)) {
+                if (partial != null && (partial.bytes() > mostGrowth || unpackedBytes > MOST_UNPACKED_BYTES)) {
                     partial = null;
                 }
                 Company company = isSum ? Company.SUMS : partial == null ? Company.SAME_OBJECT : Company.NONE;

@@ -63,10 +63,5 @@ public interface Partial {
         return false;
     }
 
-    /** About what an object that holds none of this yet would gain. */
-    default long growth(@Nullable LiveObject object) {
-        return bytes();
-    }
-
     void writeTo(ByteWriter out);
 }
