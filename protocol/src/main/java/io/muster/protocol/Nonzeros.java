@@ -82,7 +82,8 @@ final class Nonzeros {
         }
         int bitmap = out.reserve((length + 7) / 8);
         for (int first = 0; first < length; first += STRIP) {
-            int found = compact(array, from + first, Math.min(STRIP, length - first), values, out.array(), bitmap + first / 8);
+            int found = compact(
+                    array, from + first, Math.min(STRIP, length - first), values, out.array(), bitmap + first / 8);
             PackedLongs.pack(out, values, 0, found, width);
         }
     }

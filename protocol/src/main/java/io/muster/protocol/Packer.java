@@ -53,7 +53,12 @@ public final class Packer {
         nonzeros.survey(usual, first, length, length / 2 + 1);
         int header = writeHeader(length);
         if (BlockHeader.form(header) == BlockHeader.BITMAP && usual instanceof long[] longs) {
-            nonzeros.writeWithBitmap(longs, first, length, BlockHeader.width(header), out.u8(nonzeros.count).u8(nonzeros.count >> 8));
+            nonzeros.writeWithBitmap(
+                    longs,
+                    first,
+                    length,
+                    BlockHeader.width(header),
+                    out.u8(nonzeros.count).u8(nonzeros.count >> 8));
         } else if (BlockHeader.form(header) != BlockHeader.DENSE) {
             nonzeros.gather(usual, first, length);
             writeSparse(header, length);

@@ -340,6 +340,11 @@ public enum LogRules {
         return isSince(5);
     }
 
+    /** Before, a total held every element. One that was staged then may be applied now. */
+    public boolean packsTotals() {
+        return isSince(5);
+    }
+
     /** Before, no namespace could be marked as gone back in time. */
     public boolean hasEras() {
         return isSince(5);

@@ -102,10 +102,7 @@ final class CombinedMerges implements Partial {
 
     @Override
     public void writeTo(ByteWriter out) {
-        merge.writeTo(out).varint(members).bool(isMergeAll);
-        if (isMergeAll) {
-            out.varint(parts.size());
-        }
+        Merges.beginCombined(out, merge, members, isMergeAll, parts.size());
         parts.forEach(part -> part.total.writeTo(part.key.writeTo(out)));
     }
 

@@ -18,7 +18,9 @@ import io.muster.objects.core.SavedSums;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Key;
 import io.muster.objects.vectors.StoredValues;
+import io.muster.objects.vectors.Sums;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -93,6 +95,26 @@ public final class LiveMap extends Entries implements Forecast.Source {
     /** What an entry of version 3 took a staged merge to add to an object: eight bytes an element for each new key. */
     public static long guessedGrowth(LiveObject object, String method, ByteReader arguments) {
         return MergeForecast.guessedGrowth(object, method, arguments, LogRules.VERSION_3);
+    }
+
+    /** Rewrites the arguments of a combined call that was staged before version 5. */
+    public static ByteReader packOldTotal(ByteReader old) {
+        if (ShortMerges.readCombined(old) != null) {
+            return old;
+        }
+        Merges merges = Merges.readCombined(old, LogRules.VERSION_4.sums());
+        ByteWriter out = new ByteWriter();
+        Merges.beginCombined(
+                out,
+                merges.merge(),
+                merges.members(),
+                merges.isMergeAll(),
+                merges.parts().size());
+        for (Merges.Part part : merges.parts()) {
+            Sums.PACKED.writeTotal(
+                    part.addend().toAccumulator(), 0, true, part.key().writeTo(out));
+        }
+        return new ByteReader(out.array(), 0, out.size());
     }
 
     /** The key's value in one of the forms of {@link StoredValues}, or null. */

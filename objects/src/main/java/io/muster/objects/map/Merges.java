@@ -8,6 +8,7 @@ import io.muster.objects.vectors.Addend;
 import io.muster.objects.vectors.Merge;
 import io.muster.objects.vectors.Sums;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Values;
 import java.util.AbstractList;
@@ -77,6 +78,12 @@ record Merges(Merge merge, boolean isMergeAll, List<Part> parts, int members) {
         List<Part> parts = count > MAX_UNPACKED_KEYS ? encoded : new ArrayList<>(encoded);
         parts.forEach(part -> arguments.checkFits(merge, part.addend.layout()));
         return new Merges(merge, true, parts, 1);
+    }
+
+    /** Writes what comes before the keys and their totals. */
+    static ByteWriter beginCombined(ByteWriter out, Merge merge, int members, boolean isMergeAll, int keys) {
+        merge.writeTo(out).varint(members).bool(isMergeAll);
+        return isMergeAll ? out.varint(keys) : out;
     }
 
     /** Reads what {@link CombinedMerges#writeTo} wrote. */

@@ -216,8 +216,7 @@ final class ShortMerges implements Partial {
                     members == 1,
                     given.key().writeTo(parts));
         }
-        ByteWriter out =
-                merge.writeTo(new ByteWriter()).varint(members).bool(true).varint(keys);
+        ByteWriter out = Merges.beginCombined(new ByteWriter(), merge, members, true, keys);
         return Merges.readCombined(
                 new ByteReader(out.raw(parts.array(), 0, parts.size()).toArray()), sums);
     }

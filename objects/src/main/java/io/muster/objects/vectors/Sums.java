@@ -22,11 +22,13 @@ public interface Sums {
         return Total.read(merge, in);
     }
 
-    /** Writes a short stored value for {@link #readTotal}, as the sum of operands whose magnitudes add up to this. */
+    /** Writes a stored value for {@link #readTotal}, as the sum of operands whose magnitudes add up to this. */
     default void writeTotal(Object stored, long magnitude, boolean isOneOperand, ByteWriter out) {
         out.varint(isOneOperand ? 0 : magnitude);
         if (stored instanceof ShortSum sum) {
             sum.toAccumulator().writeTotal(out);
+        } else if (stored instanceof Accumulator sum) {
+            PackedAccumulator.of(sum.layout(), sum::chunksOf).writeTotal(out);
         } else {
             StoredValues.write(stored, out);
         }

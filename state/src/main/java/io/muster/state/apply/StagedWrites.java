@@ -65,7 +65,7 @@ public final class StagedWrites implements LiveObject {
      * @param room what is reserved and counted for it, and what it may take when it is made
      */
     @SuppressWarnings("ArrayRecordComponent")
-    record Write(boolean total, boolean leads, boolean retried, long room, byte[] call) {
+    record Write(boolean total, boolean isPacked, boolean leads, boolean retried, long room, byte[] call) {
         /** Reads what {@link Staging#beginWrite} began. Before forecasts, a node's guess was in place of {@code leads}. */
         static Write read(ByteReader in, LogRules rules) {
             boolean total = in.bool();
@@ -78,6 +78,7 @@ public final class StagedWrites implements LiveObject {
             ByteWriter call = new ByteWriter(header.size() + length).raw(header.array(), 0, header.size());
             Write write = new Write(
                     total,
+                    rules.packsTotals(),
                     leads,
                     false,
                     BYTES_PER_WRITE + Math.max(growth, length),
@@ -88,17 +89,18 @@ public final class StagedWrites implements LiveObject {
 
         static Write restore(ByteReader in) {
             int flags = in.u8();
-            return new Write((flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0, in.varint(), in.blob());
+            return new Write(
+                    (flags & 1) != 0, (flags & 8) != 0, (flags & 2) != 0, (flags & 4) != 0, in.varint(), in.blob());
         }
 
         void save(ByteWriter out) {
-            out.u8((total ? 1 : 0) | (leads ? 2 : 0) | (retried ? 4 : 0))
+            out.u8((total ? 1 : 0) | (leads ? 2 : 0) | (retried ? 4 : 0) | (isPacked ? 8 : 0))
                     .varint(room)
                     .blob(call);
         }
 
         Write withRoom(long bytes) {
-            return new Write(total, leads, retried, bytes, call);
+            return new Write(total, isPacked, leads, retried, bytes, call);
         }
 
         CallView view() {
@@ -145,7 +147,7 @@ public final class StagedWrites implements LiveObject {
     void putBack(long waiter) {
         int place = running.remove(waiter);
         Write write = Objects.requireNonNull(writes.get(place));
-        writes.set(place, new Write(write.total, write.leads, true, write.room, write.call));
+        writes.set(place, new Write(write.total, write.isPacked, write.leads, true, write.room, write.call));
     }
 
     void ended(int place, byte[] result) {

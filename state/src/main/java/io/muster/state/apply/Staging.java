@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Partial;
+import io.muster.objects.map.LiveMap;
 import io.muster.objects.tasks.TaskSet;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Footprint;
@@ -257,6 +258,9 @@ public final class Staging {
     private boolean make(NamespaceState space, StagedWrites staged, int place, Write write, Replies replies) {
         CallView call = write.view();
         ByteReader total = write.total() ? argumentsOf(call) : null;
+        if (total != null && !write.isPacked() && host.rules().packsTotals()) {
+            total = LiveMap.packOldTotal(total);
+        }
         boolean ran = dispatch(space, call, total, write.room(), replies);
         if (!ran && host.account.wasPutOff()) {
             return false;

@@ -14,6 +14,9 @@ public abstract class StagingStory {
 
     protected Replica replica = new Replica();
 
+    /** Whether the arguments of the writes that are staged are those of combined calls. */
+    protected boolean stagesTotals;
+
     protected static CallView write(String type, String method, Object... arguments) {
         return Caller.reader().call(type, NAME, method, arguments);
     }
@@ -27,7 +30,7 @@ public abstract class StagingStory {
         CallView head = Caller.logged().call("$range", SLOT, Staging.STAGE, BATCH, 0, new byte[] {'t'}, 1);
         ByteWriter out = new ByteWriter().raw(head.bytes());
         for (CallView write : writes) {
-            int begun = Staging.beginWrite(out, false, ofDifferentTasks);
+            int begun = Staging.beginWrite(out, stagesTotals, ofDifferentTasks);
             out.raw(write.bytes(), write.operationOffset(), write.end() - write.operationOffset());
             out.endSection(begun);
         }

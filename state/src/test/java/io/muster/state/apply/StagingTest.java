@@ -2,10 +2,13 @@ package io.muster.state.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.objects.compat.LogRules;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
+import io.muster.protocol.Values;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
 import io.muster.state.api.AbandonedBatch;
@@ -119,6 +122,25 @@ class StagingTest extends StagingStory {
         assertThat(replica.state.view().bytes()).isLessThan(100_000);
         assertThat(stage(write("map", "merge", "bulky", Replica.bulky(1 << 20))))
                 .isEqualTo(Status.FULL);
+    }
+
+    @Test
+    void aTotalThatVersion4StagedIsAppliedAfterTheUpgrade() {
+        ByteWriter out = new ByteWriter().raw(write("map", "merge").bytes());
+        // A sum of two members into one key, with no magnitude and two terms.
+        out.u8(0).varint(2).bool(false).text("k").varint(0).varint(2);
+        Values.write(out, new SparseDoubles(100, new int[] {7}, new double[] {1e30}));
+        Values.write(out, new SparseDoubles(100, new int[] {7}, new double[] {0.1}));
+        stagesTotals = true;
+        replica.state.allow(Room.UNLIMITED.under(LogRules.VERSION_4));
+        Object ticket = stage(new CallView().wrap(out.array(), 0, out.size()));
+
+        replica = replica.restored();
+        replica.state.allow(Room.UNLIMITED);
+        SparseDoubles later = new SparseDoubles(100, new int[] {7}, new double[] {-1e30});
+        replica.call(Caller.generated(1, 1).call("map", NAME, "merge", "k", later));
+        assertThat(apply(ticket)).isNull();
+        assertThat(((double[]) replica.call(write("map", "get", "k")))[7]).isEqualTo(0.1);
     }
 
     private static SparseDoubles scattered(int length, int given, double scale) {
