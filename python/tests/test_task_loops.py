@@ -209,7 +209,7 @@ def test_an_asynchronous_loop_needs_an_asynchronous_block(run, client):
 
 
 def test_no_room_for_a_finish_that_was_sent_before_is_an_unknown_outcome():
-    worker = Worker("level", Terms(1, 3000, 1, False, 0, "w"), Options(), Trail("level", 1, {}))
+    worker = Worker("level", Terms(1, 3000, 1, False, 0, "w", False), Options(), Trail("level", 1, {}))
     claiming = worker.next_index()
     next(claiming)
     with pytest.raises(StopIteration):

@@ -124,6 +124,7 @@ class BaseClient(Objects[Form]):
         max_attempts: int | None = None,
         holder: str | None = None,
         overlap: bool = False,
+        job: str | None = None,
     ) -> Tasks[Form]:
         """The tasks numbered from 0 to `count` - 1. A set is done once, so give each level or round its own name.
 
@@ -135,11 +136,14 @@ class BaseClient(Objects[Form]):
             holder: What `status` calls this worker. Default: the client's name, or else HOST/PID.
             overlap: Takes the next task as soon as the home node holds the last one's large sums, so that far fewer
                 totals are logged. A task may then miss the writes of this worker's earlier ones.
+            job: Describes all that decides the tasks' results. The set refuses workers with another than its first's.
         """
         if max_attempts is not None and max_attempts < 1:
             raise ValueError(f"a task needs at least one attempt, not {max_attempts}")
+        if not isinstance(job, (str, type(None))):
+            raise TypeError(f"job must be a str, not a {type(job).__name__}")
         holder = holder or self._session.driver().engine.settings.client_name or ""
-        terms = Terms(count, millis(lease) or 0, batch, duplicates, max_attempts or 0, holder, overlap)
+        terms = Terms(count, millis(lease) or 0, batch, duplicates, max_attempts or 0, holder, overlap, job)
         return Tasks(self, name, terms, isinstance(self, Client))
 
     @remote

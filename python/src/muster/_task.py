@@ -30,6 +30,7 @@ class Owner(Protocol):
 
     blocking: bool
 
+    def check(self) -> None: ...
     def enter(self, task: Task) -> None: ...
     def end(self, task: Task, error: BaseException | None) -> Generator[Request[Any], Any, None]: ...
     def lost_write(self, reason: str) -> None: ...
@@ -75,6 +76,10 @@ class Task:
 
     async def __aexit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
         await self._loop.drive_async(self._loop.end(self, error))
+
+    def check(self) -> None:
+        """Raises once the lease's renewal has found the set aborted or deleted, or its namespace dropped."""
+        self._loop.check()
 
     def leave(self) -> None:
         """Makes this task the worker's last: the run or loop then ends, without waiting for the other tasks."""

@@ -57,6 +57,9 @@ class Loop:
         self._current = Task(index, self)
         return self._current
 
+    def check(self) -> None:
+        self.worker.check()
+
     def enter(self, task: Task) -> None:
         self._require_own_process()
         with self._lock:
@@ -85,7 +88,7 @@ class Loop:
                 yield from self.worker.finish(writes, goes_on, leaves=task._is_last)
             else:
                 # An interrupt or an exit says nothing against the task.
-                yield from self.worker.fail(_describe(error) if isinstance(error, Exception) else None)
+                yield from self.worker.fail(error if isinstance(error, Exception) else None)
         finally:
             task._state = "finished" if error is None else "failed"
         if task._is_last:
@@ -163,9 +166,3 @@ def require_done(result: object) -> None:
             f"the body returned a {kind.__name__}, but returning finishes the task: wait for its work in the body. "
             "An `async def` body needs an AsyncClient"
         )
-
-
-def _describe(error: Exception) -> str:
-    import traceback
-
-    return "".join(traceback.format_exception_only(type(error), error)).strip()

@@ -8,8 +8,9 @@ from collections.abc import Generator
 from contextlib import suppress
 
 from ._engine.effect import effect_of
+from ._engine.program import key_of
 from ._engine.request import Kind, Options, Request
-from ._errors import MusterError, OutcomeUnknownError, Status
+from ._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status
 from ._task_history import Trail
 from ._typing import Any, Callable, NamedTuple
 from ._wire import frames
@@ -22,6 +23,9 @@ _HEAD_BYTES = 5
 #: What `finish` returns in place of False, if the parts are gone but an earlier copy may yet count.
 _MAY_COUNT = "may count"
 _MAX_REASON_CHARACTERS = 240
+_MAX_TRACEBACK_BYTES = 8 << 10
+_COUNT_BITS = 31
+_CANCELLING = (Status.ABORTED, Status.DELETED, Status.NO_NAMESPACE, Status.DROPPED)
 
 
 class Terms(NamedTuple):
@@ -35,6 +39,7 @@ class Terms(NamedTuple):
     max_attempts: int
     holder: str
     overlaps: bool
+    job: str | None = None
 
 
 def operation(type_name: str, name: str, method: str, arguments: tuple[object, ...]) -> bytes:
@@ -56,6 +61,8 @@ class Worker:
         self.final_value: list[Any] | None = None
         self.name = name
         self._terms = terms
+        self._count_and_job = terms.count_of_tasks if terms.job is None else _with_job(terms.count_of_tasks, terms.job)
+        self._renewal: Request[Any] | None = None
         self._options = options._replace(step=None, sequence=0)
         self._number = int.from_bytes(os.urandom(8), "little", signed=True)
         #: Whether its last attempt succeeded.
@@ -93,6 +100,7 @@ class Worker:
             return self._wait("finish", index, *overlap, *given, *(self._claim() if claims else ()))
 
         try:
+            self.check()  # The body may have stopped early, and the set may have been reopened since.
             if _size(writes) <= _PART_BYTES:
                 result = yield finishing(writes)
             else:
@@ -109,11 +117,24 @@ class Worker:
         if (claims and result is not True) or result is None:
             self._take(result)
 
-    def fail(self, error: str | None) -> Generator[Request[Any], Any, None]:
+    def fail(self, error: Exception | None) -> Generator[Request[Any], Any, None]:
         """Gives back all its tasks. There is no error if the worker was only interrupted."""
         ending, self._ending, self._held, self._proven = self._ending, (), (), False
         with suppress(MusterError):  # The lease then lapses, and the body's own error matters more.
-            yield self._about_lease("release") if error is None else self._about_lease("fail", *ending, _short(error))
+            if error is None or self._cancellation() is not None:
+                yield self._about_lease("release")
+            else:
+                yield self._about_lease("fail", *ending, *_described(error))
+
+    def check(self) -> None:
+        """Raises if a renewal has found that no attempt can count any more."""
+        if (found := self._cancellation()) is not None:
+            self._note(found)
+            raise DidNotHappenError(found.status, found.message)
+
+    def _cancellation(self) -> MusterError | None:
+        error = self._renewal and self._renewal.error
+        return error if isinstance(error, MusterError) and error.status in _CANCELLING else None
 
     def release(self) -> Request[Any] | None:
         """Gives back the tasks that it has not begun to end."""
@@ -123,14 +144,14 @@ class Worker:
     def renewal(self) -> Request[Any] | None:
         """Any thread may ask. A worker that waits in `finish` learns only this way that its lease has ended."""
         grant, held = self._grants, self._ending + self._held
-        if not held or grant == self._ended_grant:
+        if not held or grant == self._ended_grant or self._cancellation() is not None:
             return None
 
         def renewed(still_held: bool) -> None:
             if not still_held:
                 self._ended_grant = grant
 
-        request = self._about_lease("renew", array("q", held))
+        request = self._renewal = self._about_lease("renew", array("q", held))
         request.options = Options(deadline=self.period)  # So that the next can still go another way.
         return request.then(renewed)
 
@@ -193,7 +214,7 @@ class Worker:
 
     def _wait(self, method: str, *arguments: object) -> Request[Any]:
         """As a wait, it has no deadline for a frozen worker to wake up behind."""
-        return self._request("wait", method, self._terms.count_of_tasks, self._number, *arguments)
+        return self._request("wait", method, self._count_and_job, self._number, *arguments)
 
     def _about_lease(self, method: str, *arguments: object) -> Request[Any]:
         request = self._request("change", method, self._number, *arguments)
@@ -205,6 +226,18 @@ class Worker:
         request.object_name, request.effect = self.name, effect_of("tasks", method, arguments, kind)
         request.is_clients_own = True
         return request
+
+
+def _with_job(count: int, job: str) -> int:
+    return max(1, key_of(b"\3", job) % (1 << 32)) << _COUNT_BITS | int(count)
+
+
+def _described(error: Exception) -> tuple[str, bytes]:
+    import traceback
+
+    kind = type(error)
+    trace = "".join(traceback.format_exception(kind, error, error.__traceback__)).encode(errors="backslashreplace")
+    return _short("".join(traceback.format_exception_only(kind, error)).strip()), trace[-_MAX_TRACEBACK_BYTES:]
 
 
 def _short(text: str) -> str:

@@ -79,6 +79,16 @@ class Tasks(SharedObject[Form]):
         """Fails every worker and waiter, now and later, unless all tasks are done. Returns how many were waiting."""
         return self._request("change", "abort", *given(reason))
 
+    @remote
+    def failures(self) -> Request[list[dict[str, Any]]]:
+        """The unfinished tasks that have failed, each with `task`, `failures`, `holder`, `error` and `traceback`."""
+        return self._request("read", "failures")
+
+    @remote
+    def reopen(self) -> Request[bool]:
+        """Lets workers do what is left of a set that failed attempts have aborted. False if it is not aborted."""
+        return self._request("change", "reopen")
+
     def __iter__(self: Tasks[Blocking]) -> Iterator[Task]:
         if not self._blocking:
             raise TypeError("loop over an AsyncClient's tasks with `async for`")

@@ -36,7 +36,7 @@ _READS = {
     "latch": ["count"],
     "barrier": ["status"],
     "allreduce": ["status"],
-    "tasks": ["status"],
+    "tasks": ["status", "failures"],
     "value": ["get"],
     "queue": ["size", "peek"],
     "semaphore": ["available"],

@@ -32,6 +32,8 @@ class Plan(NamedTuple):
     binning: Binning
     shards: Sequence[Callable[[], Binned]]
     pass_bytes: int
+    #: The fingerprint of all the rest.
+    job: str = ""
 
     def decisions(self, client: Client, number: int) -> Map[Blocking]:
         return client.map(f"{self.name}/{number}/decisions")
@@ -41,10 +43,10 @@ class Plan(NamedTuple):
         return client.map(f"{self.name}/{number}/totals/{tree}")
 
     def counting(self, client: Client, number: int) -> Tasks[Blocking]:
-        return client.tasks(f"{self.name}/{number}/count", len(self.shards))
+        return client.tasks(f"{self.name}/{number}/count", len(self.shards), job=self.job)
 
     def splitting(self, client: Client, number: int) -> Tasks[Blocking]:
-        return client.tasks(f"{self.name}/{number}/split", len(self.recipe.seeds))
+        return client.tasks(f"{self.name}/{number}/split", len(self.recipe.seeds), job=self.job)
 
 
 class Grove:

@@ -51,7 +51,9 @@ class Levels:
         job = None if run is None else _Job(run, whole)
         for first in range(0, len(seeds), _TREES_TOGETHER):
             recipe = self._recipe._replace(seeds=seeds[first : first + _TREES_TOGETHER])
-            trees = Grove(whole._replace(name=f"{job and job.name}/{first}", recipe=recipe))
+            trees = Grove(
+                whole._replace(name=f"{job and job.name}/{first}", recipe=recipe, job=job.fingerprint if job else "")
+            )
             while trees.growing():
                 trees.apply(_pass_here(trees) if job is None else job.make_pass(trees))
                 on_pass(max(sapling.depth for sapling in trees.saplings))
@@ -74,9 +76,9 @@ class _Job:
     def __init__(self, run: Run, plan: Plan) -> None:
         self._run = run
         self._names = run.client.map("run/forests")
-        self._fingerprint = run.executor._numbered(joblib.hash(plan, "sha1"))
+        self.fingerprint = run.executor._numbered(joblib.hash(plan, "sha1"))
         fresh = f"run/forest/{uuid.uuid4().hex[:12]}"  # A set is done only once, and an equal forest may follow.
-        self.name = patiently(self._names.put_if_absent, self._fingerprint, fresh) or fresh
+        self.name = patiently(self._names.put_if_absent, self.fingerprint, fresh) or fresh
         self._passes: list[tuple[Plan, int]] = []
 
     def make_pass(self, trees: Grove) -> dict[str, Any]:
@@ -95,7 +97,7 @@ class _Job:
         return patiently(plan.decisions(client, number).all)
 
     def end(self) -> None:
-        patiently(self._names.remove, self._fingerprint)
+        patiently(self._names.remove, self.fingerprint)
         plan, number = self._passes[-1]
         for tasks in (plan.counting, plan.splitting):
             patiently(tasks(self._run.client, number).abort, "the forest has failed")  # Unless it is done.

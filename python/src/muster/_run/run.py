@@ -93,6 +93,14 @@ class Run:
         finally:
             self._leave()
 
+    def cancel(self) -> None:
+        """Drops the namespace, which fails the futures and all waiters, and interrupts the workers' calls."""
+        self.executor._end(BrokenExecutor("the run has been cancelled"))
+        try:
+            self.client.namespaces.drop(self.namespace)
+        finally:
+            self._leave()
+
     def __enter__(self) -> Run:
         return self
 

@@ -7,12 +7,14 @@ import pickle
 import time
 import traceback
 from concurrent.futures import BrokenExecutor
+from contextlib import suppress
 from typing import Any
 
 import cloudpickle
 
 from .._errors import MusterError, Status
 from .board import Board, Call, Outcome, patiently
+from .cancelling import GONE, RunCancelled, interrupted_by_cancelling
 from .data import Store
 
 MAX_ATTEMPTS = 10
@@ -40,8 +42,13 @@ class Worker:
         return self._end - time.monotonic()
 
     def serve(self, idle_seconds: float) -> int:
-        """Returns how many calls it made, once it is idle or short of time."""
+        """Returns how many calls it made, once it is idle or short of time, or its run is cancelled."""
         Worker.current = self
+        with suppress(RunCancelled), interrupted_by_cancelling(self.board):
+            self._make_calls(idle_seconds)
+        return self._calls_made
+
+    def _make_calls(self, idle_seconds: float) -> None:
         while self.seconds_left() > 0:
             limit = max(0, min(idle_seconds, self.seconds_left()))
             try:
@@ -55,9 +62,10 @@ class Worker:
                 with delivery:
                     self._attempt(call)
             except MusterError as error:
+                if error.status in GONE and self._calls_made:
+                    break
                 if error.status not in _PASSING:
                     raise
-        return self._calls_made
 
     def _has_time_for(self, call: Call) -> bool:
         if math.isinf(self._end):
@@ -92,7 +100,7 @@ class Worker:
         try:
             function, arguments, keywords = self._store.load(call.pickled)
             return Outcome(self._store.dump(function(*arguments, **keywords), call.key), None)
-        except KeyboardInterrupt:
+        except (KeyboardInterrupt, RunCancelled):
             raise
         except BaseException as error:
             return self._failure(error, call)

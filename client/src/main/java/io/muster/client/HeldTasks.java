@@ -2,9 +2,11 @@ package io.muster.client;
 
 import io.muster.client.engine.CallOptions;
 import io.muster.client.engine.Request;
+import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,9 @@ final class HeldTasks {
 
     /** A busy group puts old calls off for longer than new ones, so a stream of new connections would crowd those out. */
     private static final Duration REDIAL_SPACING = Duration.ofSeconds(1);
+
+    private static final Set<Status> CANCELLING =
+            Set.of(Status.ABORTED, Status.DELETED, Status.NO_NAMESPACE, Status.DROPPED);
 
     private final Caller caller;
     private final String name;
@@ -32,6 +37,9 @@ final class HeldTasks {
 
     private boolean renewingApart;
     private long beatsBeforeRedial;
+    private volatile @Nullable MusterException cancellation;
+
+    record Failure(String error, byte[] traceback) {}
 
     HeldTasks(Caller caller, String name, long worker, Duration lease) {
         this.caller = caller.with(CallOptions.DEFAULTS);
@@ -49,6 +57,20 @@ final class HeldTasks {
         grants++;
         leaseEnded = false;
         caller.engine().heartbeats().start(renewal, lease.dividedBy(RENEWALS_PER_LEASE));
+    }
+
+    /** Why no attempt can count any more, if a renewal has found that. */
+    @Nullable
+    MusterException cancellation() {
+        MusterException found = cancellation;
+        return found == null ? null : new DidNotHappenException(found.status(), String.valueOf(found.getMessage()));
+    }
+
+    void requireWanted() {
+        MusterException found = cancellation();
+        if (found != null) {
+            throw found;
+        }
     }
 
     synchronized int size() {
@@ -78,8 +100,8 @@ final class HeldTasks {
         leaseEnded = false;
     }
 
-    /** Gives them all back. With an error, the attempt at the first counts as failed. */
-    CompletableFuture<?> release(@Nullable String error) {
+    /** Gives them all back. With a failure, the attempt at the first counts as failed. */
+    CompletableFuture<?> release(@Nullable Failure failure) {
         Request<Object> release;
         synchronized (this) {
             released = true;
@@ -88,9 +110,9 @@ final class HeldTasks {
                 return CompletableFuture.completedFuture(0L);
             }
             Caller brief = caller.withDeadline(lease); // After that, it has lapsed anyway.
-            release = error == null
+            release = failure == null || cancellation != null
                     ? request(brief, "release", worker)
-                    : request(brief, "fail", worker, firstTask(), error);
+                    : request(brief, "fail", worker, firstTask(), failure.error, failure.traceback);
             first = tasks.length;
         }
         caller.engine().submitPaced(release);
@@ -119,7 +141,12 @@ final class HeldTasks {
         } else {
             caller.engine().submitPaced(renew);
         }
-        renew.whenComplete((held, failure) -> renewed(grant, apart, failure != null, Boolean.FALSE.equals(held)));
+        renew.whenComplete((held, failure) -> {
+            if (failure instanceof MusterException refusal && CANCELLING.contains(refusal.status())) {
+                cancellation = refusal;
+            }
+            renewed(grant, apart, failure != null, Boolean.FALSE.equals(held) || cancellation != null);
+        });
     }
 
     /** A worker that waits in {@code finish} learns only this way that its lease has ended. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Task {
     private final int index;
     private final Consumer<String> onLostWrite;
+    private final Runnable check;
     private final boolean borrows;
     private List<TaskWrite> writes = new ArrayList<>(2);
     private State state = State.OPEN;
@@ -31,7 +32,8 @@ public final class Task {
         FAILED
     }
 
-    Task(int index, boolean borrows, Consumer<String> onLostWrite) {
+    Task(int index, boolean borrows, Consumer<String> onLostWrite, Runnable check) {
+        this.check = check;
         this.borrows = borrows;
         this.index = index;
         this.onLostWrite = onLostWrite;
@@ -40,6 +42,11 @@ public final class Task {
     /** The task's number, from 0. */
     public int index() {
         return index;
+    }
+
+    /** Throws once the lease's renewal has found the set aborted or deleted, or its namespace dropped. It makes no call. */
+    public void check() {
+        check.run();
     }
 
     /** Makes this the worker's last task: once it has finished, the worker leaves without waiting for the others. */

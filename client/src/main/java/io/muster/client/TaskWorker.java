@@ -13,6 +13,8 @@ import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import io.muster.protocol.TurnCalls;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -48,6 +50,7 @@ final class TaskWorker {
     private final Caller caller;
     private final String name;
     private final int count;
+    private final long countAndJob;
     private final Tasks.Terms terms;
     private final String holder;
     private final long number;
@@ -59,7 +62,7 @@ final class TaskWorker {
     private long @Nullable [] hint;
     private boolean proven;
     private volatile @Nullable Task current;
-    private volatile @Nullable String error;
+    private volatile HeldTasks.@Nullable Failure error;
     private volatile @Nullable CompletableFuture<?> underWay;
     private volatile boolean allDone;
     private volatile boolean setAborted;
@@ -69,13 +72,14 @@ final class TaskWorker {
 
     private volatile @Nullable List<?> finalValue;
 
-    TaskWorker(Caller caller, String name, int count, Tasks.Terms terms) {
+    TaskWorker(Caller caller, String name, long countAndJob, Tasks.Terms terms) {
         if (caller.chain() != null) {
             throw new IllegalStateException("tasks cannot be run inside a chain");
         }
         this.caller = caller.with(caller.options().withoutIdentity());
         this.name = name;
-        this.count = count;
+        this.countAndJob = countAndJob;
+        count = TaskCalls.countIn(countAndJob);
         this.terms = terms;
         holder = terms.holder() != null
                 ? terms.holder()
@@ -179,7 +183,12 @@ final class TaskWorker {
     private void noteFailure(Throwable failure) {
         if (!(failure instanceof CancellationException)
                 && !Thread.currentThread().isInterrupted()) {
-            error = shortened(failure.toString());
+            StringWriter trace = new StringWriter();
+            failure.printStackTrace(new PrintWriter(trace));
+            byte[] bytes = trace.toString().getBytes(UTF_8);
+            error = new HeldTasks.Failure(
+                    shortened(failure.toString()),
+                    Arrays.copyOf(bytes, Math.min(bytes.length, TaskCalls.MAX_TRACEBACK_BYTES)));
         }
     }
 
@@ -219,7 +228,9 @@ final class TaskWorker {
         if (allDone) {
             return OptionalLong.of(TurnCalls.keyOfFinishedTasks(name));
         }
-        return setAborted ? OptionalLong.of(TurnCalls.keyOfAbortedTasks(name)) : OptionalLong.empty();
+        return setAborted || held.cancellation() != null
+                ? OptionalLong.of(TurnCalls.keyOfAbortedTasks(name))
+                : OptionalLong.empty();
     }
 
     private void stopAndWait() {
@@ -257,9 +268,10 @@ final class TaskWorker {
 
     private CompletableFuture<@Nullable Task> begin() {
         if (held.isEmpty()) {
-            return send(request(Kind.WAIT, "claim", withClaim(count, number))).thenCompose(this::claimed);
+            return send(request(Kind.WAIT, "claim", withClaim(countAndJob, number)))
+                    .thenCompose(this::claimed);
         }
-        current = new Task(held.firstTask(), caller.lends(), this::onLostWrite);
+        current = new Task(held.firstTask(), caller.lends(), this::onLostWrite, held::requireWanted);
         return completedFuture(current);
     }
 
@@ -285,6 +297,11 @@ final class TaskWorker {
     }
 
     private CompletableFuture<@Nullable Task> finish(Task task) {
+        MusterException cancellation = held.cancellation();
+        if (cancellation != null) {
+            task.giveUp(); // Its work may have stopped early, and the set may have been reopened since.
+            return failedFuture(cancellation);
+        }
         List<TaskWrite> writes = task.finish();
         if (writes == null) {
             return failedFuture(new CancellationException());
@@ -358,7 +375,7 @@ final class TaskWorker {
         return send(request(
                         Kind.WAIT,
                         "hold",
-                        count,
+                        countAndJob,
                         number,
                         task.index(),
                         holder,
@@ -374,14 +391,14 @@ final class TaskWorker {
         if (first == parts.size()) {
             return completedFuture(true);
         }
-        return send(request(Kind.WAIT, "part", count, number, id, first, new TaskWrite.Several(parts.get(first))))
+        return send(request(Kind.WAIT, "part", countAndJob, number, id, first, new TaskWrite.Several(parts.get(first))))
                 .thenCompose(
                         kept -> Boolean.TRUE.equals(kept) ? sendParts(id, parts, first + 1) : completedFuture(false));
     }
 
     /** It is a wait, as are the calls before it, so it has no deadline for a frozen worker to wake up behind. */
     private CompletableFuture<Object> sendFinish(Task task, boolean claims, Object... writes) {
-        List<Object> attempt = new ArrayList<>(List.of(count, number, task.index()));
+        List<Object> attempt = new ArrayList<>(List.of(countAndJob, number, task.index()));
         if (terms.overlaps() && !task.isLast()) {
             attempt.add(true);
         }

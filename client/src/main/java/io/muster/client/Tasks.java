@@ -2,6 +2,7 @@ package io.muster.client;
 
 import io.muster.protocol.TaskCalls;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -22,6 +23,7 @@ public final class Tasks extends SharedObject {
 
     private final int count;
     private final Terms terms;
+    private final long countAndJob;
 
     /** How a worker takes tasks. Without a holder, it goes by its client's name or its process. 0 attempts leaves the set's limit alone. */
     record Terms(
@@ -36,9 +38,22 @@ public final class Tasks extends SharedObject {
     }
 
     Tasks(Caller caller, String name, int count, Terms terms) {
+        this(caller, name, count, count, terms);
+    }
+
+    private Tasks(Caller caller, String name, int count, long countAndJob, Terms terms) {
         super(caller, TaskCalls.TYPE, name);
         this.count = count;
+        this.countAndJob = countAndJob;
         this.terms = terms;
+    }
+
+    /**
+     * Describes all that decides the tasks' results, such as settings and versions. The set refuses workers whose job
+     * differs from its first worker's.
+     */
+    public Tasks forJob(String job) {
+        return new Tasks(caller, name(), count, TaskCalls.withJob(count, job), terms);
     }
 
     /** How long a silent worker keeps its tasks, 10 seconds by default. A live worker's client renews the lease. */
@@ -114,7 +129,7 @@ public final class Tasks extends SharedObject {
     }
 
     private Tasks with(Terms changed) {
-        return new Tasks(caller, name(), count, changed);
+        return new Tasks(caller, name(), count, countAndJob, changed);
     }
 
     /**
@@ -124,12 +139,12 @@ public final class Tasks extends SharedObject {
      */
     public void run(Consumer<Task> work) {
         caller.checkMayBlock();
-        new TaskWorker(caller, name(), count, terms).run(work);
+        new TaskWorker(caller, name(), countAndJob, terms).run(work);
     }
 
     /** As {@link #run}. The work begins on an I/O thread, so it must not block, and ends with the stage that it returns. */
     public CompletableFuture<Void> runAsync(Function<Task, ? extends CompletionStage<?>> work) {
-        return new TaskWorker(caller, name(), count, terms).runAsync(work);
+        return new TaskWorker(caller, name(), countAndJob, terms).runAsync(work);
     }
 
     /**
@@ -138,7 +153,7 @@ public final class Tasks extends SharedObject {
      */
     public @Nullable Object runThenGet(String map, String key, Consumer<Task> work) {
         caller.checkMayBlock();
-        TaskWorker worker = new TaskWorker(caller, name(), count, terms).askingFor(map, key);
+        TaskWorker worker = new TaskWorker(caller, name(), countAndJob, terms).askingFor(map, key);
         worker.run(work);
         return worker.finalValue(() -> CompletableFuture.completedFuture(new SharedMap(caller, map).get(key)))
                 .join();
@@ -146,7 +161,7 @@ public final class Tasks extends SharedObject {
 
     public CompletableFuture<@Nullable Object> runThenGetAsync(
             String map, String key, Function<Task, ? extends CompletionStage<?>> work) {
-        TaskWorker worker = new TaskWorker(caller, name(), count, terms).askingFor(map, key);
+        TaskWorker worker = new TaskWorker(caller, name(), countAndJob, terms).askingFor(map, key);
         CompletableFuture<Void> run = worker.runAsync(work);
         CompletableFuture<@Nullable Object> value =
                 run.thenCompose(ended -> worker.finalValue(() -> new SharedMap(caller, map).getAsync(key)));
@@ -188,5 +203,23 @@ public final class Tasks extends SharedObject {
 
     public CompletableFuture<Long> abortAsync(String reason) {
         return change(Long.class::cast, "abort", reason);
+    }
+
+    /** The unfinished tasks that have failed, each with its {@code task}, {@code failures}, {@code holder}, {@code error} and {@code traceback}. */
+    public List<Map<String, Object>> failures() {
+        return block(this::failuresAsync);
+    }
+
+    public CompletableFuture<List<Map<String, Object>>> failuresAsync() {
+        return read(all -> ((List<?>) all).stream().map(Decoding::map).toList(), "failures");
+    }
+
+    /** Lets workers do what is left of a set that failed attempts have aborted. Returns false if it is not aborted. */
+    public boolean reopen() {
+        return block(this::reopenAsync);
+    }
+
+    public CompletableFuture<Boolean> reopenAsync() {
+        return change(Boolean.class::cast, "reopen");
     }
 }

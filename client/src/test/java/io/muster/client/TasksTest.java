@@ -90,7 +90,7 @@ class TasksTest {
 
         assertThat(sent(1).get(0).call().operation())
                 .startsWith("tasks t fail")
-                .endsWith("2, java.lang.ArithmeticException: by zero]");
+                .contains("2, java.lang.ArithmeticException: by zero, ");
         assertThatThrownBy(run::join).hasCauseInstanceOf(ArithmeticException.class);
         assertThatThrownBy(() -> leaked.get(0).counter("c").add(1)).hasMessageContaining("had ended");
         cluster.assertNothingSent();
@@ -273,7 +273,7 @@ class TasksTest {
 
     @Test
     void aWaitIsRefusedButNotAnOwnTypesMethodOfTheSameName() {
-        Task task = new Task(0, false, problem -> {});
+        Task task = new Task(0, false, problem -> {}, () -> {});
         assertThatThrownBy(() -> task.call("queue", "q", "take")).hasMessageContaining("cannot wait");
         task.call("basket", "b", "take");
         assertThat(task.finish()).hasSize(1);

@@ -17,7 +17,24 @@ public final class TaskCalls {
     /** What {@code finish} returns in place of false, if the parts are gone but an earlier copy may yet count. */
     public static final String MAY_COUNT = "may count";
 
+    public static final int MAX_TRACEBACK_BYTES = 8 << 10;
+
+    private static final int COUNT_BITS = 31;
+
     private TaskCalls() {}
+
+    /** A worker's COUNT carries 32 bits of its job's digest above the number of tasks. */
+    public static long withJob(int count, String job) {
+        return Math.max(1, Integer.toUnsignedLong((int) TurnCalls.key(3, job))) << COUNT_BITS | count;
+    }
+
+    public static int countIn(long countAndJob) {
+        return (int) countAndJob & Integer.MAX_VALUE;
+    }
+
+    public static long jobIn(long countAndJob) {
+        return countAndJob >> COUNT_BITS;
+    }
 
     /** Whether it is a task's write in a log of format 2, which went under its set's name. */
     public static boolean isWriteOfFormat2(CallView call) {

@@ -55,7 +55,7 @@ public final class TurnCalls {
         return key(2, set);
     }
 
-    private static long key(int kind, String name) {
+    static long key(int kind, String name) {
         try {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
             digest.update((byte) kind);

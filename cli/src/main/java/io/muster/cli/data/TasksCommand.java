@@ -16,6 +16,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,8 +43,23 @@ public final class TasksCommand implements Runnable {
     @Parameters(index = "1..*", paramLabel = "PROGRAM", description = "The program and its arguments, after --.")
     private List<String> program = List.of();
 
-    @Option(names = "--count", paramLabel = "N", required = true, description = "How many tasks the set has.")
-    private int count;
+    @Option(
+            names = "--count",
+            paramLabel = "N",
+            description = "How many tasks the set has. Workers and waiters need it.")
+    private @Nullable Integer count;
+
+    @Option(
+            names = "--job",
+            paramLabel = "TEXT",
+            description = "The set refuses workers with another job than its first's.")
+    private @Nullable String job;
+
+    @Option(names = "--failures", description = "Only lists the failed tasks, with their tracebacks.")
+    private boolean listsFailures;
+
+    @Option(names = "--reopen", description = "First reopens the set, if failed attempts have aborted it.")
+    private boolean reopens;
 
     @Option(names = "--lease", paramLabel = "TIME", description = "How long a dead worker keeps a task. Default: 10s.")
     private Duration lease = Duration.ofSeconds(10);
@@ -68,12 +84,26 @@ public final class TasksCommand implements Runnable {
 
     @Override
     public void run() {
+        if (count == null && (!program.isEmpty() || !(listsFailures || reopens))) {
+            throw CommandFailure.wrongUsage("Missing required option: '--count=N'");
+        }
         Muster.Builder builder = cluster.client();
         try (TaskProcesses processes = new TaskProcesses();
                 Muster muster = (namespace == null ? builder : builder.namespace(namespace)).connect()) {
-            Tasks tasks = muster.tasks(name, count).withLease(lease).inBatchesOf(batch);
+            Tasks tasks = muster.tasks(name, count == null ? 0 : count)
+                    .withLease(lease)
+                    .inBatchesOf(batch);
             tasks = attempts == null ? tasks : tasks.withMaxAttempts(attempts);
-            if (program.isEmpty()) {
+            tasks = job == null ? tasks : tasks.forJob(job);
+            if (listsFailures) {
+                tasks.failures().forEach(TasksCommand::show);
+            }
+            if (reopens) {
+                System.err.println(tasks.reopen() ? "The set is open again." : "The set was not aborted.");
+            }
+            if (listsFailures || count == null) {
+                return;
+            } else if (program.isEmpty()) {
                 tasks.await();
             } else {
                 (noDuplicates ? tasks.withoutDuplicates() : tasks).run(task -> runProgram(task, processes));
@@ -83,6 +113,15 @@ public final class TasksCommand implements Runnable {
         } catch (IllegalArgumentException e) {
             throw CommandFailure.wrongUsage(String.valueOf(e.getMessage()));
         }
+    }
+
+    private static void show(Map<String, Object> failure) {
+        System.out.println(InspectionOptions.columns("task %s, failures: %s, the last at %s: %s"
+                .formatted(failure.get("task"), failure.get("failures"), failure.get("holder"), failure.get("error"))));
+        String.valueOf(failure.get("traceback"))
+                .replace("\t", "  ")
+                .lines()
+                .forEach(line -> System.out.println(InspectionOptions.columns("  " + line)));
     }
 
     private void runProgram(Task task, TaskProcesses processes) {

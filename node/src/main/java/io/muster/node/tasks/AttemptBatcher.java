@@ -4,6 +4,7 @@ import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
 
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -42,6 +43,7 @@ final class AttemptBatcher {
 
     final SetAddress set;
     final int count;
+    final long countAndJob;
     final long id;
 
     private final AttemptBatchers node;
@@ -72,11 +74,12 @@ final class AttemptBatcher {
     private long doneSeen;
     private boolean isWriting;
 
-    AttemptBatcher(AttemptBatchers node, SetAddress set, int count, long id) {
+    AttemptBatcher(AttemptBatchers node, SetAddress set, long countAndJob, long id) {
         this.id = id;
         this.node = node;
         this.set = set;
-        this.count = count;
+        this.countAndJob = countAndJob;
+        count = TaskCalls.countIn(countAndJob);
         claims = new Claims(this, node);
         usedAt = avoidsWavesUntil = node.nanos();
     }

@@ -33,7 +33,7 @@ public final class AttemptBatchers {
     private final LongSupplier nanoClock;
     private final long maxBytes;
 
-    private record Key(SetAddress set, int count) {}
+    private record Key(SetAddress set, long countAndJob) {}
 
     /** Writes that have yet to be applied leave a quarter of the piles' memory to other calls. */
     public AttemptBatchers(LongSupplier nanoClock, PileMemory memory, WaveExchange waves) {
@@ -81,12 +81,12 @@ public final class AttemptBatchers {
         return fits;
     }
 
-    AttemptBatcher batcherOf(SetAddress set, int count, BatcherPort port) {
-        Key key = new Key(set, count);
+    AttemptBatcher batcherOf(SetAddress set, long countAndJob, BatcherPort port) {
+        Key key = new Key(set, countAndJob);
         AttemptBatcher batcher = batchers.get(key);
         return batcher != null
                 ? batcher
-                : batchers.computeIfAbsent(key, _ -> new AttemptBatcher(this, set, count, port.random()));
+                : batchers.computeIfAbsent(key, _ -> new AttemptBatcher(this, set, countAndJob, port.random()));
     }
 
     void dropUnused() {

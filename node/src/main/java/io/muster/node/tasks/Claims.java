@@ -180,7 +180,7 @@ final class Claims {
             boolean usesReserve,
             Runnable stuck,
             Consumer<byte[]> then) {
-        ByteWriter grant = batcher.set.operation(usesReserve ? "grant-next" : "grant", batcher.count);
+        ByteWriter grant = batcher.set.operation(usesReserve ? "grant-next" : "grant", batcher.countAndJob);
         callers.forEach(caller -> grant.raw(Objects.requireNonNull(caller.claim)));
         port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, grant, stuck, result -> {
             if (result[0] == Status.FULL.code()) {

@@ -93,7 +93,7 @@ public final class WorkerCalls {
             ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
             Arguments arguments = new Arguments(method, in);
             SetAddress set = SetAddress.of(call.namespace(), call.name().toArray());
-            int count = (int) arguments.integer("COUNT", 0, Integer.MAX_VALUE);
+            long countAndJob = arguments.integer("COUNT", 0, Long.MAX_VALUE);
             long limit = call.waitLimitMillis();
             long deadline = limit < 0 || limit > LONGEST_LIMIT_MILLIS
                     ? WorkerCall.NO_DEADLINE
@@ -102,12 +102,12 @@ public final class WorkerCalls {
             switch (method) {
                 case "claim" -> {
                     readClaim(caller, arguments, in);
-                    batchers.batcherOf(set, count, port).claim(caller);
+                    batchers.batcherOf(set, countAndJob, port).claim(caller);
                 }
                 case "hold" ->
-                    hold(batchers.batcherOf(set, count, port), caller, arguments, required(inlet, arguments));
+                    hold(batchers.batcherOf(set, countAndJob, port), caller, arguments, required(inlet, arguments));
                 case "part" -> part(set, caller, arguments, in, required(inlet, arguments));
-                default -> finish(batchers.batcherOf(set, count, port), caller, arguments, in, slots, inlet);
+                default -> finish(batchers.batcherOf(set, countAndJob, port), caller, arguments, in, slots, inlet);
             }
             if (caller.finalRead != null) {
                 slots.add(Slots.ofName(caller.finalRead.map()));

@@ -330,6 +330,11 @@ public enum LogRules {
         return isSince(5);
     }
 
+    /** Before, a set had no job or tracebacks, and failed attempts aborted it for good. */
+    public boolean reopensSets() {
+        return isSince(5);
+    }
+
     /** Before, a set of tasks had no waves, and its time ran on after its end. */
     public boolean hasWaves() {
         return isSince(5);

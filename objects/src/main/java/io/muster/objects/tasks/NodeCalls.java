@@ -5,6 +5,7 @@ import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.tasks.compat.TiedBatches;
 import io.muster.objects.values.CommonResults;
+import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,12 +34,15 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
     private static final long[] NONE = {};
 
     void grant(Arguments arguments, Invocation call) {
-        int wanted = SetState.readCount(arguments);
+        long countAndJob =
+                arguments.integer("COUNT", 0, call.rules().reopensSets() ? Long.MAX_VALUE : Integer.MAX_VALUE);
+        int wanted = TaskCalls.countIn(countAndJob);
         List<Claim> claims = new ArrayList<>();
         while (arguments.hasMore()) {
             claims.add(Claim.read(arguments.integer("WORKER"), arguments));
         }
         set.requireLive(wanted);
+        set.requireJob(TaskCalls.jobIn(countAndJob));
         Schedule live = set.joined ? set.schedule : new Schedule(wanted);
         call.reserve(live == null ? 0 : live.bytesFor(claims));
         set.join(wanted, live, call.now());
@@ -60,7 +64,7 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
                 }
             }
         } catch (Schedule.Hopeless e) {
-            set.abort(String.valueOf(e.getMessage()), call); // The workers get no tasks, and learn why when they wait.
+            set.halt(e, call); // The workers get no tasks, and learn why when they wait.
         }
         call.complete(Values.result(grants));
     }
@@ -92,6 +96,10 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
         if (set.commits.isPending(batch)) {
             call.complete(decision(true, NONE, NONE));
             return;
+        }
+        if (set.isHalted()) {
+            set.commits.giveUp(
+                    batch); // Its writes will be discarded, so a late copy must not commit after a reopening.
         }
         set.requireLive(wanted);
         set.requireTasks(tasks, arguments);

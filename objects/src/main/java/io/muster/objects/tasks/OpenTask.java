@@ -1,5 +1,6 @@
 package io.muster.objects.tasks;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import java.util.ArrayList;
@@ -106,14 +107,19 @@ final class OpenTask {
         return isReserved() ? 3 : errors > 0 ? 0 : failures() > 0 ? 1 : 2;
     }
 
-    Map<String, Object> describe(long now) {
+    Map<String, Object> describe(long now, LogRules rules) {
         boolean running = liveLeases() > 0;
         List<Lease> shown =
                 leases.stream().filter(lease -> lease.lapsed != running).toList();
         Map<String, Object> described = new HashMap<>();
         described.put("task", index);
         described.put("state", running ? "running" : errors > 0 ? "failed" : leases.isEmpty() ? "free" : "lapsed");
-        described.put("holders", shown.stream().map(lease -> lease.holder).toList());
+        boolean namesFailer = shown.isEmpty() && errors > 0 && rules.reopensSets();
+        described.put(
+                "holders",
+                namesFailer
+                        ? List.of(failedBy)
+                        : shown.stream().map(lease -> lease.holder).toList());
         described.put("attempts", attempts);
         described.put("failures", failures());
         described.put("millis", Math.max(0, now - (running ? shown.get(0).grantedAt : grantedAt)));
@@ -121,6 +127,25 @@ final class OpenTask {
             described.put("error", lastFailure());
         }
         return described;
+    }
+
+    Map<String, Object> describeFailure(String traceback) {
+        String holder = errors > 0 ? failedBy : leases.get(0).holder;
+        return Map.of(
+                "task",
+                index,
+                "failures",
+                failures(),
+                "holder",
+                holder,
+                "error",
+                lastFailure(),
+                "traceback",
+                traceback);
+    }
+
+    void forgiveErrors() {
+        errors = 0;
     }
 
     void shiftTimes(long millis) {

@@ -1,5 +1,6 @@
 package io.muster.objects.tasks;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Latecomers;
 import io.muster.objects.core.RecordRuns;
 import io.muster.protocol.ByteReader;
@@ -47,6 +48,7 @@ final class Schedule {
     private final int taskCount;
     private final Unclaimed unclaimed;
     private final TaskLeases taskLeases = new TaskLeases();
+    private final Tracebacks tracebacks = new Tracebacks();
     private final Pace pace = new Pace();
 
     /** The open tasks that wanted another attempt at the last review. */
@@ -355,17 +357,38 @@ final class Schedule {
         }
     }
 
-    void fail(long worker, int index, String error, long now) throws Hopeless {
+    void fail(long worker, int index, String error, String traceback, long now) throws Hopeless {
         Lease lease = taskLeases.leaseOf(worker);
         OpenTask task = isReserved(index) ? null : taskLeases.task(index);
         if (task != null) {
             taskLeases.fail(task, lease == null ? "" : lease.holder, error, now);
+            tracebacks.put(index, traceback);
             reviewSoon(now);
         }
         release(worker, now);
         if (task != null && task.failures() >= maxAttempts) {
             throw new Hopeless(task);
         }
+    }
+
+    List<Map<String, Object>> failures() {
+        return taskLeases.tasks().stream()
+                .filter(task -> task.failures() > 0)
+                .sorted(Comparator.comparingInt((OpenTask task) -> -task.failures())
+                        .thenComparingInt(task -> task.index))
+                .limit(MAX_LISTED)
+                .map(task -> task.describeFailure(tracebacks.of(task.index)))
+                .toList();
+    }
+
+    /** Every worker has been told to stop, so its lease ends too. */
+    void forgiveFailures(long now) {
+        for (OpenTask task : List.copyOf(taskLeases.tasks())) {
+            List.copyOf(task.leases).forEach(taskLeases::end);
+            task.forgiveErrors();
+            tracebacks.put(task.index, "");
+        }
+        reviewAt = now;
     }
 
     long reviewAt() {
@@ -410,7 +433,7 @@ final class Schedule {
         return offered.size() + unclaimed.available(now);
     }
 
-    void describe(Map<String, Object> status, long now) {
+    void describe(Map<String, Object> status, long now, LogRules rules) {
         status.put("max_attempts", maxAttempts);
         status.put(
                 "failing",
@@ -424,7 +447,7 @@ final class Schedule {
                         .boxed()
                         .flatMap(concern -> taskLeases.tasks().stream().filter(task -> task.concern() == concern))
                         .limit(MAX_LISTED)
-                        .map(task -> task.describe(now))
+                        .map(task -> task.describe(now, rules))
                         .toList());
     }
 
@@ -442,6 +465,7 @@ final class Schedule {
         unclaimed.write(progress);
         unclaimed.save(records.add(PROGRESS, progress), TAKEN, SPARE);
         taskLeases.save(records, TASK, LEASE);
+        tracebacks.save(records);
         records.addNow(
                 RESTING,
                 taskLeases.tasks().stream()
@@ -460,6 +484,7 @@ final class Schedule {
                 pace.restore(in);
                 unclaimed.restore(in);
             }
+            case Tracebacks.TAG -> tracebacks.restore(in);
             case TAKEN -> unclaimed.take(in.natural());
             case SPARE -> unclaimed.restoreSpare(in.natural());
             case TASK -> taskLeases.open(OpenTask.read(in));
@@ -471,6 +496,6 @@ final class Schedule {
     }
 
     long bytes() {
-        return 400 + unclaimed.bytes() + taskLeases.bytes() + 64L * offered.size();
+        return 400 + unclaimed.bytes() + taskLeases.bytes() + tracebacks.bytes() + 64L * offered.size();
     }
 }

@@ -5,6 +5,7 @@ import static io.muster.objects.tasks.Schedule.NEVER;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
+import io.muster.objects.core.Invocation;
 import io.muster.objects.core.RecordRuns;
 import io.muster.objects.core.Waiters;
 import io.muster.objects.tasks.compat.TiedBatches;
@@ -33,6 +34,7 @@ final class SetState {
     private static final int PROGRESS = 8;
     private static final int CUT_OFF = 18;
     private static final int TOOK = 28;
+    private static final int REPAIR = 40;
 
     final Commits commits = new Commits();
     final Precedence precedence = new Precedence();
@@ -67,6 +69,12 @@ final class SetState {
 
     boolean deleted;
 
+    /** Why failed attempts have stopped it. It keeps its schedule and its decisions, so that it can be reopened. */
+    private @Nullable String haltMessage;
+
+    /** The fingerprint that its first worker gave, or 0. */
+    private long job;
+
     boolean isDone() {
         return done == count && abortMessage == null;
     }
@@ -82,7 +90,25 @@ final class SetState {
         return (int) arguments.integer("COUNT", 0, Integer.MAX_VALUE);
     }
 
+    void requireJob(long given) {
+        if (joined && given != job) {
+            throw new Refusal(
+                    Status.FAILED,
+                    "the set's workers have " + (job == 0 ? "no job, and this one has" : "another job than this one")
+                            + ": give them all the same settings, or use another set");
+        }
+        job = given;
+    }
+
     void requireLive(int wanted) {
+        requireNotEnded(wanted);
+        if (haltMessage != null) {
+            throw new Refusal(Status.ABORTED, haltMessage);
+        }
+    }
+
+    /** A wave that began before a halt goes on. */
+    void requireNotEnded(int wanted) {
         if (abortMessage != null) {
             throw new Refusal(deleted ? Status.DELETED : Status.ABORTED, abortMessage);
         }
@@ -127,6 +153,39 @@ final class SetState {
         return woken;
     }
 
+    boolean isHalted() {
+        return haltMessage != null;
+    }
+
+    /** Workers and waiters see it as an abort. */
+    void halt(Schedule.Hopeless why, Invocation call) {
+        String message = String.valueOf(why.getMessage());
+        if (!call.rules().reopensSets()) {
+            abort(message, call);
+        } else if (haltMessage == null) {
+            haltMessage = message;
+            observers.wakeEach(Status.ABORTED.result(message), call);
+            observers.clear();
+            watchers.wakeAll(Status.ABORTED.result(message), call);
+            watchers = new Watchers();
+        }
+    }
+
+    /** Returns whether it was halted. */
+    boolean reopen(long now) {
+        if (abortMessage != null) {
+            throw new Refusal(
+                    Status.FAILED,
+                    "only a set that was aborted by failed attempts can be reopened, and " + abortMessage);
+        }
+        if (haltMessage == null) {
+            return false;
+        }
+        haltMessage = null;
+        Objects.requireNonNull(schedule).forgiveFailures(now);
+        return true;
+    }
+
     void delete(Context context) {
         deleted = true;
         abortMessage = DELETED_MESSAGE;
@@ -136,6 +195,7 @@ final class SetState {
     void end(byte[] result, Context context) {
         schedule = null;
         waves = null;
+        haltMessage = null;
         cutOff.clear();
         watchers = new Watchers();
         commits.forgetGivenUp();
@@ -159,7 +219,7 @@ final class SetState {
     Map<String, Object> status(long now, LogRules rules) {
         Map<String, Object> status = new HashMap<>();
         Schedule shown = schedule != null ? schedule : new Schedule(joined ? 0 : Math.max(0, count));
-        shown.describe(status, now);
+        shown.describe(status, now, rules);
         status.put("count", Math.max(0, count));
         status.put("done", done);
         status.put("writing", commits.tasks() + shown.reserved());
@@ -167,8 +227,8 @@ final class SetState {
         status.put("idle", watchers.idle());
         boolean running = rules.hasWaves() ? schedule != null : joined;
         status.put("millis", running ? Math.max(0, now - joinedAt) : tookMillis);
-        if (abortMessage != null) {
-            status.put("aborted", abortMessage);
+        if (abortMessage != null || haltMessage != null) {
+            status.put("aborted", Objects.requireNonNullElse(abortMessage, haltMessage));
         }
         return status;
     }
@@ -221,6 +281,9 @@ final class SetState {
         watchers.save(records);
         precedence.save(records);
         tied.save(records.add(TOOK, tookMillis == 0 ? new long[0] : new long[] {tookMillis}));
+        if (job != 0 || haltMessage != null) {
+            records.add(REPAIR, new ByteWriter().varint(job).text(haltMessage == null ? "" : haltMessage));
+        }
         if (schedule != null) {
             schedule.save(records);
         }
@@ -234,6 +297,11 @@ final class SetState {
         RecordRuns.read(part, tag -> {
             switch (tag) {
                 case PROGRESS -> restoreProgress(part);
+                case REPAIR -> {
+                    job = part.varint();
+                    String halted = part.text();
+                    haltMessage = halted.isEmpty() ? null : halted;
+                }
                 case TOOK -> tookMillis = part.varint();
                 case SetWaves.PROGRESS, SetWaves.HOME, SetWaves.RESERVATION, SetWaves.RIVAL ->
                     wavesOf(Objects.requireNonNull(schedule), 0).restore(tag, part);

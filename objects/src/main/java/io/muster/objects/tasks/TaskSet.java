@@ -16,6 +16,7 @@ import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 
@@ -49,6 +50,8 @@ public final class TaskSet implements LiveObject {
                     entry("fail", UPDATES),
                     entry("await", UPDATES),
                     entry("status", READS),
+                    entry("failures", READS),
+                    entry("reopen", UPDATES),
                     entry("abort", UPDATES),
                     // These three reach the set only from logs of format 2.
                     entry("join", GROWS),
@@ -77,6 +80,11 @@ public final class TaskSet implements LiveObject {
         if (call.method().equals("status")) {
             arguments.end();
             call.complete(Values.result(set.status(call.now(), call.rules())));
+            return;
+        }
+        if (call.method().equals("failures")) {
+            arguments.end();
+            call.complete(Values.result(set.schedule == null ? List.of() : set.schedule.failures()));
             return;
         }
         boolean wasRunning = set.schedule != null;
@@ -112,6 +120,10 @@ public final class TaskSet implements LiveObject {
                 boolean evenIfDone = arguments.hasMore() && arguments.bool("EVEN_IF_DONE");
                 arguments.end();
                 call.complete(set.isDone() && !evenIfDone ? 0 : set.abort("the tasks were aborted" + reason, call));
+            }
+            case "reopen" -> {
+                arguments.end();
+                call.complete(CommonResults.of(set.reopen(call.now())));
             }
             case "delete" -> {
                 arguments.end();
@@ -162,7 +174,12 @@ public final class TaskSet implements LiveObject {
         boolean fails = call.method().equals("fail");
         int task = fails ? (int) arguments.integer("TASK", 0, Integer.MAX_VALUE) : 0;
         String error = fails ? arguments.text("ERROR") : "";
+        boolean isTraced = fails && call.rules().reopensSets() && arguments.hasMore();
+        byte[] traceback = isTraced ? arguments.bytes("TRACEBACK") : new byte[0];
         arguments.end();
+        if (held != null && call.rules().reopensSets()) {
+            set.requireLive(set.count); // So that the running body hears of it.
+        }
         boolean renewed = false;
         if (set.schedule != null && held != null) {
             renewed = set.schedule.renew(worker, held, call.now())
@@ -171,9 +188,18 @@ public final class TaskSet implements LiveObject {
                             && set.schedule.renewAfter(worker, held, call.now()));
         } else if (set.schedule != null && fails) {
             try {
-                set.schedule.fail(worker, task, error, call.now());
+                set.schedule.fail(
+                        worker,
+                        task,
+                        error,
+                        new String(
+                                traceback,
+                                0,
+                                Math.min(traceback.length, TaskCalls.MAX_TRACEBACK_BYTES),
+                                StandardCharsets.UTF_8),
+                        call.now());
             } catch (Schedule.Hopeless e) {
-                set.abort(String.valueOf(e.getMessage()), call);
+                set.halt(e, call);
             }
         } else if (set.schedule != null) {
             set.schedule.release(worker, call.now());

@@ -40,6 +40,10 @@ final class Watchers {
         return idleByWaiter.values().stream().mapToLong(idle -> idle).sum();
     }
 
+    void wakeAll(byte[] result, Context context) {
+        idleByWaiter.keySet().forEach(waiter -> context.wake(waiter, result));
+    }
+
     void onGrant() {
         fruitlessCalls = doublings = 0;
     }

@@ -76,7 +76,7 @@ record WaveCalls(SetState set) {
     }
 
     void attend(Arguments arguments, Invocation call) {
-        set.requireLive(SetState.readCount(arguments));
+        set.requireNotEnded(SetState.readCount(arguments));
         long desk = arguments.integer("DESK");
         long[] numbers = arguments.longs("RESERVATIONS");
         arguments.end();

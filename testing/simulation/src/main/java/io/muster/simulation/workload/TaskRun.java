@@ -13,6 +13,7 @@ import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,7 +106,7 @@ public final class TaskRun implements Workload {
         latestLevel = Math.max(latestLevel, number);
         Tasks tasks = level.tasks(worker.muster())
                 .withLease(Duration.ofMillis(leaseMillis))
-                .withMaxAttempts(1000)
+                .withMaxAttempts(isFragile() ? 1 : 1000)
                 .inBatchesOf(dice.oneOf(1, 1, 3))
                 .inPartsOf(dice.oneOf(8 << 20, 8 << 20, 100, 4000))
                 .heldBy(worker.toString());
@@ -117,11 +118,28 @@ public final class TaskRun implements Workload {
                         : CompletableFuture.failedFuture(failure));
         worker.follow(run).then(result -> {
             world.note(worker, level + " -> " + result);
-            if (left[0] || isPassing(result.status())) {
+            if (isFragile() && result.status() == Status.ABORTED) {
+                reopen(worker, level, () -> work(worker, number));
+            } else if (left[0] || isPassing(result.status())) {
                 worker.process().after(dice.nextLong(100 * MILLISECOND), () -> work(worker, number));
             } else {
                 level.check(result, worker, () -> work(worker, number + 1));
             }
+        });
+    }
+
+    /** Then one failed attempt aborts a set, and whoever hears of that reopens it. */
+    private boolean isFragile() {
+        return leaseMillis > 1000 && mishapChance > 0;
+    }
+
+    private void reopen(SimulatedClient client, TaskLevel level, Runnable then) {
+        client.follow(level.tasks(client.muster()).reopenAsync()).then(result -> {
+            if (!result.isOk() && !isPassing(result.status())) {
+                throw new Violation(level + " was aborted for good: " + result);
+            }
+            world.count(client, "set reopened");
+            client.process().after(dice.nextLong(100 * MILLISECOND), then);
         });
     }
 
@@ -188,7 +206,9 @@ public final class TaskRun implements Workload {
             TaskLevel level = levels.get(number);
             Muster muster = driver.muster();
             driver.follow(level.tasks(muster).awaitAsync()).then(result -> {
-                if (isPassing(result.status())) {
+                if (isFragile() && result.status() == Status.ABORTED) {
+                    reopen(driver, level, () -> watch(driver, number, again));
+                } else if (isPassing(result.status())) {
                     driver.process().after(100 * MILLISECOND, () -> watch(driver, number, again));
                 } else {
                     level.check(result, driver, () -> watch(driver, number + 1, again));

@@ -1,0 +1,117 @@
+import os
+import subprocess
+import sys
+import time
+from concurrent.futures import BrokenExecutor, ThreadPoolExecutor
+
+import pytest
+from conftest import command, eventually, fails_with
+
+import muster
+from muster import DidNotHappenError, Status
+
+
+def add(task):
+    task.counter("sum").add(1 << task.index)
+
+
+def read_bad_shard():
+    raise ValueError("no such column")
+
+
+def test_a_set_that_one_task_aborted_is_finished_after_reopening(client, run):
+    tasks = client.tasks("level", 20, max_attempts=1, holder="host-7")
+    begun = []
+
+    def fragile(task):
+        begun.append(task.index)
+        add(task)
+        if len(begun) == 15:
+            read_bad_shard()
+
+    with ThreadPoolExecutor(1) as pool:
+        waiter = pool.submit(tasks.wait)
+        with pytest.raises(ValueError, match="column"):
+            tasks.run(fragile)
+        with fails_with(DidNotHappenError, Status.ABORTED):
+            waiter.result()
+    with fails_with(DidNotHappenError, Status.ABORTED):
+        tasks.run(add)
+
+    (failure,) = tasks.failures()
+    assert (failure["task"], failure["holder"]) == (begun[-1], "host-7")
+    assert "in read_bad_shard" in failure["traceback"]
+    assert tasks.status()["outstanding"][0]["holders"] == ["host-7"]
+    assert "in read_bad_shard" in command("tasks", "level", "--failures", "--namespace", run)
+
+    command("tasks", "level", "--reopen", "--namespace", run)
+    assert not tasks.reopen()
+    tasks.run(fragile)
+    assert (len(begun), client.counter("sum").get(), tasks.failures()) == (21, (1 << 20) - 1, [])
+
+
+def test_a_set_with_a_refused_write_stays_aborted(client):
+    client.value("sum").set("not a counter")
+    with fails_with(DidNotHappenError, Status.ABORTED):
+        client.tasks("level", 2).run(add)
+    with fails_with(DidNotHappenError, Status.FAILED):
+        client.tasks("level", 2).reopen()
+
+
+@pytest.mark.parametrize(("first", "other"), [("depth=12", "depth=8"), ("depth=12", None), (None, "depth=8")])
+def test_a_worker_with_another_job_is_refused(client, first, other):
+    client.tasks("level", 2, job=first).run(lambda task: (add(task), task.leave()))
+    with fails_with(DidNotHappenError, Status.FAILED):
+        client.tasks("level", 2, job=other).run(add)
+    client.tasks("level", 2, job=first).run(add)
+    assert client.tasks("level", 2).wait()
+    assert client.counter("sum").get() == 3
+
+
+def test_both_clients_know_a_job_alike(client, run):
+    client.tasks("level", 2, job="höhe=12").run(lambda task: task.leave())
+    command("tasks", "level", "--count", "2", "--job", "höhe=12", "--namespace", run, "--", "true")
+    assert client.tasks("level", 2).status()["done"] == 2
+
+
+def test_a_body_that_stopped_early_does_not_count_in_the_reopened_set(client):
+    tasks = client.tasks("level", 2, lease=1.5, max_attempts=1, duplicates=False)
+
+    def was_cancelled(task):
+        try:
+            task.check()
+        except DidNotHappenError:
+            return True
+        return False
+
+    def body(task):
+        with pytest.raises(ValueError, match="column"):
+            tasks.run(lambda _: read_bad_shard())
+        eventually(lambda: was_cancelled(task))
+        assert tasks.reopen()
+
+    with fails_with(DidNotHappenError, Status.ABORTED):
+        tasks.run(body)
+    tasks.run(add)
+    assert client.counter("sum").get() == 3
+
+
+def test_cancelling_a_run_reaches_a_running_call_and_a_waiter(run):
+    def sleep():
+        muster.worker.client().value("begun").set(True)
+        time.sleep(600)
+
+    with muster.Run(f"cancelled-{os.getpid()}", workers=0) as night, ThreadPoolExecutor(1) as pool:
+        environment = {**os.environ, **{f"MUSTER_{key.upper()}": value for key, value in night.event.items()}}
+        future = night.executor.submit(sleep)
+        worker = subprocess.Popen([sys.executable, "-m", "muster.worker"], env=environment)
+        try:
+            with muster.Client(namespace=night.namespace) as other:
+                other.value("begun").wait()
+                waiter = pool.submit(other.value("never").wait)
+                night.cancel()
+                assert waiter.exception().status is Status.NO_NAMESPACE
+            assert isinstance(future.exception(), BrokenExecutor)
+            assert worker.wait(60) == 0
+        finally:
+            worker.kill()
