@@ -134,20 +134,20 @@ final class Call extends LinkedItems.Item<Call> {
     }
 
     /** Asks for the operations that have no result yet. */
-    OutgoingFrame frame(long clientsNamespace, long now) {
+    SplicedBytes frame(long clientsNamespace, long now) {
         long namespace = isOutsideNamespace() ? CallHeader.DEFAULT_NAMESPACE : clientsNamespace;
         int flags = (retry ? CallHeader.RETRY : 0) | (replacesLimit ? CallHeader.EXTEND : 0);
         long limit =
                 waitLimitAt == NEVER ? CallHeader.NO_WAIT_LIMIT : Math.max(0, waitLimitAt - now + MILLIS - 1) / MILLIS;
         int headers = 2 * Long.BYTES + body.count() * (HEADER_BYTES + identity.nameBytes());
         if (!(body instanceof Chain chain)) {
-            OutgoingFrame frame = OutgoingFrame.begin(
+            SplicedBytes frame = SplicedBytes.begin(
                     Frames.CALL, requestId, headers + body.current().encoding.copiedBytes());
             identity.write(frame.out, flags, namespace, limit, body, 0);
             frame.add(body.current().encoding);
             return frame.end();
         }
-        OutgoingFrame frame = OutgoingFrame.begin(Frames.CHAIN, requestId, headers + chain.copiedBytes());
+        SplicedBytes frame = SplicedBytes.begin(Frames.CHAIN, requestId, headers + chain.copiedBytes());
         for (int i = chain.restart(); i < chain.count(); i = chain.nextAfter(i)) {
             int link = frame.out.beginSection();
             int start = frame.length();

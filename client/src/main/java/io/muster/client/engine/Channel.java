@@ -142,7 +142,7 @@ final class Channel implements Link.Listener {
         roomGranted = false;
     }
 
-    void send(OutgoingFrame frame, boolean alone) {
+    void send(SplicedBytes frame, boolean alone) {
         keeper.onCallSent();
         congested |= !link.send(frame, alone);
     }

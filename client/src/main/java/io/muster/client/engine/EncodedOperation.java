@@ -14,9 +14,9 @@ final class EncodedOperation implements CallBody {
     final boolean isSystem;
     final int length;
 
-    final OutgoingFrame encoding;
+    final SplicedBytes encoding;
 
-    EncodedOperation(String type, String object, String method, MethodEffect effect, OutgoingFrame encoding) {
+    EncodedOperation(String type, String object, String method, MethodEffect effect, SplicedBytes encoding) {
         this.type = type;
         this.object = object;
         this.method = method;

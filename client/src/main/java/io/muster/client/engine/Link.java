@@ -14,7 +14,7 @@ public interface Link {
      * As {@link #send(byte[], boolean)}. If a lent array has been changed, either this throws {@link
      * LentArrayChangedException} and sends nothing, or the link breaks before the frame's end.
      */
-    default boolean send(OutgoingFrame frame, boolean alone) {
+    default boolean send(SplicedBytes frame, boolean alone) {
         return send(frame.toArray(), alone);
     }
 

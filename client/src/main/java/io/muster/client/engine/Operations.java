@@ -45,7 +45,7 @@ public final class Operations {
 
     static EncodedOperation of(boolean borrows, String type, String name, String method, @Nullable Object[] arguments) {
         ByteWriter names = new ByteWriter();
-        OutgoingFrame encoding = new OutgoingFrame(names);
+        SplicedBytes encoding = new SplicedBytes(names);
         ValueWriter out = new ValueWriter(names, arrayFormFor(type, method, arguments));
         try {
             writeName(names, "a type's name", type);

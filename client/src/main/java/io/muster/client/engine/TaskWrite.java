@@ -9,7 +9,7 @@ public final class TaskWrite {
 
     /** An argument that is sent as a list of the writes' bytes. */
     public record Several(List<TaskWrite> writes) {
-        void addTo(OutgoingFrame outer) {
+        void addTo(SplicedBytes outer) {
             outer.out.u8(Values.LIST).varint(writes.size());
             for (TaskWrite write : writes) {
                 outer.out.u8(Values.BYTES).varint(write.length());

@@ -1,6 +1,6 @@
 package io.muster.client.net;
 
-import io.muster.client.engine.OutgoingFrame;
+import io.muster.client.engine.SplicedBytes;
 
 /** Where callers leave a link's frames. It has a lock of its own, so that they never wait for a system call. */
 final class Inbox {
@@ -11,7 +11,7 @@ final class Inbox {
     private boolean full;
 
     /** Returns whether the frame is the first since the last flush, so that the caller must arrange the next. */
-    synchronized boolean add(OutgoingFrame frame) {
+    synchronized boolean add(SplicedBytes frame) {
         boolean first = frames.isEmpty();
         frames.add(frame);
         return first;

@@ -1,6 +1,6 @@
 package io.muster.client.net;
 
-import io.muster.client.engine.OutgoingFrame;
+import io.muster.client.engine.SplicedBytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -14,12 +14,12 @@ final class Outbox {
     private long bytes;
 
     private static final class Node {
-        final OutgoingFrame frame;
+        final SplicedBytes frame;
 
         @Nullable
         Node next;
 
-        Node(OutgoingFrame frame) {
+        Node(SplicedBytes frame) {
             this.frame = frame;
         }
     }
@@ -32,7 +32,7 @@ final class Outbox {
         return bytes == 0;
     }
 
-    void add(OutgoingFrame frame) {
+    void add(SplicedBytes frame) {
         Node node = new Node(frame);
         append(node, node, frame.length());
     }

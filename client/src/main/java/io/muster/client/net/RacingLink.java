@@ -1,7 +1,7 @@
 package io.muster.client.net;
 
 import io.muster.client.engine.Link;
-import io.muster.client.engine.OutgoingFrame;
+import io.muster.client.engine.SplicedBytes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
@@ -89,7 +89,7 @@ final class RacingLink implements Link {
     }
 
     @Override
-    public boolean send(OutgoingFrame frame, boolean alone) {
+    public boolean send(SplicedBytes frame, boolean alone) {
         Link won = winner;
         return won == null ? Link.super.send(frame, alone) : won.send(frame, alone);
     }

@@ -2,7 +2,7 @@ package io.muster.client.net;
 
 import io.muster.client.engine.LentArrayChangedException;
 import io.muster.client.engine.Link;
-import io.muster.client.engine.OutgoingFrame;
+import io.muster.client.engine.SplicedBytes;
 import io.muster.protocol.net.HostResolver;
 import io.muster.protocol.net.Tls;
 import java.io.EOFException;
@@ -77,11 +77,11 @@ final class SocketLink implements Link {
 
     @Override
     public boolean send(byte[] frame, boolean alone) {
-        return send(OutgoingFrame.of(frame), alone);
+        return send(SplicedBytes.of(frame), alone);
     }
 
     @Override
-    public boolean send(OutgoingFrame frame, boolean alone) {
+    public boolean send(SplicedBytes frame, boolean alone) {
         return (mayWriteDirectly(alone) && writeDirectly(frame)) || queue(frame);
     }
 
@@ -89,7 +89,7 @@ final class SocketLink implements Link {
         return alone && !(Thread.currentThread() instanceof Loop);
     }
 
-    private boolean queue(OutgoingFrame frame) {
+    private boolean queue(SplicedBytes frame) {
         if (inbox.add(frame)) {
             if (Thread.currentThread() instanceof Loop current) {
                 current.flushSoon(this);
@@ -207,7 +207,7 @@ final class SocketLink implements Link {
     }
 
     /** Saves waking the loop, and says whether it took the frame. A failure is left for the loop to meet again. */
-    private synchronized boolean writeDirectly(OutgoingFrame frame) {
+    private synchronized boolean writeDirectly(SplicedBytes frame) {
         if (socket == null
                 || !connected
                 || tls != null
@@ -219,7 +219,7 @@ final class SocketLink implements Link {
             byte[] bytes = frame.toArray();
             int written = socket.write(ByteBuffer.wrap(bytes));
             if (written < bytes.length) {
-                inbox.add(OutgoingFrame.of(Arrays.copyOfRange(bytes, written, bytes.length)));
+                inbox.add(SplicedBytes.of(Arrays.copyOfRange(bytes, written, bytes.length)));
                 loop.execute(this::flush);
             }
             return true;

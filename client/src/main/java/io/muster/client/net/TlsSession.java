@@ -1,6 +1,6 @@
 package io.muster.client.net;
 
-import io.muster.client.engine.OutgoingFrame;
+import io.muster.client.engine.SplicedBytes;
 import io.muster.protocol.net.Tls;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -84,7 +84,7 @@ final class TlsSession {
 
     private void keep(int from, int to, Loop loop) {
         if (from < to) {
-            unsent.add(OutgoingFrame.of(Arrays.copyOfRange(loop.recordBytes, from, to)));
+            unsent.add(SplicedBytes.of(Arrays.copyOfRange(loop.recordBytes, from, to)));
         }
     }
 

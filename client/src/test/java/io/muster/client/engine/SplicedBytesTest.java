@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class OutgoingFrameTest {
+class SplicedBytesTest {
     private static final int BLOCK = 1024;
 
     @ParameterizedTest
@@ -31,7 +31,7 @@ class OutgoingFrameTest {
             whole.write(argument);
         }
 
-        OutgoingFrame frame = new OutgoingFrame(new ByteWriter().u8(7));
+        SplicedBytes frame = new SplicedBytes(new ByteWriter().u8(7));
         frame.add(Operations.of(lends, "map", "m", "compare-and-set", arguments).encoding);
         ByteBuffer sent = ByteBuffer.allocate(frame.length());
         while (sent.position() < frame.length()) {

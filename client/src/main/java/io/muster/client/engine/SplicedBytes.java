@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A frame, or an operation that goes into one. Small things are copied into it, and large ones are fetched from where they are as it is written. */
-public final class OutgoingFrame {
+public final class SplicedBytes {
     /** Up to this, a copy costs less than a piece of its own. */
     private static final int MAX_COPIED_BYTES = 1024;
 
@@ -22,19 +22,19 @@ public final class OutgoingFrame {
     /** The piece follows {@code at} bytes of {@link #out}, and ends at byte {@code end} of the whole. */
     private record Splice(int at, Piece piece, int end) {}
 
-    OutgoingFrame(ByteWriter out) {
+    SplicedBytes(ByteWriter out) {
         this.out = out;
     }
 
     /** Keeps the array. */
-    public static OutgoingFrame of(byte[] bytes) {
-        OutgoingFrame frame = new OutgoingFrame(new ByteWriter(0));
+    public static SplicedBytes of(byte[] bytes) {
+        SplicedBytes frame = new SplicedBytes(new ByteWriter(0));
         frame.splice(0, Piece.owning(Elements.of(bytes)));
         return frame;
     }
 
-    static OutgoingFrame begin(int type, long requestId, int capacity) {
-        OutgoingFrame frame = new OutgoingFrame(new ByteWriter(capacity));
+    static SplicedBytes begin(int type, long requestId, int capacity) {
+        SplicedBytes frame = new SplicedBytes(new ByteWriter(capacity));
         Frames.begin(frame.out, type);
         frame.out.varint(requestId);
         return frame;
@@ -48,7 +48,7 @@ public final class OutgoingFrame {
     }
 
     /** Shares the other's pieces, and the long stretches between them. */
-    void add(OutgoingFrame other) {
+    void add(SplicedBytes other) {
         int from = 0;
         for (int i = 0; i < other.splices.size(); i++) {
             Splice splice = other.splices.get(i);
@@ -85,7 +85,7 @@ public final class OutgoingFrame {
         return false;
     }
 
-    OutgoingFrame end() {
+    SplicedBytes end() {
         LittleEndian.putInt(out.array(), 0, length() - Integer.BYTES);
         return this;
     }
