@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PackedSumsTest {
@@ -151,6 +152,21 @@ class PackedSumsTest {
         allreduce.assertRefused(Status.FAILED, "something else", "contribute", 2, 0, 0, "sum", one(100, 7, 4));
         assertThat(((int[]) allreduce.call("reduce", 2, 1, 0, "sum", one(100, 7, 4)))[7])
                 .isEqualTo(7);
+    }
+
+    @Test
+    void denseTermsLoseNothingOnEitherSideOfWhatTwoLayersHold() {
+        for (int gap = 20; gap < 70; gap++) {
+            double[] small = random.doubles(200, 1, 2).toArray();
+            double[] large = random.doubles(200, Math.scalb(1.0, gap), Math.scalb(2.0, gap))
+                    .toArray();
+            map.call("merge", "k", small);
+            for (double[] term :
+                    List.of(large, Arrays.stream(large).map(x -> -x).toArray())) {
+                IntStream.range(0, 5).forEach(i -> map.call("merge", "k", term));
+            }
+            assertThat(map.call("remove", "k")).as("%d bits apart", gap).isEqualTo(small);
+        }
     }
 
     @Test
