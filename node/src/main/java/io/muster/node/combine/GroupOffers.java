@@ -1,5 +1,12 @@
 package io.muster.node.combine;
 
+import org.jspecify.annotations.Nullable;
+
+import java.util.function.Consumer;
+import java.util.Iterator;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+
 import static java.util.stream.Collectors.toSet;
 
 import io.muster.node.env.NodeSettings;
@@ -57,8 +64,11 @@ final class GroupOffers {
     private final BiConsumer<OfferedPile.Id, PileVerdict> tell;
     private final Map<OfferedPile.Id, OfferedPile> known = new HashMap<>();
     private final List<OfferedPile> awaitingFleet = new ArrayList<>(0);
+    private final Map<OfferedPile.Id, WaitingProbe> probes = new LinkedHashMap<>();
     private final Line small = new Line();
     private final Line bulk = new Line();
+
+    private record WaitingProbe(List<OfferedPile> ahead, Runnable passOn) {}
 
     GroupOffers(
             LedGroup group,
@@ -76,17 +86,17 @@ final class GroupOffers {
     }
 
     boolean isIdle() {
-        return known.isEmpty() && rounds.isEmpty() && small.underWay.isEmpty() && bulk.underWay.isEmpty();
+        return known.isEmpty() && probes.isEmpty() && rounds.isEmpty() && small.underWay.isEmpty() && bulk.underWay.isEmpty();
     }
 
-    /** Returns false for a probe that only the group can answer. */
-    boolean takes(int home, PileNotice notice, long now) {
+    /** A probe is passed on to the group, unless its pile is known. */
+    void take(int home, PileNotice notice, long now, Consumer<Payload> passOn) {
         OfferedPile.Id id = new OfferedPile.Id(home, notice.id());
         OfferedPile pile = known.get(id);
         if (pile != null) {
             onReminder(pile, notice, now);
         } else if (notice.form() == Form.PROBE) {
-            return false;
+            probe(id, notice, passOn);
         } else {
             pile = new OfferedPile(id, notice);
             known.put(id, pile);
@@ -98,7 +108,6 @@ final class GroupOffers {
                 enqueue(pile);
             }
         }
-        return true;
     }
 
     /** The group has answered a total or a probe. Returns whether its home need not hear of that. */
@@ -122,6 +131,7 @@ final class GroupOffers {
         if (!rounds.isEmpty()) {
             rounds.turn(now);
         }
+        probes.values().removeIf(this::tryPassOn);
         small.beginBatches(now);
         bulk.beginBatches(now);
     }
@@ -130,6 +140,30 @@ final class GroupOffers {
     void close() {
         List.copyOf(small.underWay).forEach(Batch::end);
         List.copyOf(bulk.underWay).forEach(Batch::end);
+    }
+
+    /** A copy's original may be in another home's pile, and whichever came second would spoil a large sum. */
+    private void probe(OfferedPile.Id id, PileNotice notice, Consumer<Payload> passOn) {
+        if (probes.containsKey(id)) {
+            tell.accept(id, PileVerdict.NOTED);
+            return;
+        }
+        List<OfferedPile> ahead = new ArrayList<>(0);
+        if (notice.bytes() >= settings.bulkTotalBytes()) {
+            known.values().stream()
+                    .filter(pile -> pile.notice.targetHash() == notice.targetHash() && pile.notice.parties() == null)
+                    .forEach(ahead::add);
+        }
+        Payload envelope = notice.envelope().compact();
+        probes.put(id, new WaitingProbe(ahead, () -> passOn.accept(envelope)));
+    }
+
+    private boolean tryPassOn(WaitingProbe probe) {
+        probe.ahead.removeIf(pile -> known.get(pile.id) != pile);
+        if (probe.ahead.isEmpty()) {
+            probe.passOn.run();
+        }
+        return probe.ahead.isEmpty();
     }
 
     private void onReminder(OfferedPile pile, PileNotice notice, long now) {
@@ -177,43 +211,48 @@ final class GroupOffers {
             for (int i = underWay.size() - 1; i >= 0; i--) {
                 underWay.get(i).logAgainIfDue(now);
             }
-            while (!waiting.isEmpty() && hasRoom(now)) {
-                Batch batch = new Batch(this, now);
+            for (Batch batch; !waiting.isEmpty() && (batch = takeBatch(now)) != null; ) {
                 underWay.add(batch);
-                boolean goesApart = isApartNext();
-                long most = Math.min(
-                        settings.heavyBytes() / 2,
-                        endsRoundNext()
-                                ? waitingBytes
-                                : Math.max(waitingBytes / 4, OPEN_BATCH_BULKS * settings.bulkTotalBytes()));
-                do {
-                    batch.add(waiting.pollFirstEntry().getValue());
-                } while (!goesApart
-                        && !waiting.isEmpty()
-                        && !isApartNext()
-                        && batch.bytes + bytesOf(waiting.firstEntry().getValue()) <= most);
                 waitingBytes -= batch.bytes;
                 batch.gather();
             }
         }
 
-        private boolean isApartNext() {
-            return waiting.firstEntry().getKey() instanceof OfferedPile;
+        private @Nullable Batch takeBatch(long now) {
+            Batch batch = null;
+            long most = 0;
+            for (Iterator<List<OfferedPile>> targets = waiting.values().iterator(); targets.hasNext(); ) {
+                List<OfferedPile> piles = targets.next();
+                OfferedPile first = piles.getFirst();
+                boolean endsRound = first.notice.share().endsRound();
+                if (batch == null ? !hasRoom(endsRound, now) : first.goesApart || batch.bytes + bytesOf(piles) > most) {
+                    break;
+                } else if (this == bulk && !endsRound && piles.stream().allMatch(this::followsAnother)) {
+                    continue;
+                } else if (batch == null) {
+                    batch = new Batch(this, now);
+                    long few = Math.max(waitingBytes / 4, OPEN_BATCH_BULKS * settings.bulkTotalBytes());
+                    most = first.goesApart ? 0 : Math.min(settings.heavyBytes() / 2, endsRound ? waitingBytes : few);
+                }
+                batch.add(piles);
+                targets.remove();
+            }
+            return batch;
         }
 
-        private boolean endsRoundNext() {
-            return waiting.firstEntry().getValue().getFirst().notice.share().endsRound();
+        /** It grows for as long as its home's last pile of that target takes. */
+        private boolean followsAnother(OfferedPile pile) {
+            return underWay.stream().anyMatch(batch -> batch.homesAndTargets.contains(pile.homeAndTarget()));
         }
 
-        private boolean hasRoom(long now) {
+        private boolean hasRoom(boolean endsRound, long now) {
             int count = 0;
             long bytes = 0;
             for (Batch batch : underWay) {
-                count += !batch.logged.isEmpty() || now - batch.beganAt < SLOW_GATHERING_MILLIS ? 1 : 0;
+                count += batch.isPrompt(now) ? 1 : 0;
                 bytes += batch.bytes;
             }
-            return count < BATCHES_UNDER_WAY
-                    || (endsRoundNext() && bytes < ROUND_WINDOW_BULKS * settings.bulkTotalBytes());
+            return count < BATCHES_UNDER_WAY || (endsRound && bytes < ROUND_WINDOW_BULKS * settings.bulkTotalBytes());
         }
     }
 
@@ -225,6 +264,7 @@ final class GroupOffers {
 
     /** Some targets' piles, which are pulled, added up and logged together. */
     private final class Batch {
+        final LongSet homesAndTargets = new LongOpenHashSet(1);
         final long beganAt;
         long bytes;
 
@@ -243,11 +283,16 @@ final class GroupOffers {
             this.beganAt = beganAt;
         }
 
+        boolean isPrompt(long now) {
+            return !logged.isEmpty() || now - beganAt < SLOW_GATHERING_MILLIS;
+        }
+
         void add(List<OfferedPile> ofTarget) {
             piles.addAll(ofTarget);
             bytes += bytesOf(ofTarget);
             Map<Integer, Integer> counts = new HashMap<>();
             for (OfferedPile pile : ofTarget) {
+                homesAndTargets.add(pile.homeAndTarget());
                 int ofHome = counts.merge(pile.id.home(), 1, Integer::sum);
                 if (pile.notice.form() == Form.TOTAL) {
                     atHand.add(pile.notice.envelope());

@@ -23,4 +23,8 @@ final class OfferedPile {
         this.notice = notice;
         goesApart = notice.goesApart();
     }
+
+    long homeAndTarget() {
+        return (long) id.home << Integer.SIZE | Integer.toUnsignedLong(notice.targetHash());
+    }
 }

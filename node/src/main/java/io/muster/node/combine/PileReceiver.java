@@ -120,11 +120,12 @@ public final class PileReceiver {
             if (notice.share().endsRound() && notice.form() != PileNotice.Form.PROBE && notice.parties() == null) {
                 fleet.count(home, notice.share(), now);
             }
-            if (!offers.takes(home, notice, clock.now())) {
-                byte[] probe = notice.envelope().toArray();
-                node.passOn(home, new CallSection(notices.group(), Envelopes.Kind.RETRIES, probe, 0, probe.length));
-            }
+            offers.take(home, notice, clock.now(), probe -> passOn(home, notices.group(), probe.toArray()));
         }
+    }
+
+    private void passOn(int home, int group, byte[] probe) {
+        node.passOn(home, new CallSection(group, Envelopes.Kind.RETRIES, probe, 0, probe.length));
     }
 
     private void tell(OfferedPile.Id id, PileVerdict verdict) {

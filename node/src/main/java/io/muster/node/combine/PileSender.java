@@ -253,10 +253,13 @@ public final class PileSender {
         }
     }
 
-    /** So a key's piles grow with its load and with the time that its group takes, and a lone call does not wait. */
+    /**
+     * So a key's piles grow with its load and with the time that its group takes, and a lone call does not wait.
+     * A large one waits in its primary's line instead, where a copy of one of its members can find it.
+     */
     private void follow(Trip trip, @Nullable HomePile before) {
         Trip ahead = before != null && before.isClosed() ? trips.get(before.id) : null;
-        if (ahead == null) {
+        if (ahead == null || trip.pile.bytes() >= adders.bulkBytes()) {
             offer(trip);
         } else {
             ahead.successors.add(trip);

@@ -1,5 +1,7 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.node.status.PathEvent.CALLS_COMBINED;
+
 import static io.muster.node.status.PathEvent.COMBINED_CALLS_PULLED;
 import static io.muster.node.status.PathEvent.COMBINED_CALLS_RESENT;
 import static io.muster.node.status.PathEvent.COMBINED_CALLS_SENT;
@@ -68,6 +70,23 @@ class PullStoriesTest extends PileStory {
         within(50 * MILLISECOND, () -> merges.stream().allMatch(Answer::isGiven));
         assertThat(counted(COMBINED_CALLS_SENT)).isEqualTo(2);
         assertReturns(send(TOTAL), bulk(5));
+    }
+
+    @Test
+    void aCopyWaitsForThePileThatHasItsOriginal() {
+        List<SimulatedClient> workers = workers(3, this::clientOf, d);
+        Cut total = network.hold(totalsFrom(d));
+        List<Answer> merges = callAll(workers, BULK_MERGE);
+        world.runFor(10 * MILLISECOND);
+        workers.getFirst().socket().sever();
+        within(SECOND, () -> counted(CALLS_COMBINED) == 4);
+        world.runFor(500 * MILLISECOND);
+        total.heal();
+
+        assertAllSucceed(merges);
+        assertThat(counted(MEMBERS_SENT_BACK)).isZero();
+        assertThat(counted(COMBINED_CALLS_SENT)).isOne();
+        assertReturns(send(TOTAL), bulk(3));
     }
 
     @Test
