@@ -146,8 +146,21 @@ public final class Node {
         junctions = new Junctions(id, peers, clock, settings.junctions());
         relays = new Relays(settings.queuedBytes() + 2L * settings.largestFrameBytes());
         relayBudget = new RelayBudget(settings.queuedBytes());
-        sharedResults = new SharedResults(
+        Executor stirred = task -> outside.nodeThread().execute(() -> {
+            ticker.stir();
+            task.run();
+        });
+        pulls = new Pulls(
                 id,
+                clock,
+                stirred,
+                peers,
+                junctions,
+                this::primaryOfSlot,
+                settings.queuedBytes(),
+                outside.random().nextLong());
+        sharedResults = new SharedResults(
+                pulls,
                 clock,
                 junctions,
                 relays,
@@ -176,20 +189,7 @@ public final class Node {
         upgrade = new ClusterUpgrade(outside, contents, clock, peers, new TrialFindings(groups), this::map);
         peers.useHeader(upgrade.before(epochs));
         router = new Router(id, map(), clock, peers, junctions, relays, this::onOwnCalls, settings.timing());
-        Executor stirred = task -> outside.nodeThread().execute(() -> {
-            ticker.stir();
-            task.run();
-        });
         pileMemory = new PileMemory(settings.pileBytes());
-        pulls = new Pulls(
-                id,
-                clock,
-                stirred,
-                peers,
-                junctions,
-                router::primaryOfSlot,
-                settings.queuedBytes(),
-                outside.random().nextLong());
         Adders adders = new Adders(outside.adderThreads(), stirred, settings.bulkTotalBytes());
         Rows rows = new Rows(id, node -> junctions.wayTo(node).firstHopTo(node), settings.heavyBytes());
         gatherings = new Gatherings(pulls, adders, rows, counters, settings.pileBytes() / 2);
@@ -470,6 +470,10 @@ public final class Node {
     /** This node's replicas, for looking at. */
     public Collection<GroupReplica> replicas() {
         return Collections.unmodifiableCollection(groups.all());
+    }
+
+    private int primaryOfSlot(int slot) {
+        return router.primaryOfSlot(slot);
     }
 
     private void onOwnCalls(int from, CallSection calls) {

@@ -1,12 +1,5 @@
 package io.muster.node.combine;
 
-import org.jspecify.annotations.Nullable;
-
-import java.util.function.Consumer;
-import java.util.Iterator;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-
 import static java.util.stream.Collectors.toSet;
 
 import io.muster.node.env.NodeSettings;
@@ -20,15 +13,20 @@ import io.muster.node.wire.PileNotice.Form;
 import io.muster.node.wire.PileVerdict;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The piles that homes have offered or sent to one primary. It takes them target by target, from all homes at once, as fast
@@ -86,7 +84,11 @@ final class GroupOffers {
     }
 
     boolean isIdle() {
-        return known.isEmpty() && probes.isEmpty() && rounds.isEmpty() && small.underWay.isEmpty() && bulk.underWay.isEmpty();
+        return known.isEmpty()
+                && probes.isEmpty()
+                && rounds.isEmpty()
+                && small.underWay.isEmpty()
+                && bulk.underWay.isEmpty();
     }
 
     /** A probe is passed on to the group, unless its pile is known. */

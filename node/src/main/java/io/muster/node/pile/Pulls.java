@@ -10,6 +10,9 @@ import io.muster.node.wire.PullMessage.Verb;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -39,6 +42,10 @@ public final class Pulls {
     /** A lane that passes nothing is usually found faulty much sooner. This lets the longest answer cross 10 Mbit/s. */
     private static final long MOST_CARRYING_MILLIS = 120_000;
 
+    /** Time for the requests to come. */
+    private static final long LEAST_YIELDING_MILLIS = 5;
+
+    private static final long MOST_YIELDING_MILLIS = 1000;
     private static final int MOST_TRIES = 3;
     private static final List<Service> SERVICES = List.of(Service.values());
 
@@ -80,9 +87,12 @@ public final class Pulls {
     private final Map<Asker, Way> serving = new HashMap<>();
 
     private final List<Ready> ready = new ArrayList<>();
+    private final List<YieldingTask> yielding = new ArrayList<>();
     private long lastId;
 
     private record Asker(int node, long id) {}
+
+    private record YieldingTask(IntList askers, long since, Runnable task) {}
 
     private record Ready(Asker asker, Payload answer) {}
 
@@ -165,6 +175,14 @@ public final class Pulls {
         }
     }
 
+    /**
+     * On the node thread. The task runs once the links to these peers have passed on their answers, or after a second.
+     * Whatever it sends would otherwise take most of their bandwidth.
+     */
+    public void afterAnswersTo(IntCollection askers, Runnable task) {
+        yielding.add(new YieldingTask(new IntArrayList(askers), clock.now(), task));
+    }
+
     /** Sends the answers that the links have room for. */
     public void turn() {
         if (!ready.isEmpty()) {
@@ -173,6 +191,7 @@ public final class Pulls {
     }
 
     public void tick() {
+        yielding.removeIf(this::tryRun);
         for (Asking pull : List.copyOf(asking.values())) {
             long limit = pull.linkHasClosed ? SILENCE_AFTER_CLOSING_MILLIS : SILENCE_MILLIS;
             if (pull.silentSince != 0 && clock.now() - pull.silentSince >= peers.patience(limit)) {
@@ -302,6 +321,17 @@ public final class Pulls {
             junctions.sendPull(asker.node, back, new PullMessage(Verb.NOT_SERVING, asker.id));
             junctions.sendPull(asker.node, back, new PullMessage(Verb.NOT_SERVING, asker.id, true, Payload.EMPTY));
         }
+    }
+
+    private boolean tryRun(YieldingTask next) {
+        long waited = clock.now() - next.since;
+        boolean isSending = !ready.isEmpty()
+                || next.askers.intStream().anyMatch(asker -> Payload.isBulk(peers.backlogBytes(asker)));
+        if (waited < (isSending ? MOST_YIELDING_MILLIS : LEAST_YIELDING_MILLIS)) {
+            return false;
+        }
+        next.task.run();
+        return true;
     }
 
     private boolean trySend(Ready next) {

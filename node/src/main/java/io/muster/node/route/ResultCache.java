@@ -13,6 +13,8 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -36,15 +38,18 @@ public final class ResultCache {
     private final Junctions junctions;
     private final Relays relays;
     private final Pulls pulls;
+    private final SharedResults own;
     private final PathCounters counters;
     private final long maxBytes;
     private final SequencedMap<Key, Cached> leastUsedFirst = new LinkedHashMap<>(16, 0.75f, true);
-    private final Map<Key, List<Consumer<@Nullable ByteReader>>> awaited = new HashMap<>();
+    private final Map<Key, AwaitedResult> awaited = new HashMap<>();
     private long bytes;
     private long awaitedBytes;
     private long passedOnSinceTick;
 
     private record Key(int sender, long id) {}
+
+    private record AwaitedResult(List<Consumer<@Nullable ByteReader>> takers, IntList askers) {}
 
     private record Cached(ByteReader result, long since, IntSet passedTo) {
         /** It keeps the whole packet that it came in. */
@@ -64,13 +69,15 @@ public final class ResultCache {
             long maxBytes) {
         self = pulls.self();
         this.pulls = pulls;
+        this.own = own;
         this.peers = peers;
         this.junctions = junctions;
         this.counters = counters;
         this.clock = clock;
         this.relays = relays;
         this.maxBytes = maxBytes;
-        pulls.serve(Pulls.Service.SHARED_RESULT, (_, request, answer) -> serve(new ByteReader(request), own, answer));
+        pulls.serve(
+                Pulls.Service.SHARED_RESULT, (asker, request, answer) -> serve(asker, new ByteReader(request), answer));
     }
 
     public void receive(int sender, ByteReader in) {
@@ -83,9 +90,10 @@ public final class ResultCache {
         }
         Delivery delivery = replies.delivery();
         SharedReplies bare = replies.apartFromPacket();
-        obtain(new Key(sender, replies.id()), delivery.holder(), delivery.length(), result -> {
+        Key key = new Key(sender, replies.id());
+        obtain(key, delivery.holder(), delivery.length(), result -> {
             counters.add(PathEvent.SHARED_RESULTS_MISSED, result == null ? 1 : 0);
-            relays.deliverShared(bare, result == null ? new ByteReader(MISSED) : result);
+            own.deliver(bare, result == null ? new ByteReader(MISSED) : result, askersOf(key));
         });
     }
 
@@ -116,7 +124,7 @@ public final class ResultCache {
         }
     }
 
-    private void serve(ByteReader request, SharedResults own, Consumer<@Nullable Payload> answer) {
+    private void serve(int asker, ByteReader request, Consumer<@Nullable Payload> answer) {
         Key key = new Key(request.natural(), request.i64());
         if (key.sender == self) {
             byte[] result = own.resultWithId(key.id);
@@ -127,21 +135,27 @@ public final class ResultCache {
                     key.sender,
                     request.natural(),
                     result -> answer.accept(result == null ? null : Payload.of(result)));
+            askersOf(key).add(asker);
         }
+    }
+
+    private IntList askersOf(Key key) {
+        AwaitedResult result = awaited.get(key);
+        return result == null ? new IntArrayList(0) : result.askers;
     }
 
     /** Gives null if there is no room for the result, or its sender no longer has it. */
     private void obtain(Key key, int holder, int length, Consumer<@Nullable ByteReader> then) {
         Cached cached = leastUsedFirst.get(key);
-        List<Consumer<@Nullable ByteReader>> waiting = awaited.get(key);
+        AwaitedResult waiting = awaited.get(key);
         if (cached != null) {
             then.accept(cached.result());
         } else if (waiting != null) {
-            waiting.add(then);
+            waiting.takers.add(then);
         } else if (awaitedBytes >= maxBytes || !peers.tryAdmit(Inflow.PEERS_RESULT, length)) {
             then.accept(null);
         } else {
-            awaited.put(key, new ArrayList<>(List.of(then)));
+            awaited.put(key, new AwaitedResult(new ArrayList<>(List.of(then)), new IntArrayList()));
             awaitedBytes += length;
             counters.count(PathEvent.SHARED_RESULTS_PULLED);
             pull(key, holder, length);
@@ -162,7 +176,8 @@ public final class ResultCache {
         if (result != null) {
             add(key, new Cached(result, clock.now(), new IntOpenHashSet(0)));
         }
-        Objects.requireNonNull(awaited.remove(key)).forEach(then -> then.accept(result));
+        Objects.requireNonNull(awaited.get(key)).takers.forEach(then -> then.accept(result));
+        awaited.remove(key);
     }
 
     private @Nullable Cached find(int sender, SharedReplies replies) {

@@ -2,6 +2,7 @@ package io.muster.node.route;
 
 import io.muster.node.env.NodeClock;
 import io.muster.node.link.Junctions;
+import io.muster.node.pile.Pulls;
 import io.muster.node.route.SharedReplies.Delivery;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteReader;
@@ -12,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -38,6 +40,7 @@ public final class SharedResults {
     private final NodeClock clock;
     private final Junctions junctions;
     private final Relays relays;
+    private final Pulls pulls;
     private final long heavyBytes;
     private final @Nullable Shared[] recent = new Shared[REMEMBERED];
     private final List<Shared> unsent = new ArrayList<>();
@@ -75,9 +78,11 @@ public final class SharedResults {
     }
 
     /** The first id must be random, or a peer could take an earlier run's result for this one's. */
-    public SharedResults(int self, NodeClock clock, Junctions junctions, Relays relays, long heavyBytes, long firstId) {
+    public SharedResults(
+            Pulls pulls, NodeClock clock, Junctions junctions, Relays relays, long heavyBytes, long firstId) {
         this.heavyBytes = heavyBytes;
-        this.self = self;
+        this.pulls = pulls;
+        self = pulls.self();
         this.clock = clock;
         this.junctions = junctions;
         this.relays = relays;
@@ -142,10 +147,21 @@ public final class SharedResults {
 
     void flush() {
         for (Shared shared : unsent) {
-            shared.tags.forEach((origin, tags) -> send(shared, origin, tags));
+            List<SharedReplies> own = new ArrayList<>();
+            shared.tags.forEach((origin, tags) -> send(shared, origin, tags, own));
+            own.forEach(replies -> deliver(replies, new ByteReader(shared.result), shared.nearest));
             shared.tags.clear();
         }
         unsent.clear();
+    }
+
+    /** The nodes beyond have a whole download still ahead of their clients, so a very long result goes to them first. */
+    void deliver(SharedReplies replies, ByteReader result, IntCollection beyond) {
+        if (beyond.isEmpty() || result.remaining() < heavyBytes / 2) {
+            relays.deliverShared(replies, result);
+        } else {
+            pulls.afterAnswersTo(beyond, () -> relays.deliverShared(replies, result));
+        }
     }
 
     public void tick() {
@@ -158,7 +174,7 @@ public final class SharedResults {
         }
     }
 
-    private void send(Shared shared, int origin, ByteWriter tags) {
+    private void send(Shared shared, int origin, ByteWriter tags, List<SharedReplies> own) {
         int node = Envelopes.nodeOf(origin);
         int relay = Envelopes.relayOf(origin);
         ByteReader result = new ByteReader(shared.result);
@@ -166,7 +182,7 @@ public final class SharedResults {
         SharedReplies replies = new SharedReplies(
                 relay, shared.id, shared.range, shared.index, deliveryTo(hopTo(origin), shared), answered);
         if (node == self) {
-            relays.deliverShared(replies, result);
+            own.add(replies);
         } else {
             // The lane is that of the whole result, carried or not, so that no reply overtakes the
             // result that it names.
@@ -179,17 +195,19 @@ public final class SharedResults {
         if (shared.holders.containsKey(peer)) {
             return new Delivery(SharedReplies.NOTHING, shared.holders.get(peer), length);
         }
+        int width = junctions.gridWidth();
+        boolean mayBranch =
+                peer != self && !junctions.areAlwaysTaken() && width > 2 && (long) width * width * length > heavyBytes;
+        // A branch pulls its copy, or a request from beyond it could overtake that copy and fetch a second.
+        boolean isPulled = mayBranch && !(shared.holders.isEmpty() && shared.tags.size() == 1);
         int branches = shared.nearest.size();
-        boolean isFar = peer != self
-                && !junctions.areAlwaysTaken()
-                && branches >= Math.max(2, junctions.gridWidth() - 1)
-                && (branches + 1L) * length > heavyBytes;
+        boolean isFar = isPulled && branches >= width - 1 && (branches + 1L) * length > heavyBytes;
         int holder = isFar ? shared.nearest.getInt(shared.holders.size() % branches) : self;
         shared.holders.put(peer, holder);
-        if (!isFar && peer != self) {
+        if (isPulled && !isFar) {
             shared.nearest.add(peer);
         }
-        boolean carries = !isFar && shared.promised.contains(peer);
+        boolean carries = !isPulled && shared.promised.contains(peer);
         return new Delivery(carries ? new ByteReader(shared.result) : SharedReplies.NOTHING, holder, length);
     }
 

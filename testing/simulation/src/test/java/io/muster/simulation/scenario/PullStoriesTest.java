@@ -1,7 +1,6 @@
 package io.muster.simulation.scenario;
 
 import static io.muster.node.status.PathEvent.CALLS_COMBINED;
-
 import static io.muster.node.status.PathEvent.COMBINED_CALLS_PULLED;
 import static io.muster.node.status.PathEvent.COMBINED_CALLS_RESENT;
 import static io.muster.node.status.PathEvent.COMBINED_CALLS_SENT;
