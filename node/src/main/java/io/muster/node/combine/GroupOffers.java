@@ -292,20 +292,21 @@ final class GroupOffers {
         void add(List<OfferedPile> ofTarget) {
             piles.addAll(ofTarget);
             bytes += bytesOf(ofTarget);
-            Map<Integer, Integer> counts = new HashMap<>();
+            Map<Integer, Long> longestByHome = new HashMap<>();
             for (OfferedPile pile : ofTarget) {
                 homesAndTargets.add(pile.homeAndTarget());
-                int ofHome = counts.merge(pile.id.home(), 1, Integer::sum);
+                long longest = longestByHome.getOrDefault(pile.id.home(), 0L);
+                long gain = longestByHome.merge(pile.id.home(), pile.notice.bytes(), Math::max) - longest;
                 if (pile.notice.form() == Form.TOTAL) {
                     atHand.add(pile.notice.envelope());
                 } else {
                     Order order = orders.computeIfAbsent(pile.id.home(), _ -> new Order());
                     order.ids.i64(pile.id.pile());
-                    // A home adds up its piles of a round, and their sum is seldom longer than two.
-                    order.bytes += ofHome <= 2 || pile.notice.parties() == null ? pile.notice.bytes() : 0;
+                    // A home adds up its piles of a round.
+                    order.bytes += pile.notice.parties() == null ? pile.notice.bytes() : gain;
                 }
             }
-            counters.add(PathEvent.COMBINED_CALLS_ADDED_AT_PRIMARY, counts.size() - 1);
+            counters.add(PathEvent.COMBINED_CALLS_ADDED_AT_PRIMARY, longestByHome.size() - 1);
         }
 
         void gather() {

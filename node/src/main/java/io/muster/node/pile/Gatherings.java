@@ -60,6 +60,7 @@ public final class Gatherings {
     /** Apart, or two nodes that are each other's junctions could each hold the room that the other waits for. */
     private final Line asJunction = new Line();
 
+    /** One gathering has at most so many bytes on their way, or else one part. */
     public Gatherings(Pulls pulls, Adders adders, Rows rows, PathCounters counters, long roomBytes) {
         this.pulls = pulls;
         this.adders = adders;
@@ -86,7 +87,7 @@ public final class Gatherings {
      */
     public Runnable gather(
             Service service, List<Source> sources, List<Payload> atHand, BiConsumer<Payload, List<Source>> done) {
-        Gathering gathering = new Gathering(service, rows.of(sources), atHand, own, done);
+        Gathering gathering = new Gathering(service, rows.of(sources, roomBytes), atHand, own, done);
         gathering.keepsRoom = true;
         own.admit(gathering);
         return gathering::letGo;
@@ -108,7 +109,7 @@ public final class Gatherings {
         asJunction.admit(new Gathering(service, Rows.singly(row), List.of(), asJunction, done));
     }
 
-    /** Gatherings take room in the order in which they came. One of any size fits while there is no other. */
+    /** Gatherings take room in the order in which they came. A quarter more lets others pass one that is slow. */
     private final class Line {
         private final Deque<Gathering> waiting = new ArrayDeque<>();
         private long heldBytes;
@@ -125,7 +126,7 @@ public final class Gatherings {
 
         void giveBack(long bytes) {
             heldBytes -= bytes;
-            while (!waiting.isEmpty() && heldBytes + waiting.element().room <= roomBytes) {
+            while (!waiting.isEmpty() && heldBytes + waiting.element().room <= roomBytes + roomBytes / 4) {
                 Gathering next = waiting.remove();
                 heldBytes += next.room;
                 next.goOn();
@@ -172,7 +173,7 @@ public final class Gatherings {
             for (List<Source> row : rows) {
                 bytes += Rows.bytesOf(row);
             }
-            room = Math.min(bytes, roomBytes / 4 * 3);
+            room = Math.min(bytes, roomBytes);
         }
 
         void goOn() {

@@ -18,7 +18,8 @@ public record Rows(int self, IntUnaryOperator firstHop, long heavyBytes) {
     /** With fewer, a junction's link and then this node's take as long as this node's would alone. */
     private static final int LEAST_SOURCES = 5;
 
-    List<List<Source>> of(List<Source> sources) {
+    /** There are fewer rows if the room would not take all their sums at once, since the others would stand idle. */
+    List<List<Source>> of(List<Source> sources, long roomBytes) {
         List<List<Source>> rows = new ArrayList<>(sources.size());
         List<Source> neighbours = new ArrayList<>(sources.size());
         Map<Integer, List<Source>> byHop = new LinkedHashMap<>();
@@ -36,7 +37,9 @@ public record Rows(int self, IntUnaryOperator firstHop, long heavyBytes) {
         }
         rows.addAll(byHop.values());
         int size = neighbours.size();
-        int count = bytes > heavyBytes && size >= LEAST_SOURCES ? (int) Math.round(Math.sqrt(size)) : size;
+        int count = bytes > heavyBytes && size >= LEAST_SOURCES
+                ? Math.clamp(roomBytes / bytesOf(neighbours), 2, (int) Math.round(Math.sqrt(size)))
+                : size;
         for (int row = 0; row < count; row++) {
             rows.add(neighbours.subList(row * size / count, (row + 1) * size / count));
         }
@@ -52,14 +55,12 @@ public record Rows(int self, IntUnaryOperator firstHop, long heavyBytes) {
         return sources.stream().map(List::of).toList();
     }
 
-    /** A sum is seldom over twice as long as its longest part. */
+    /** A sum is about as long as its longest part. */
     static long bytesOf(List<Source> row) {
-        long all = 0;
         long longest = 0;
         for (Source source : row) {
-            all += source.bytes();
             longest = Math.max(longest, source.bytes());
         }
-        return Math.min(all, 2 * longest);
+        return longest;
     }
 }
