@@ -193,8 +193,8 @@ public final class Node {
         Adders adders = new Adders(outside.adderThreads(), stirred, settings.bulkTotalBytes());
         Rows rows = new Rows(id, node -> junctions.wayTo(node).firstHopTo(node), settings.heavyBytes());
         gatherings = new Gatherings(pulls, adders, rows, counters, settings.pileBytes() / 2);
-        resultCache = new ResultCache(
-                pulls, sharedResults, clock, peers, junctions, relays, counters, settings.queuedBytes() / 2);
+        resultCache =
+                new ResultCache(pulls, sharedResults, clock, peers, junctions, counters, settings.queuedBytes() / 2);
         PileGateway gateway = new PileGateway(id, router, junctions, groups, relays, settings);
         homePiles = new HomePiles(
                 id,

@@ -43,7 +43,7 @@ public final class Pulls {
     private static final long MOST_CARRYING_MILLIS = 120_000;
 
     /** Time for the requests to come. */
-    private static final long LEAST_YIELDING_MILLIS = 5;
+    private static final long LEAST_YIELDING_MILLIS = 20;
 
     private static final long MOST_YIELDING_MILLIS = 1000;
     private static final int MOST_TRIES = 3;

@@ -13,8 +13,6 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -36,7 +34,6 @@ public final class ResultCache {
     private final NodeClock clock;
     private final Peers peers;
     private final Junctions junctions;
-    private final Relays relays;
     private final Pulls pulls;
     private final SharedResults own;
     private final PathCounters counters;
@@ -49,7 +46,7 @@ public final class ResultCache {
 
     private record Key(int sender, long id) {}
 
-    private record AwaitedResult(List<Consumer<@Nullable ByteReader>> takers, IntList askers) {}
+    private record AwaitedResult(List<Consumer<@Nullable ByteReader>> takers, IntSet askers) {}
 
     private record Cached(ByteReader result, long since, IntSet passedTo) {
         /** It keeps the whole packet that it came in. */
@@ -64,7 +61,6 @@ public final class ResultCache {
             NodeClock clock,
             Peers peers,
             Junctions junctions,
-            Relays relays,
             PathCounters counters,
             long maxBytes) {
         self = pulls.self();
@@ -74,7 +70,6 @@ public final class ResultCache {
         this.junctions = junctions;
         this.counters = counters;
         this.clock = clock;
-        this.relays = relays;
         this.maxBytes = maxBytes;
         pulls.serve(
                 Pulls.Service.SHARED_RESULT, (asker, request, answer) -> serve(asker, new ByteReader(request), answer));
@@ -85,7 +80,7 @@ public final class ResultCache {
         Cached cached = find(sender, replies);
         if (cached != null) {
             counters.add(PathEvent.SHARED_RESULTS_REUSED, replies.carried().hasMore() ? 0 : 1);
-            relays.deliverShared(replies, cached.result());
+            own.deliver(replies, cached.result(), cached.passedTo());
             return;
         }
         Delivery delivery = replies.delivery();
@@ -139,9 +134,9 @@ public final class ResultCache {
         }
     }
 
-    private IntList askersOf(Key key) {
+    private IntSet askersOf(Key key) {
         AwaitedResult result = awaited.get(key);
-        return result == null ? new IntArrayList(0) : result.askers;
+        return result == null ? new IntOpenHashSet(0) : result.askers;
     }
 
     /** Gives null if there is no room for the result, or its sender no longer has it. */
@@ -155,7 +150,7 @@ public final class ResultCache {
         } else if (awaitedBytes >= maxBytes || !peers.tryAdmit(Inflow.PEERS_RESULT, length)) {
             then.accept(null);
         } else {
-            awaited.put(key, new AwaitedResult(new ArrayList<>(List.of(then)), new IntArrayList()));
+            awaited.put(key, new AwaitedResult(new ArrayList<>(List.of(then)), new IntOpenHashSet()));
             awaitedBytes += length;
             counters.count(PathEvent.SHARED_RESULTS_PULLED);
             pull(key, holder, length);
@@ -174,7 +169,7 @@ public final class ResultCache {
     private void onPulled(Key key, int length, @Nullable ByteReader result) {
         awaitedBytes -= length;
         if (result != null) {
-            add(key, new Cached(result, clock.now(), new IntOpenHashSet(0)));
+            add(key, new Cached(result, clock.now(), askersOf(key)));
         }
         Objects.requireNonNull(awaited.get(key)).takers.forEach(then -> then.accept(result));
         awaited.remove(key);
