@@ -48,7 +48,6 @@ public final class FileDisk implements Disk, Closeable {
     private final boolean keepsCreationTimes;
     private final FolderWatch watch;
     private final @Nullable MarkFile mark;
-    private final boolean hasSmallBlocks;
 
     /** Outside the JVM's limit on direct memory, which sockets may have filled. */
     private final Arena buffers = Arena.ofShared();
@@ -67,7 +66,7 @@ public final class FileDisk implements Disk, Closeable {
         createDurably(folder.toAbsolutePath());
         this.folder = folder.toRealPath();
         this.volume = Files.getFileStore(this.folder);
-        this.hasSmallBlocks = volume.getBlockSize() <= DirectAppender.BLOCK_BYTES;
+
         this.lock = lock(this.folder);
         try {
             this.createdAt = creationTimeOf(this.folder.resolve(LOCK));
@@ -159,12 +158,11 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public Handle openLog(String name) throws IOException {
         FileHandle handle = openHandle(name);
-        if (hasSmallBlocks) {
-            handle.direct = DirectAppender.open(
-                    folder.resolve(name),
-                    () -> Objects.requireNonNullElseGet(spareBuffers.poll(), () -> DirectAppender.newBuffer(buffers)),
-                    handle);
-        }
+
+        handle.direct = DirectAppender.open(
+                folder.resolve(name),
+                () -> Objects.requireNonNullElseGet(spareBuffers.poll(), () -> DirectAppender.newBuffer(buffers)),
+                handle);
         return handle;
     }
 

@@ -25,8 +25,11 @@ final class NativeFile {
 
     private static final int READ_WRITE_CLOSE_ON_EXEC = 0x80002;
     private static final int INTERRUPTED = 4;
+    private static final int INVALID = 22;
+    private static final int SET_FLAGS = 4;
 
     private final int descriptor;
+    private boolean isDirect = true;
 
     private NativeFile(int descriptor) {
         this.descriptor = descriptor;
@@ -68,6 +71,11 @@ final class NativeFile {
                 if (count >= 0) {
                     buffer.position(buffer.position() + count);
                     return count;
+                } else if (errno.get(JAVA_INT, 0) == INVALID && isDirect) {
+                    // The file system wants another alignment, and has moved no byte. So this file goes through the
+                    // cache.
+                    isDirect = false;
+                    call(() -> (int) Calls.CONTROL.invokeExact(descriptor, SET_FLAGS, 0));
                 } else if (errno.get(JAVA_INT, 0) != INTERRUPTED) {
                     throw new IOException(describe(errno.get(JAVA_INT, 0)));
                 }
@@ -90,6 +98,10 @@ final class NativeFile {
                 link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
         static final MethodHandle READ = link("pread", TRANSFER, Linker.Option.captureCallState("errno"));
         static final MethodHandle WRITE = link("pwrite", TRANSFER, Linker.Option.captureCallState("errno"));
+        static final MethodHandle CONTROL = link(
+                "fcntl",
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+                Linker.Option.firstVariadicArg(2));
         static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
         static final MethodHandle DESCRIBE = link("strerror", FunctionDescriptor.of(JAVA_LONG, JAVA_INT));
     }

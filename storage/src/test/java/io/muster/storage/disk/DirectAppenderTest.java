@@ -1,10 +1,12 @@
 package io.muster.storage.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
@@ -12,6 +14,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DirectAppenderTest {
+    @Test
+    void aWriteWhoseAlignmentIsRefusedGoesThroughTheCache(@TempDir Path folder) throws IOException {
+        Path path = Files.createFile(folder.resolve("log"));
+        NativeFile file = NativeFile.openDirect(path);
+        assumeTrue(file != null, "the file system has direct writes");
+
+        file.write(ByteBuffer.allocateDirect(2).put(0, new byte[] {7, 8}), 1);
+        file.close();
+
+        assertThat(Files.readAllBytes(path)).containsExactly(0, 7, 8);
+    }
+
     @Test
     void aLogFileHoldsWhatWasWrittenWhereverWritesBeginAndEnd(@TempDir Path folder) throws IOException {
         Random random = new Random(1);
