@@ -18,6 +18,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +173,7 @@ class FullHeapsIT extends LocalClusterFixture {
 
     private static double[] vector(int first) {
         double[] vector = new double[LENGTH];
+        Arrays.fill(vector, -0.0); // Packing would leave out positive zeros, and the heaps would not be full.
         vector[0] = first;
         return vector;
     }
