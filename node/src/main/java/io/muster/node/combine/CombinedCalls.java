@@ -90,7 +90,7 @@ final class CombinedCalls implements Gatherings.Sum {
         for (OfTarget each : all) {
             bytes += each.sum.bytes();
         }
-        return bytes > memory.limitBytes() / 2 + 4 * longestPart;
+        return bytes > memory.limitBytes() / 2 + 2 * longestPart;
     }
 
     @Override

@@ -123,7 +123,7 @@ public final class HomePile {
     }
 
     /** Returns false, having changed nothing, if it is closed or full, or they do not go together. */
-    synchronized boolean add(CallView call, Partial partial, EnvelopeWriter.Call member) {
+    synchronized boolean add(CallView call, Partial partial, EnvelopeWriter.Call member, boolean mayBeHeld) {
         if (isClosed() || sum.members() == CombinedMembers.MAX || !sum.hasRoomFor(partial) || !sum.add(partial)) {
             return false;
         }
@@ -132,7 +132,7 @@ public final class HomePile {
             long limit = call.waitLimitMillis() == CallHeader.NO_WAIT_LIMIT ? Long.MAX_VALUE : call.waitLimitMillis();
             synchronized (parties) {
                 parties.set(part.party(0));
-                patienceMillis = Math.min(patienceMillis, part.waits() ? limit / LIMIT_PARTS : 0);
+                patienceMillis = Math.min(patienceMillis, mayBeHeld && part.waits() ? limit / LIMIT_PARTS : 0);
             }
         }
         reweigh();

@@ -78,8 +78,10 @@ public final class HomePiles {
      *
      * @param member the call, cut before its arguments
      * @param cohort the workers that its caller will wait for, if it has said so
+     * @param holdsCredit whether the calls behind it keep room that other parties may need, until it has parked
      */
-    public HomePile add(CallView call, Partial partial, EnvelopeWriter.Call member, @Nullable Cohort cohort) {
+    public HomePile add(
+            CallView call, Partial partial, EnvelopeWriter.Call member, @Nullable Cohort cohort, boolean holdsCredit) {
         boolean isHeld = cohort != null && !call.isRetry() && cohort.holdsTotals();
         Kin kin = new Kin(new Target(call, partial), isHeld ? cohort : null, call.isRetry());
         // A worker that was in the last round is no rerun, and a small sum costs little to send again.
@@ -87,7 +89,7 @@ public final class HomePiles {
                 call.isRetry() || (!isHeld && partial instanceof RoundPart && partial.bytes() >= bulkBytes);
         while (true) {
             HomePile found = isDoubtful ? null : latest.get(kin);
-            if (found != null && !found.isClosed() && found.add(call, partial, member)) {
+            if (found != null && !found.isClosed() && found.add(call, partial, member, !holdsCredit)) {
                 noteParties(found);
                 return found;
             }
@@ -96,7 +98,7 @@ public final class HomePiles {
             synchronized (made) { // So that no other relay finds it empty.
                 if (isDoubtful
                         || (found == null ? latest.putIfAbsent(kin, made) == null : latest.replace(kin, found, made))) {
-                    made.add(call, partial, member);
+                    made.add(call, partial, member, !holdsCredit);
                     made.isNews = true;
                     news.add(new News(made, found, isDoubtful));
                     return made;

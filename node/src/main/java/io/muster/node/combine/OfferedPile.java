@@ -1,6 +1,7 @@
 package io.muster.node.combine;
 
 import io.muster.node.wire.PileNotice;
+import java.util.List;
 
 /** What a primary knows of a home's pile, from its offer until its total has been applied. */
 final class OfferedPile {
@@ -22,6 +23,14 @@ final class OfferedPile {
         this.id = id;
         this.notice = notice;
         goesApart = notice.goesApart();
+    }
+
+    static long bytesOf(List<OfferedPile> piles) {
+        long bytes = 0;
+        for (OfferedPile pile : piles) {
+            bytes += pile.queuedBytes;
+        }
+        return bytes;
     }
 
     long homeAndTarget() {

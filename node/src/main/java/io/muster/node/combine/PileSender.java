@@ -192,7 +192,7 @@ public final class PileSender {
                 _ -> pulled.forEach(this::onPulled));
     }
 
-    /** The primary would add up those of one target anyway. */
+    /** The primary would add up those of one target anyway. One that the answer has no room for is offered again after its probe. */
     private static Payload close(List<Trip> pulled) {
         Map<HomePile.Kin, HomePile> firsts = new HashMap<>();
         for (Trip trip : pulled) {
@@ -205,7 +205,16 @@ public final class PileSender {
                 }
             }
         }
-        return Payload.join(pulled.stream().map(trip -> trip.pile.close()).toList());
+        List<Payload> envelopes = new ArrayList<>(pulled.size());
+        long room = Pulls.MOST_ANSWER_BYTES;
+        for (Trip trip : pulled) {
+            Payload envelope = trip.pile.close();
+            if (envelope.length() <= room) {
+                envelopes.add(envelope);
+                room -= envelope.length();
+            }
+        }
+        return Payload.join(envelopes);
     }
 
     private void onPulled(Trip trip) {
@@ -316,7 +325,7 @@ public final class PileSender {
                 }
             }
             case LATER ->
-                trip.remindAt = now + Math.clamp((now - trip.stuckSince) / 2, SCAN_MILLIS, FIRST_REMINDER_MILLIS / 2);
+                trip.remindAt = now + Math.clamp((now - trip.dueAt) / 2, SCAN_MILLIS, FIRST_REMINDER_MILLIS / 2);
             case NEW_PARTY -> {
                 if (trip.isDoubtful && trip.stage == Stage.OFFERING) {
                     joinKin(trip);

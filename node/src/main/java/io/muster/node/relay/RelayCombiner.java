@@ -53,7 +53,8 @@ final class RelayCombiner {
         }
         relay.counters.count(PathEvent.CALLS_COMBINED);
         int kept = view.argumentsOffset() - call.offset;
-        call.becomeMember(piles.add(view, partial, call.from(relay.origin, kept), call.heldFor), kept);
+        call.becomeMember(
+                piles.add(view, partial, call.from(relay.origin, kept), call.heldFor, call.holdsUpMuch()), kept);
         return true;
     }
 

@@ -294,11 +294,6 @@ public final class GroupReplica implements ReplicaView {
         return true;
     }
 
-    /** The bulk that this replica has taken as the primary, and has yet to apply. */
-    public long waitingBulkBytes() {
-        return primary == null ? 0 : primary.proposer.bulkBytes();
-    }
-
     void onRoomReport(int from, RaftMessage.Ack ack, RoomReport report) {
 
         if (primary != null && ack.term() == replica.term()) {

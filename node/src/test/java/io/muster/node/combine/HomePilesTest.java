@@ -86,7 +86,7 @@ class HomePilesTest {
         return tags;
     }
 
-    private static CallView call(String method, Object... arguments) {
+    static CallView call(String method, Object... arguments) {
         ByteWriter out = new ByteWriter();
         CallHeader.generated(out, 0, CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT, 1, 1, 1, 1, 0);
         out.text("map").text("stats").text(method);

@@ -26,7 +26,7 @@ public final class Totals {
                 0,
                 call.operationOffset(),
                 call.argumentsOffset());
-        home.add(call, HomePiles.combinerOf(call).of(call), member, null);
+        home.add(call, HomePiles.combinerOf(call).of(call), member, null, false);
     }
 
     /** Closes the piles that have been opened, and gives their envelopes. */

@@ -2,8 +2,6 @@ package io.muster.objects.core;
 
 import io.muster.objects.vectors.Pages;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.PackedArray;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What some calls of one object amount to. It points into the bytes that it and those it absorbed were read from, which
@@ -21,11 +19,6 @@ public interface Partial {
 
     default boolean absorb(Partial other) {
         return absorb(other, Pages.FRESH);
-    }
-
-    /** What the same call would be with another operand, or null unless it has one, of that layout. It may have been used. */
-    default @Nullable Partial with(PackedArray operand) {
-        return null;
     }
 
     /** Whether all that it can absorb have one layout, so that they lengthen it little. */

@@ -17,7 +17,6 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Layout;
 import io.muster.protocol.MalformedException;
-import io.muster.protocol.PackedArray;
 import io.muster.protocol.Values;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,15 +111,6 @@ final class CombinedMerges implements Partial {
                 ? new Target(merge, null, null)
                 : new Target(
                         merge, parts.get(0).key.toString(), parts.get(0).total.layout());
-    }
-
-    @Override
-    public @Nullable Partial with(PackedArray operand) {
-        if (isMergeAll || !operand.layout().equals(parts.get(0).total.layout())) {
-            return null;
-        }
-        return new CombinedMerges(
-                merge, false, List.of(new Part(parts.get(0).key, new RunningTotal(Total.of(merge, operand)))), 1);
     }
 
     @Override

@@ -124,6 +124,19 @@ class HeldRoundStoriesTest extends PileStory {
     }
 
     @Test
+    void partiesWhoseLaterCallsFillTheirHomeAreNotHeld() {
+        var seconds = IntStream.range(0, 3)
+                .mapToObj(party -> clientNamed("party " + party, d).muster().chainAsync(next -> {
+                    next.allreduce("chained", 3).reduceAsync(party, 0, bulk(1).elements());
+                    return next.allreduce("chained", 3).reduceAsync(party, 1, bulk(2).elements());
+                }))
+                .toList();
+
+        within(SECOND, () -> seconds.stream().allMatch(CompletableFuture::isDone));
+        seconds.forEach(total -> assertThat(valueOf(total)).isEqualTo(bulk(6).elements()));
+    }
+
+    @Test
     void noPileIsHeldForMoreThanTenSeconds() {
         arrive(0, 2);
         world.runFor(9 * SECOND);

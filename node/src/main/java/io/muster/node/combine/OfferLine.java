@@ -1,0 +1,105 @@
+package io.muster.node.combine;
+
+import io.muster.node.env.NodeSettings;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a primary's piles target by target, from all homes at once, as fast as its log takes their sums. So the busier the
+ * primary is, the more is added up before it is logged.
+ */
+final class OfferLine {
+    /** One is gathered while another is logged. */
+    private static final int BATCHES_UNDER_WAY = 2;
+
+    /** The next two count totals of the least bulk size. Piles that may yet grow are taken a few at a time. */
+    private static final int OPEN_BATCH_BULKS = 4;
+
+    /** Those that end a round gain nothing by waiting, so with less than this under way, they do not. */
+    private static final int ROUND_WINDOW_BULKS = 16;
+
+    private final OfferBatch.Owner owner;
+    private final NodeSettings settings;
+    private final boolean isBulk;
+
+    /** By their target's hash. One that goes apart is its own key. */
+    private final SequencedMap<Object, List<OfferedPile>> waiting = new LinkedHashMap<>();
+
+    private final List<OfferBatch> underWay = new ArrayList<>();
+    private long waitingBytes;
+
+    OfferLine(OfferBatch.Owner owner, NodeSettings settings, boolean isBulk) {
+        this.owner = owner;
+        this.settings = settings;
+        this.isBulk = isBulk;
+    }
+
+    boolean isIdle() {
+        return waiting.isEmpty() && underWay.isEmpty();
+    }
+
+    void add(OfferedPile pile) {
+        pile.queuedBytes = pile.notice.bytes();
+        waitingBytes += pile.queuedBytes;
+        waiting.computeIfAbsent(pile.goesApart ? pile : pile.notice.targetHash(), _ -> new ArrayList<>())
+                .add(pile);
+    }
+
+    void close() {
+        List.copyOf(underWay).forEach(OfferBatch::end);
+    }
+
+    void beginBatches(long now) {
+        for (int i = underWay.size() - 1; i >= 0; i--) {
+            underWay.get(i).logAgainIfDue(now);
+        }
+        for (OfferBatch batch; !waiting.isEmpty() && (batch = takeBatch(now)) != null; ) {
+            underWay.add(batch);
+            waitingBytes -= batch.bytes;
+            batch.gather();
+        }
+    }
+
+    private @Nullable OfferBatch takeBatch(long now) {
+        OfferBatch batch = null;
+        long most = 0;
+        for (Iterator<List<OfferedPile>> targets = waiting.values().iterator(); targets.hasNext(); ) {
+            List<OfferedPile> piles = targets.next();
+            OfferedPile first = piles.getFirst();
+            boolean endsRound = first.notice.share().endsRound();
+            if (batch == null
+                    ? !hasRoom(endsRound, now)
+                    : first.goesApart || batch.bytes + OfferedPile.bytesOf(piles) > most) {
+                break;
+            } else if (isBulk && !endsRound && piles.stream().allMatch(this::followsAnother)) {
+                continue;
+            } else if (batch == null) {
+                batch = new OfferBatch(owner, underWay::remove, now);
+                long few = Math.max(waitingBytes / 4, OPEN_BATCH_BULKS * settings.bulkTotalBytes());
+                most = first.goesApart ? 0 : Math.min(settings.heavyBytes() / 2, endsRound ? waitingBytes : few);
+            }
+            batch.add(piles);
+            targets.remove();
+        }
+        return batch;
+    }
+
+    /** It grows for as long as its home's last pile of that target takes. */
+    private boolean followsAnother(OfferedPile pile) {
+        return underWay.stream().anyMatch(batch -> batch.homesAndTargets.contains(pile.homeAndTarget()));
+    }
+
+    private boolean hasRoom(boolean endsRound, long now) {
+        int count = 0;
+        long bytes = 0;
+        for (OfferBatch batch : underWay) {
+            count += batch.isPrompt(now) ? 1 : 0;
+            bytes += batch.bytes;
+        }
+        return count < BATCHES_UNDER_WAY || (endsRound && bytes < ROUND_WINDOW_BULKS * settings.bulkTotalBytes());
+    }
+}
