@@ -241,7 +241,7 @@ final class AttemptBatcher {
 
     /** Other nodes' batches may be holding the room in turn, which shows only in the set's progress. */
     void checkProgress(BatcherPort port, Runnable stuck, Consumer<Phase> then) {
-        port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("status"), stuck, result -> {
+        port.call(set.reading("status"), stuck, result -> {
             if (SetAddress.isOk(result)
                     && SetAddress.valueOf(result) instanceof Map<?, ?> status
                     && Long.valueOf(count).equals(status.get("count"))

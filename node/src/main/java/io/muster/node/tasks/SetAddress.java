@@ -31,6 +31,13 @@ record SetAddress(long namespace, String name) {
                 new ByteWriter().text(TaskCalls.TYPE).blob(nameBytes()).text(method), arguments);
     }
 
+    /** A whole call that reads the set. It takes no record, so a node that is full answers too. */
+    ByteWriter reading(String method) {
+        ByteWriter out = new ByteWriter();
+        CallHeader.unrecorded(out, 0, namespace);
+        return out.raw(operation(method).toArray());
+    }
+
     /** A whole call to the group that owns the slot, with room for so many more bytes. */
     ByteWriter stagingCall(long slot, String method, int moreBytes, Object... arguments) {
         ByteWriter out = new ByteWriter(96 + moreBytes);
