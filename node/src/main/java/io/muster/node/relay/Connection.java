@@ -1,5 +1,7 @@
 package io.muster.node.relay;
 
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.node.bulk.BulkLimits;
 import io.muster.protocol.eras.EraRange;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +10,12 @@ import org.jspecify.annotations.Nullable;
 public interface Connection {
     /** Sends whole frames without blocking. The bytes are copied before this returns. */
     void send(byte[] frames, int length);
+
+    /** The same, where the last frame ends with a long result. Its array never changes, and others may be sent it too. */
+    default void send(ByteWriter head, ByteReader result) {
+        head.raw(result.array(), result.position(), result.remaining());
+        send(head.array(), head.size());
+    }
 
     /** False while the client is behind with its reading, or the node has no memory to hold this much for it. */
     default boolean hasRoomFor(int bytes) {

@@ -190,7 +190,7 @@ public final class Relay {
                 || nanosUntilDue() == 0;
     }
 
-    /** The bytes are kept until {@code taken} has run. */
+    /** The bytes have been read once {@code taken} has run, but a long result among them must never change. */
     public void onReplies(byte[] bytes, int offset, int length, Runnable taken) {
         replies.add(new ByteReader(bytes, offset, length), taken);
     }

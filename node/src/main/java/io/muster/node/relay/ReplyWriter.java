@@ -1,11 +1,12 @@
 package io.muster.node.relay;
 
+import java.lang.ref.WeakReference;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Payload;
 import java.util.Arrays;
 
-/** Turns the results of a relay's calls into frames, and decides which of a chain's wait for the rest. */
+/** Turns the results of a relay's calls into frames, and decides which of a chain's wait for the rest.  */
 final class ReplyWriter {
     private static final int HELD_BYTES = 256;
 
@@ -13,7 +14,9 @@ final class ReplyWriter {
     private final EraWitness witness;
 
     /** The last long result that a chain has held. A barrier's workers all get the same. */
-    private byte[] lastLong = {};
+ private byte[] lastLong = {};
+
+ 
 
     ReplyWriter(RelayEras eras, EraWitness witness) {
         this.eras = eras;
@@ -32,7 +35,8 @@ final class ReplyWriter {
             }
         }
         ByteWriter out = call instanceof ClientChain chain ? withHeld(chain) : session.beginResults(sources);
-        session.sendLast(session.writeReply(session.withNewOffer(out), call.requestId, bytes, offset, length));
+        session.endRequest();
+ session.send(session.beginReply(session.withNewOffer(out), call.requestId, length), bytes, offset, length);
     }
 
     /** For a call of a chain that goes on. */
@@ -40,9 +44,9 @@ final class ReplyWriter {
         Session session = chain.session();
         eras.gather(chain);
         if (chain.held.frames.size() + length <= HELD_BYTES) {
-            session.writeReply(chain.held.frames, chain.requestId, bytes, offset, length);
+            session.beginReply(chain.held.frames, chain.requestId, length).raw(bytes, offset, length);
         } else {
-            session.send(session.writeReply(withHeld(chain), chain.requestId, bytes, offset, length));
+            session.send(session.beginReply(withHeld(chain), chain.requestId, length), bytes, offset, length);
         }
     }
 
@@ -52,13 +56,14 @@ final class ReplyWriter {
         eras.gather(chain);
 
         if (held.frames.size() + length <= HELD_BYTES) {
-            writePart(held.frames, chain, place, bytes, offset, length);
+            beginPart(held.frames, chain, place, length).raw(bytes, offset, length);
         } else if (chain.goesOn() || held.longResult != null || Payload.isBulk(length)) {
-            chain.session().send(writePart(withHeld(chain), chain, place, bytes, offset, length));
+            chain.session().send(beginPart(withHeld(chain), chain, place, length), bytes, offset, length);
         } else {
             held.paysForLongResult = !Arrays.equals(lastLong, 0, lastLong.length, bytes, offset, offset + length);
             if (held.paysForLongResult) {
                 lastLong = Arrays.copyOfRange(bytes, offset, offset + length);
+ 
             }
             held.longResult = lastLong;
             held.placeOfLongResult = place;
@@ -68,13 +73,23 @@ final class ReplyWriter {
     /** The last of a chain's last calls. */
     void endWithPart(ClientChain chain, int place, byte[] bytes, int offset, int length) {
         eras.gather(chain);
-        chain.session().sendLast(writePart(withHeld(chain), chain, place, bytes, offset, length));
+        HeldReplies held = chain.held;
+        byte[] longResult = held.longResult;
+        if (longResult == null || length > HELD_BYTES) {
+            chain.session().endRequest();
+            chain.session().send(beginPart(withHeld(chain), chain, place, length), bytes, offset, length);
+        } else { // The long one goes last, where it need not be copied.
+            beginPart(held.frames, chain, place, length).raw(bytes, offset, length);
+            held.longResult = null;
+            endWithPart(chain, held.placeOfLongResult, longResult, 0, longResult.length);
+        }
     }
 
     /** The chain has ended with parts that it has had the results of. */
     void endWithHeld(ClientChain chain) {
         Session session = chain.session();
-        session.sendLast(chain.held.isEmpty() ? session.buffer() : withHeld(chain));
+        session.endRequest();
+ session.send(chain.held.isEmpty() ? session.buffer() : withHeld(chain));
     }
 
     void sendHeld(ClientChain chain) {
@@ -88,16 +103,14 @@ final class ReplyWriter {
         ByteWriter out = chain.session().beginResults(held.sources).raw(held.frames.array(), 0, held.frames.size());
         byte[] longResult = held.longResult;
         if (longResult != null) {
-            writePart(out, chain, held.placeOfLongResult, longResult, 0, longResult.length);
+            beginPart(out, chain, held.placeOfLongResult, longResult.length).raw(longResult);
         }
         held.clear();
         return out;
     }
 
-    private static ByteWriter writePart(
-            ByteWriter out, ClientChain chain, int place, byte[] bytes, int offset, int length) {
+    private static ByteWriter beginPart(ByteWriter out, ClientChain chain, int place, int resultLength) {
         int begun = Frames.begin(out, Frames.PART);
-        out.varint(chain.requestId).varint(place).raw(bytes, offset, length).endSection(begun);
-        return out;
+        return Frames.endBefore(resultLength, out.varint(chain.requestId).varint(place), begun);
     }
 }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Session implements BulkSender {
     private static final int FLUSH_BYTES = 64 << 10;
 
-    private static final int MODEST_CALLS = 1024;
+    private static final int LONG_RESULT_BYTES = 24 << 10;
+ private static final int MODEST_CALLS = 1024;
 
     /** The size of the latest large result since the client last had nothing under way, or 0. */
     int largeResultBytes;
@@ -251,7 +252,8 @@ public final class Session implements BulkSender {
     }
 
     void turnBack(long requestId, byte[] result) {
-        sendLast(writeReply(buffer(), requestId, result, 0, result.length));
+        endRequest();
+ send(beginReply(buffer(), requestId, result.length), result, 0, result.length);
     }
 
     /** For a connection of the node's own. */
@@ -280,22 +282,14 @@ public final class Session implements BulkSender {
         out.raw(offered);
     }
 
-    ByteWriter writeReply(ByteWriter out, long requestId, byte[] bytes, int offset, int length) {
+    /** All of a reply but its result. */
+    ByteWriter beginReply(ByteWriter out, long requestId, int resultLength) {
         int begun = Frames.begin(out, Frames.REPLY);
-        out.varint(requestId)
-                .varint(home.announcedTime())
-                .raw(bytes, offset, length)
-                .endSection(begun);
-        return out;
+        return Frames.endBefore(resultLength, out.varint(requestId).varint(home.announcedTime()), begun);
     }
 
-    /** These frames end one of its requests. */
-    void sendLast(ByteWriter out) {
-        if (--unanswered == 0) {
-            largeResultBytes = 0;
-        }
-        send(out);
-    }
+    /** The frames that are sent next end one of its requests. */
+ void endRequest() { if (--unanswered == 0) { largeResultBytes = 0; } }
 
     /** Frames that are written there must then be sent. */
     ByteWriter buffer() {
@@ -311,23 +305,36 @@ public final class Session implements BulkSender {
     }
 
     /** A connection's last reply goes out at once; others wait for the end of the turn, to share a write. */
-    void send(ByteWriter out) {
-        if (unanswered == 0 || closed || out.size() >= FLUSH_BYTES) {
-            write(out);
-        } else if (gathered == null) {
+    void send(ByteWriter out) { if (isDue(out.size())) { write(out, null); } else if (gathered == null) {
             gathered = out;
             writes.flushAtEndOfTurn(this);
         }
     }
 
-    private void write(ByteWriter out) {
+    /** The same, with the result that ends the last frame. A long one is not copied here. */
+    void send(ByteWriter head, byte[] result, int offset, int length) {
+        if (length >= LONG_RESULT_BYTES && isDue(head.size() + length)) {
+            write(head, new ByteReader(result, offset, length));
+        } else {
+            send(head.raw(result, offset, length));
+        }
+    }
+
+    private boolean isDue(int bytes) {
+        return unanswered == 0 || closed || bytes >= FLUSH_BYTES;
+    }
+
+    private void write(ByteWriter out, @Nullable ByteReader result) {
         gathered = null;
-        if (!closed && !out.isEmpty()) {
-            connection.send(out.array(), out.size());
-            writes.countWrite();
-            if (out.size() >= Frames.BULK_BYTES) {
-                onBulkWritten(out.size());
+        int bytes = out.size() + (result == null ? 0 : result.remaining());
+        if (!closed && bytes > 0) {
+            if (result == null) {
+                connection.send(out.array(), bytes);
+            } else {
+                connection.send(out, result);
             }
+            writes.countWrite();
+            if (bytes >= Frames.BULK_BYTES) { onBulkWritten(bytes); }
         }
         writes.returnBuffer(out);
     }
@@ -351,11 +358,11 @@ public final class Session implements BulkSender {
 
     void flush() {
         if (gathered != null) {
-            write(gathered);
+            write(gathered, null);
         }
     }
 
-    /** Each ends with {@link #sendLast}. */
+    /** Each ends with {@link #endRequest}. */
     void countRequest() {
         unanswered++;
     }

@@ -1,5 +1,7 @@
 package io.muster.server.client;
 
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.ByteReader;
 import io.muster.node.bulk.BulkLimits;
 import io.muster.node.bulk.Inlet;
 import io.muster.node.env.Inflow;
@@ -53,7 +55,8 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
      */
     private static final long DELAYED_ACK_NANOS = 40_000_000;
 
-    private static final long WATCH_MILLIS = 1000;
+    private static final ByteReader NO_RESULT = new ByteReader(new byte[0]);
+ private static final long WATCH_MILLIS = 1000;
     private static final int PROGRESS_BYTES = 16 << 10;
     private static final int PATIENCE_WATCHES = 15;
     private static final int PATIENCE_WATCHES_WHEN_SCARCE = 2;
@@ -216,17 +219,25 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
 
     @Override
     public void send(byte[] frames, int length) {
-        if (isEnding()) {
-            return;
-        }
+        send(frames, length, NO_RESULT);
+    }
+
+    @Override
+    public void send(ByteWriter head, ByteReader result) {
+        send(head.array(), head.size(), result);
+    }
+
+    private void send(byte[] head, int headLength, ByteReader result) {
+        if (isEnding()) { return; }
+        int length = headLength + result.remaining();
         transferredBytes += length;
         try {
             int written =
-                    bareSocket == null || channelHasQueue ? 0 : host.writer().writeBare(bareSocket, frames, length);
+                    bareSocket == null || channelHasQueue ? 0 : host.writer().writeBare(bareSocket, head, headLength, result);
             if (channelHasQueue && !DirectMemory.OF_NODE.hasRoomFor(length, Use.CLIENT)) {
                 channel().close();
             } else if (written < length && channel().isActive()) {
-                channelHasQueue = host.writer().write(channel(), frames, written, length - written);
+                channelHasQueue = host.writer().write(channel(), head, headLength, result, written);
                 countBacklog();
             }
             if (bareSocket != null && System.nanoTime() - heardAt > DELAYED_ACK_NANOS) {

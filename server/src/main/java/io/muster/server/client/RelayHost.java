@@ -26,7 +26,7 @@ public final class RelayHost {
     private final ClientMemory memory;
     private final Function<String, @Nullable Role> authenticate;
     private final byte[] scratch = new byte[SharedReadBuffer.BYTES];
-    private final SocketWriter writer = new SocketWriter();
+    private final SocketWriter writer;
     private final long idleMillis;
     private boolean tickDue;
     private boolean restingTickDue;
@@ -41,6 +41,7 @@ public final class RelayHost {
         this.idleMillis = idleMillis;
         this.relay = relay;
         this.thread = thread;
+ writer = new SocketWriter(thread);
         this.memory = memory;
         this.authenticate = authenticate;
     }

@@ -1,5 +1,6 @@
 package io.muster.server.net;
 
+import io.muster.protocol.ByteReader;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.unix.Socket;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class SocketWriter {
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(64 << 10);
     private final SendBuffer outbox = new SendBuffer();
+ private final ResultFiles files;
+
+ public SocketWriter(EventThread thread) { files = new ResultFiles(thread); }
 
     /** The channel's socket, if bytes may go to it as they are. */
     public static @Nullable Socket bareSocket(Channel channel) {
@@ -27,17 +31,32 @@ public final class SocketWriter {
                 : null;
     }
 
-    /** Returns how many of the bytes the socket took. Its channel must have none queued. */
-    public int writeBare(Socket socket, byte[] bytes, int length) throws IOException {
+    /**
+     * Returns how much the socket took of the head and then the result, which may be empty and never changes. Its channel
+     * must have nothing queued.
+     */
+    public int writeBare(Socket socket, byte[] head, int headLength, ByteReader result) throws IOException {
         // A closed socket's number may be another's by now.
-        return length <= buffer.capacity() && socket.isOpen()
-                ? socket.send(buffer.put(0, bytes, 0, length), 0, length)
-                : 0;
+        if (headLength > buffer.capacity() || !socket.isOpen()) {
+            return 0;
+        }
+        KernelFile file = files.fileOf(result, buffer);
+        if (file != null) {
+            return file.sendTo(socket, head, headLength);
+        }
+        int length = headLength + result.remaining();
+        if (length > buffer.capacity()) {
+            return 0;
+        }
+        buffer.put(0, head, 0, headLength).put(headLength, result.array(), result.position(), result.remaining());
+        return socket.send(buffer, 0, length);
     }
 
-    /** Returns whether the channel is left with bytes queued. */
-    public boolean write(Channel channel, byte[] bytes, int offset, int length) {
-        outbox.add(bytes, offset, length);
+    /** Writes what is left of the two after so many bytes. Returns whether the channel is left with bytes queued. */
+    public boolean write(Channel channel, byte[] head, int headLength, ByteReader result, int written) {
+        int ofHead = Math.min(written, headLength);
+        outbox.add(head, ofHead, headLength - ofHead);
+        outbox.add(result.array(), result.position() + written - ofHead, result.remaining() - (written - ofHead));
         outbox.flushTo(channel);
         ChannelOutboundBuffer queue = channel.unsafe().outboundBuffer();
         return queue == null || !queue.isEmpty();

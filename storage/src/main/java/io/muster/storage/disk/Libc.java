@@ -12,7 +12,7 @@ public final class Libc {
 
     private Libc() {}
 
-    static boolean has(String name) {
+    public static boolean has(String name) {
         return Linker.nativeLinker().defaultLookup().find(name).isPresent();
     }
 
