@@ -113,7 +113,9 @@ public final class Frames {
     /** Starts a frame; pass the result to {@link ByteWriter#endSection} after writing the body. */
     public static int begin(ByteWriter out, int type) {
         int begun = out.beginSection();
-        out.u8(type); return begun; }
+        out.u8(type);
+        return begun;
+    }
 
     /** Ends a frame whose last so many bytes are still to follow. */
     public static ByteWriter endBefore(int laterBytes, ByteWriter out, int begun) {

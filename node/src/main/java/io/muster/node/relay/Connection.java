@@ -1,8 +1,8 @@
 package io.muster.node.relay;
 
+import io.muster.node.bulk.BulkLimits;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.node.bulk.BulkLimits;
 import io.muster.protocol.eras.EraRange;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.muster.node.relay;
 
-import java.lang.ref.WeakReference;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Payload;
@@ -14,9 +13,7 @@ final class ReplyWriter {
     private final EraWitness witness;
 
     /** The last long result that a chain has held. A barrier's workers all get the same. */
- private byte[] lastLong = {};
-
- 
+    private byte[] lastLong = {};
 
     ReplyWriter(RelayEras eras, EraWitness witness) {
         this.eras = eras;
@@ -36,7 +33,7 @@ final class ReplyWriter {
         }
         ByteWriter out = call instanceof ClientChain chain ? withHeld(chain) : session.beginResults(sources);
         session.endRequest();
- session.send(session.beginReply(session.withNewOffer(out), call.requestId, length), bytes, offset, length);
+        session.send(session.beginReply(session.withNewOffer(out), call.requestId, length), bytes, offset, length);
     }
 
     /** For a call of a chain that goes on. */
@@ -63,7 +60,6 @@ final class ReplyWriter {
             held.paysForLongResult = !Arrays.equals(lastLong, 0, lastLong.length, bytes, offset, offset + length);
             if (held.paysForLongResult) {
                 lastLong = Arrays.copyOfRange(bytes, offset, offset + length);
- 
             }
             held.longResult = lastLong;
             held.placeOfLongResult = place;
@@ -89,7 +85,7 @@ final class ReplyWriter {
     void endWithHeld(ClientChain chain) {
         Session session = chain.session();
         session.endRequest();
- session.send(chain.held.isEmpty() ? session.buffer() : withHeld(chain));
+        session.send(chain.held.isEmpty() ? session.buffer() : withHeld(chain));
     }
 
     void sendHeld(ClientChain chain) {

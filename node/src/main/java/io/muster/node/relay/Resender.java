@@ -128,7 +128,8 @@ final class Resender {
                 pending.remove(call);
                 return;
             }
-            if (call.slot >= 0 && (call.deferred || now - call.receivedAt >= SLOW_MILLIS)) {
+            // The node sees to a slow total, so its members need no hurried scans.
+            if (call.slot >= 0 && !call.awaitsTotal() && (call.deferred || now - call.receivedAt >= SLOW_MILLIS)) {
                 slowGroups.add(call.group);
                 slow = true;
             }

@@ -21,7 +21,7 @@ public final class Session implements BulkSender {
     private static final int FLUSH_BYTES = 64 << 10;
 
     private static final int LONG_RESULT_BYTES = 24 << 10;
- private static final int MODEST_CALLS = 1024;
+    private static final int MODEST_CALLS = 1024;
 
     /** The size of the latest large result since the client last had nothing under way, or 0. */
     int largeResultBytes;
@@ -253,7 +253,7 @@ public final class Session implements BulkSender {
 
     void turnBack(long requestId, byte[] result) {
         endRequest();
- send(beginReply(buffer(), requestId, result.length), result, 0, result.length);
+        send(beginReply(buffer(), requestId, result.length), result, 0, result.length);
     }
 
     /** For a connection of the node's own. */
@@ -289,7 +289,11 @@ public final class Session implements BulkSender {
     }
 
     /** The frames that are sent next end one of its requests. */
- void endRequest() { if (--unanswered == 0) { largeResultBytes = 0; } }
+    void endRequest() {
+        if (--unanswered == 0) {
+            largeResultBytes = 0;
+        }
+    }
 
     /** Frames that are written there must then be sent. */
     ByteWriter buffer() {
@@ -305,7 +309,10 @@ public final class Session implements BulkSender {
     }
 
     /** A connection's last reply goes out at once; others wait for the end of the turn, to share a write. */
-    void send(ByteWriter out) { if (isDue(out.size())) { write(out, null); } else if (gathered == null) {
+    void send(ByteWriter out) {
+        if (isDue(out.size())) {
+            write(out, null);
+        } else if (gathered == null) {
             gathered = out;
             writes.flushAtEndOfTurn(this);
         }
@@ -334,7 +341,9 @@ public final class Session implements BulkSender {
                 connection.send(out, result);
             }
             writes.countWrite();
-            if (bytes >= Frames.BULK_BYTES) { onBulkWritten(bytes); }
+            if (bytes >= Frames.BULK_BYTES) {
+                onBulkWritten(bytes);
+            }
         }
         writes.returnBuffer(out);
     }

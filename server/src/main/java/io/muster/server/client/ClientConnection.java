@@ -1,13 +1,13 @@
 package io.muster.server.client;
 
-import io.muster.protocol.ByteWriter;
-import io.muster.protocol.ByteReader;
 import io.muster.node.bulk.BulkLimits;
 import io.muster.node.bulk.Inlet;
 import io.muster.node.env.Inflow;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Session;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import io.muster.server.net.DirectMemory;
@@ -56,7 +56,7 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     private static final long DELAYED_ACK_NANOS = 40_000_000;
 
     private static final ByteReader NO_RESULT = new ByteReader(new byte[0]);
- private static final long WATCH_MILLIS = 1000;
+    private static final long WATCH_MILLIS = 1000;
     private static final int PROGRESS_BYTES = 16 << 10;
     private static final int PATIENCE_WATCHES = 15;
     private static final int PATIENCE_WATCHES_WHEN_SCARCE = 2;
@@ -228,12 +228,15 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     }
 
     private void send(byte[] head, int headLength, ByteReader result) {
-        if (isEnding()) { return; }
+        if (isEnding()) {
+            return;
+        }
         int length = headLength + result.remaining();
         transferredBytes += length;
         try {
-            int written =
-                    bareSocket == null || channelHasQueue ? 0 : host.writer().writeBare(bareSocket, head, headLength, result);
+            int written = bareSocket == null || channelHasQueue
+                    ? 0
+                    : host.writer().writeBare(bareSocket, head, headLength, result);
             if (channelHasQueue && !DirectMemory.OF_NODE.hasRoomFor(length, Use.CLIENT)) {
                 channel().close();
             } else if (written < length && channel().isActive()) {

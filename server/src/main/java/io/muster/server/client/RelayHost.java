@@ -41,7 +41,7 @@ public final class RelayHost {
         this.idleMillis = idleMillis;
         this.relay = relay;
         this.thread = thread;
- writer = new SocketWriter(thread);
+        writer = new SocketWriter(thread);
         this.memory = memory;
         this.authenticate = authenticate;
     }

@@ -1,12 +1,12 @@
 package io.muster.server.net;
 
-import org.jspecify.annotations.Nullable;
-import io.muster.protocol.ByteReader;
 import static io.muster.storage.disk.Libc.call;
 import static io.muster.storage.disk.Libc.link;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.muster.protocol.ByteReader;
 import io.muster.storage.disk.Libc;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
@@ -17,6 +17,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bytes in Linux's own memory, which sockets take without a copy. They are never changed, and a socket keeps those that it has
@@ -28,9 +29,12 @@ final class KernelFile {
     private static final int MSG_MORE = 0x8000;
     private static final MemorySegment NAME = Arena.global().allocateFrom("muster-result");
 
-    private static final @Nullable MethodHandle CREATE = Libc.has("memfd_create") ? link("memfd_create", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT)) : null;
-    private static final MethodHandle SEND = link("send", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
-    private static final MethodHandle SENDFILE = link("sendfile", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_INT, ADDRESS, JAVA_LONG));
+    private static final @Nullable MethodHandle CREATE =
+            Libc.has("memfd_create") ? link("memfd_create", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT)) : null;
+    private static final MethodHandle SEND =
+            link("send", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle SENDFILE =
+            link("sendfile", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_INT, ADDRESS, JAVA_LONG));
 
     private final FileDescriptor file;
     private final int length;
@@ -49,7 +53,8 @@ final class KernelFile {
         if (descriptor < 0) {
             return null;
         }
-        KernelFile made = new KernelFile(new FileDescriptor(descriptor), bytes.remaining(), MemorySegment.ofBuffer(scratch));
+        KernelFile made =
+                new KernelFile(new FileDescriptor(descriptor), bytes.remaining(), MemorySegment.ofBuffer(scratch));
         try {
             for (int written = 0; written < made.length; ) {
                 int count = Math.min(made.length - written, scratch.capacity());
@@ -65,12 +70,14 @@ final class KernelFile {
     /** Returns how much the socket took of the head and then the file. An error is left for the next write to find. */
     int sendTo(Socket socket, byte[] head, int headLength) {
         MemorySegment.copy(MemorySegment.ofArray(head), 0, scratch, 0, headLength);
-        long ofHead = call(() -> (long) SEND.invokeExact(socket.intValue(), scratch, (long) headLength, MSG_MORE | MSG_NOSIGNAL));
+        long ofHead = call(
+                () -> (long) SEND.invokeExact(socket.intValue(), scratch, (long) headLength, MSG_MORE | MSG_NOSIGNAL));
         if (ofHead < headLength) {
             return (int) Math.max(0, ofHead);
         }
         scratch.set(JAVA_LONG, 0, 0); // Where in the file to start.
-        long ofFile = call(() -> (long) SENDFILE.invokeExact(socket.intValue(), file.intValue(), scratch, (long) length));
+        long ofFile =
+                call(() -> (long) SENDFILE.invokeExact(socket.intValue(), file.intValue(), scratch, (long) length));
         return headLength + (int) Math.max(0, ofFile);
     }
 

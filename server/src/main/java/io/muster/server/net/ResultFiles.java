@@ -1,8 +1,9 @@
 package io.muster.server.net;
 
-import java.nio.ByteBuffer;
 import io.muster.protocol.ByteReader;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+
 /** Notices that one thread keeps sending the same long result, as after a barrier, and puts that in a {@link KernelFile}. */
 final class ResultFiles {
     /** No budget counts these arrays or their files, so they are few and short-lived. */
@@ -60,6 +61,9 @@ final class ResultFiles {
     }
 
     private static boolean isSame(ByteReader result, @Nullable ByteReader other) {
-        return other != null && other.array() == result.array() && other.position() == result.position() && other.remaining() == result.remaining();
+        return other != null
+                && other.array() == result.array()
+                && other.position() == result.position()
+                && other.remaining() == result.remaining();
     }
 }

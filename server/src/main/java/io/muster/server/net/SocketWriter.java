@@ -18,9 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class SocketWriter {
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(64 << 10);
     private final SendBuffer outbox = new SendBuffer();
- private final ResultFiles files;
+    private final ResultFiles files;
 
- public SocketWriter(EventThread thread) { files = new ResultFiles(thread); }
+    public SocketWriter(EventThread thread) {
+        files = new ResultFiles(thread);
+    }
 
     /** The channel's socket, if bytes may go to it as they are. */
     public static @Nullable Socket bareSocket(Channel channel) {

@@ -1,21 +1,22 @@
 package io.muster.server.net;
 
-import java.util.SplittableRandom;
-import java.util.Arrays;
-import org.junit.jupiter.api.Test;
-import io.muster.protocol.ByteReader;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.muster.protocol.ByteReader;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.unix.Socket;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.IOException;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class SocketWriterTest {
@@ -46,14 +47,17 @@ class SocketWriterTest {
                     byte[] head = {(byte) reply, 1, 2};
                     int offset = reply / COPIES * RESULT_BYTES;
                     ByteReader result = new ByteReader(results, offset, RESULT_BYTES);
-                    sentFromFiles += thread.loop().submit(() -> {
-                        int written = writer.writeBare(socket, head, head.length, result);
-                        writer.write(channel, head, head.length, result, written);
-                        return written;
-                    }).get();
+                    sentFromFiles += thread.loop()
+                            .submit(() -> {
+                                int written = writer.writeBare(socket, head, head.length, result);
+                                writer.write(channel, head, head.length, result, written);
+                                return written;
+                            })
+                            .get();
 
                     assertThat(client.getInputStream().readNBytes(head.length)).isEqualTo(head);
-                    assertThat(client.getInputStream().readNBytes(RESULT_BYTES)).isEqualTo(Arrays.copyOfRange(results, offset, offset + RESULT_BYTES));
+                    assertThat(client.getInputStream().readNBytes(RESULT_BYTES))
+                            .isEqualTo(Arrays.copyOfRange(results, offset, offset + RESULT_BYTES));
                 }
             }
             assertThat(sentFromFiles).isGreaterThan(10_000);
