@@ -455,7 +455,6 @@ public final class Node {
                 credentials.get(),
                 counters.snapshot(),
                 outside.store().logBytes(),
-                outside.store().bulkLogBytes(),
                 outside.store().writtenBytes(),
                 groups.digestsCompared(),
                 groups.digestMismatches(),

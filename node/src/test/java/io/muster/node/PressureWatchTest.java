@@ -64,7 +64,6 @@ class PressureWatchTest {
                 0,
                 0,
                 0,
-                0,
                 List.of(),
                 List.of(),
                 FaultyLinks.NONE,

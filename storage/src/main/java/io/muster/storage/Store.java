@@ -78,8 +78,8 @@ public interface Store {
     /** Bytes of log that a restart would read. */
     long logBytes();
 
-    /** Those of them that are in bulk entries. */
-    default long bulkLogBytes() {
+    /** Those of them that are in the group's bulk entries. */
+    default long bulkLogBytes(int group) {
         return 0;
     }
 

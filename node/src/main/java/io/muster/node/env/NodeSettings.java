@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
  * @param queuedBytes calls that one relay, or one group's primary, may have under way
  * @param deferredEntryBytes a follower gathers entries up to this, or for a tick, before it wakes the thread that applies them
  * @param snapshotAfterBytes the log on disk may grow to this, or to twice the snapshots; saves start earlier
- * @param bulkLogBytes the log may be so much longer for the sake of bulk that is quick to replay
+ * @param bulkLogBytes that limit may rise to this while bulk keeps changing a large state
  * @param diskReserveBytes free disk below this makes the node refuse growth
  * @param auditMillis how often replicas of a changing group compare digests, at most
  * @param forgetAfterMillis as given to the groups' states; a first attempt's stamp may be half as old
@@ -56,7 +56,7 @@ public record NodeSettings(
                 Math.clamp(memoryBytes / 64, 8 << 20, 64 << 20),
                 16 << 10,
                 512 << 20,
-                3584L << 20,
+                Math.min(memoryBytes / 2, 4L << 30),
                 256 << 20,
                 60_000,
                 GroupStates.DEFAULT_FORGET_AFTER_MILLIS,

@@ -21,14 +21,16 @@ final class SavePolicy {
     /** Saves have gathered their full speed by then, so that the {@link Throttle} seldom has to slow anybody. */
     private static final double HURRIED_FULLNESS = 0.75;
 
-    /** Bulk that is quick to replay weighs so much less than its bytes, since a snapshot would cost more than it saves. */
-    private static final int BULK_PER_WEIGHT = 8;
+    /** A snapshot is worth its cost once a group's bulk is so many times its state, as after that many rounds. */
+    private static final int STATES_PER_SAVE = 6;
 
-    /** A log that took this long to apply is as heavy as one at the usual limit. */
-    private static final double LONGEST_REPLAY_NANOS = 10e9;
+    /** Saves then have three quarters of the limit in which to finish. */
+    private static final int LIMIT_PER_START = 4;
 
-    /** Bulk that is not weighed may take one part in so many of the free disk. */
-    private static final int FREE_DISK_PER_UNWEIGHED = 16;
+    /** A log that took this long to apply is worth a snapshot whatever that costs. */
+    private static final double LONGEST_REPLAY_NANOS = 5e9;
+
+    private static final int FREE_DISK_PER_LIMIT = 16;
 
     private final NodeView view;
     private final Store store;
@@ -44,7 +46,7 @@ final class SavePolicy {
     private double fullness;
     private long snapshotBytes;
     private long limitBytes;
-    private long unweighedBytes;
+    private long limitForBulk;
 
     SavePolicy(NodeView view, Store store, NodeBudget budget, ReplicaKeeper groups) {
         this.view = view;
@@ -59,11 +61,13 @@ final class SavePolicy {
         snapshotBytes = 0;
         long applied = 0;
         long replayNanos = 0;
+        long cheapBytes = 0;
         boolean anyDue = false;
         for (GroupReplica group : groups.all()) {
             snapshotBytes += store.snapshotBytes(group.id);
             applied += group.appliedIndex() - group.applier.clockEntries;
             anyDue |= isDue(group);
+            cheapBytes += Math.min(store.bulkLogBytes(group.id), STATES_PER_SAVE * group.stateBytes());
             replayNanos += group.hasState() ? group.lazyState().replayNanos() : 0;
         }
         long now = view.now();
@@ -73,35 +77,34 @@ final class SavePolicy {
         }
         long usualLimit = view.settings().snapshotAfterBytes();
         tidy = now - changedAt >= QUIET_MILLIS || budget.condition().isDiskLow();
-        limitBytes = Math.max(usualLimit, 2 * snapshotBytes);
+        cheapBytes = tidy
+                ? 0
+                : Math.min(
+                        cheapBytes,
+                        highestLimitForBulk()
+                                / LIMIT_PER_START); // It falls only with the log, or deleting the state would leave the
+        // log over its limit, and hold back calls.
+        limitForBulk =
+                Math.max(LIMIT_PER_START * cheapBytes, Math.min(limitForBulk, LIMIT_PER_START * store.logBytes()));
+        limitBytes = Math.max(Math.max(usualLimit, 2 * snapshotBytes), limitForBulk);
         if (budget.condition().isDiskLow()) {
             // Calls that add no data are still logged, and only the reserve is left for them.
             limitBytes = Math.min(limitBytes, view.settings().diskReserveBytes() / 2);
         }
         long limit = tidy ? Math.min(limitBytes / 2, Math.max(usualLimit / 64, snapshotBytes / 2)) : limitBytes;
-        startAtBytes = Math.min(limit, Math.max(usualLimit / 8, snapshotBytes));
+        startAtBytes = Math.min(
+                limit, Math.max(usualLimit / 8 + (replayNanos < LONGEST_REPLAY_NANOS ? cheapBytes : 0), snapshotBytes));
 
-        unweighedBytes = tidy ? 0 : cheapBytes(replayNanos);
         boolean lull = now - changedAt >= LULL_MILLIS;
-        fullness = lull ? 0 : (double) logWeight() / Math.max(1, limit);
+        fullness = lull ? 0 : (double) store.logBytes() / Math.max(1, limit);
         leisure = anyDue || lull ? 0 : Math.clamp(2 - 2 * fullness / HURRIED_FULLNESS, 0, 1);
     }
 
-    private long cheapBytes(long replayNanos) {
-        long bulkBytes = store.bulkLogBytes() - store.bulkLogBytes() / BULK_PER_WEIGHT;
-        long roomBytes = Math.min(
-                view.settings().bulkLogBytes(), budget.condition().bearableDiskBytes() / FREE_DISK_PER_UNWEIGHED);
-        long weightOfReplay = (long) (view.settings().snapshotAfterBytes() * (replayNanos / LONGEST_REPLAY_NANOS));
-        return Math.max(0, Math.min(Math.min(bulkBytes, roomBytes), store.logBytes() - weightOfReplay));
-    }
-
-    /** The log's bytes that do not count towards its limit. */
-    long unweighedBytes() {
-        return Math.min(unweighedBytes, store.logBytes());
-    }
-
-    private long logWeight() {
-        return store.logBytes() - unweighedBytes();
+    private long highestLimitForBulk() {
+        return Math.clamp(
+                budget.condition().bearableDiskBytes() / FREE_DISK_PER_LIMIT,
+                0,
+                view.settings().bulkLogBytes());
     }
 
     /** How little hurry there is: 1 while the log is short, and 0 near its limit or if nobody is writing. */
@@ -124,7 +127,7 @@ final class SavePolicy {
 
     @Nullable
     GroupReplica next(Predicate<GroupReplica> isFree) {
-        boolean logFirst = logWeight() > limitBytes / 2;
+        boolean logFirst = store.logBytes() > limitBytes / 2;
         GroupReplica first = logFirst ? nextPinningLog(isFree) : nextDue(isFree);
         if (first != null) {
             return first;
@@ -143,7 +146,7 @@ final class SavePolicy {
 
     private @Nullable GroupReplica nextPinningLog(Predicate<GroupReplica> isFree) {
 
-        if (logWeight() <= startAtBytes) {
+        if (store.logBytes() <= startAtBytes) {
             return null;
         }
         long now = view.now();
@@ -151,7 +154,7 @@ final class SavePolicy {
             rolledAt = now;
             store.rollLog();
         }
-        boolean mayMove = logWeight() > limitBytes / 2 && changedAt - movedAt >= MOVE_EVERY_MILLIS;
+        boolean mayMove = store.logBytes() > limitBytes / 2 && changedAt - movedAt >= MOVE_EVERY_MILLIS;
         for (int id : store.groupsPinningLog()) { // A quiet group must not hold the shared log for ever.
             GroupReplica group = groups.find(id);
             if (group != null && canSave(group, isFree)) {

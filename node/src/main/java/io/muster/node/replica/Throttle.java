@@ -79,7 +79,7 @@ final class Throttle {
         long pace = Math.min(savesPace, unapplied.pace(unappliedBytes, unappliedLimit, SHORTEST_MILLIS, now));
         // The same limit for every group, and such that together they keep to the pace.
         offeredPace = pace == ANY_PACE || use == 0 ? pace : (long) (pace * (heaviestUse / use));
-        swamped = unappliedBytes >= unappliedLimit || (savesPace != ANY_PACE && logWeight() >= logLimit());
+        swamped = unappliedBytes >= unappliedLimit || (savesPace != ANY_PACE && store.logBytes() >= logLimit());
         boolean waitsForUploads = paceRefills(groups, now);
         needsSavesSoon = use > 0.25 * savesPace;
         snapshots.setUrgency(waitsForUploads || use > 0.75 * savesPace, needsSavesSoon);
@@ -95,12 +95,8 @@ final class Throttle {
         long keptBytes = snapshots.oldValueBytes() / KEPT_PER_LOGGED_BYTE;
         long keptLimit = snapshots.oldValueLimit() / KEPT_PER_LOGGED_BYTE;
         long pace = Math.min(
-                log.pace(logWeight(), logLimit(), millis, now), oldValues.pace(keptBytes, keptLimit, millis, now));
+                log.pace(store.logBytes(), logLimit(), millis, now), oldValues.pace(keptBytes, keptLimit, millis, now));
         return advancing ? pace : ANY_PACE;
-    }
-
-    private long logWeight() {
-        return store.logBytes() - snapshots.policy.unweighedBytes();
     }
 
     /** The calls that are under way come on top of it. */

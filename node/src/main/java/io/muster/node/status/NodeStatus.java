@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 /**
  * What a node says of itself.
  *
- * @param bulkLogBytes the part of the log that is in bulk entries
  * @param logBytesWritten since the node started
  * @param digestMismatches how often one of its replicas has differed from a peer's: always 0, unless there is a bug
  * @param outvotedCopies the files in its folder that hold replicas which their peers outvoted
@@ -33,7 +32,7 @@ public record NodeStatus(
         CredentialStatus credentials,
         Map<PathEvent, Long> events,
         long logBytes,
-        long bulkLogBytes,
+
         long logBytesWritten,
         long digestsCompared,
         long digestMismatches,
@@ -125,11 +124,8 @@ public record NodeStatus(
         for (PathEvent event : PathEvent.values()) {
             out.varint(count(event));
         }
-        out.varint(logBytes)
-                .varint(bulkLogBytes)
-                .varint(logBytesWritten)
-                .varint(digestsCompared)
-                .varint(digestMismatches);
+        out.varint(logBytes).varint(logBytesWritten).varint(digestsCompared).varint(digestMismatches);
+
         out.varint(outvotedCopies.size());
         outvotedCopies.forEach(out::text);
         Membership.writeNodes(out, unreachedPartners);
@@ -154,7 +150,6 @@ public record NodeStatus(
                 Pressure.read(in),
                 CredentialStatus.read(in),
                 readEvents(in),
-                in.varint(),
                 in.varint(),
                 in.varint(),
                 in.varint(),

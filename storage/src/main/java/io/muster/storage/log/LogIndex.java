@@ -8,6 +8,7 @@ import io.muster.storage.disk.FilePosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,8 +25,8 @@ final class LogIndex {
     private final NavigableMap<Integer, Whereabouts> groups = new TreeMap<>();
     private final NavigableMap<Integer, Shelf> shelves = new TreeMap<>();
     private final NavigableMap<Long, Long> endedSegmentBytes = new TreeMap<>();
-    private final NavigableMap<Long, Long> bulkBySegment = new TreeMap<>();
-    private long bulkBytes;
+    private final NavigableMap<Long, Map<Integer, Long>> bulkBySegment = new TreeMap<>();
+    private final Map<Integer, Long> bulkByGroup = new HashMap<>();
     private long endedBytes;
     private long segment;
     private long firstSegment;
@@ -41,8 +42,10 @@ final class LogIndex {
                 narrowShelf(append.group(), 0, append.index() - 1);
                 groups.computeIfAbsent(append.group(), _ -> new Whereabouts()).add(append.index(), segment);
                 if (Payload.isBulk(append.entry().length())) {
-                    bulkBySegment.merge(segment, append.size(), Long::sum);
-                    bulkBytes += append.size();
+                    bulkBySegment
+                            .computeIfAbsent(segment, _ -> new HashMap<>())
+                            .merge(append.group(), append.size(), Long::sum);
+                    bulkByGroup.merge(append.group(), append.size(), Long::sum);
                 }
             }
             case Change.Save save -> records.put(save.key(), save.record());
@@ -92,15 +95,15 @@ final class LogIndex {
 
     private void trimTo(long first) {
         firstSegment = first;
-        endedBytes -= dropBefore(first, endedSegmentBytes);
-        bulkBytes -= dropBefore(first, bulkBySegment);
-    }
-
-    private static long dropBefore(long first, NavigableMap<Long, Long> bytesBySegment) {
-        var freed = bytesBySegment.headMap(first);
-        long bytes = freed.values().stream().mapToLong(Long::longValue).sum();
+        var freed = endedSegmentBytes.headMap(first);
+        freed.values().forEach(bytes -> endedBytes -= bytes);
         freed.clear();
-        return bytes;
+        while (bulkBySegment.lowerKey(first) != null) {
+            bulkBySegment
+                    .pollFirstEntry()
+                    .getValue()
+                    .forEach((group, bytes) -> bulkByGroup.merge(group, -bytes, Long::sum));
+        }
     }
 
     /** The oldest segment that holds a live entry. */
@@ -197,8 +200,8 @@ final class LogIndex {
         return changeBytes;
     }
 
-    long bulkBytes() {
-        return bulkBytes;
+    long bulkBytes(int group) {
+        return bulkByGroup.getOrDefault(group, 0L);
     }
 
     long logBytes() {

@@ -233,8 +233,8 @@ public final class LogStore implements Store {
     }
 
     @Override
-    public long bulkLogBytes() {
-        return logIndex.bulkBytes();
+    public long bulkLogBytes(int group) {
+        return logIndex.bulkBytes(group);
     }
 
     @Override

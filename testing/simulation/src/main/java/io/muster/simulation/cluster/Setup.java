@@ -123,8 +123,8 @@ public final class Setup {
         return thresholds(bytes, node.queuedBytes(), bytes, node.auditMillis(), node.forgetAfterMillis());
     }
 
-    public Setup logBytes(long bytes, long moreForBulk) {
-        bulkLogBytes = moreForBulk;
+    public Setup logBytes(long bytes, long forBulk) {
+        bulkLogBytes = forBulk;
         return logBytes(bytes);
     }
 

@@ -156,8 +156,8 @@ final class WatchedStore implements Store {
     }
 
     @Override
-    public long bulkLogBytes() {
-        return store.bulkLogBytes();
+    public long bulkLogBytes(int group) {
+        return store.bulkLogBytes(group);
     }
 
     @Override

@@ -4,7 +4,6 @@ import io.muster.node.env.NodeSettings;
 import io.muster.node.status.NodeStatus;
 import java.io.File;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -41,18 +40,15 @@ final class DiskGauge implements AutoCloseable {
     }
 
     private void watch() {
-        NodeSettings settings = NodeSettings.defaults((long) rig.hardware().heapMib() << 20);
+        long usualLimit =
+                NodeSettings.defaults((long) rig.hardware().heapMib() << 20).snapshotAfterBytes();
         while (!closed) {
-            Collection<NodeStatus> nodes =
-                    rig.view().map(view -> view.statuses().values()).orElse(List.of());
-            long bulkBytes =
-                    nodes.stream().mapToLong(NodeStatus::bulkLogBytes).max().orElse(0);
-            long forBulk = Math.min(bulkBytes / 8 * 7, settings.bulkLogBytes());
             for (NodeMachine machine : rig.machines()) {
-                long limit = forBulk + Math.max(settings.snapshotAfterBytes(), 2 * bytesOf(machine, "snapshot-"));
+                long limit = Math.max(usualLimit, 2 * bytesOf(machine, "snapshot-"));
                 note(new Peaks(bytesOf(machine, "") >> 20, 0, limit >> 20, 0));
             }
-            for (NodeStatus node : nodes) {
+            for (NodeStatus node :
+                    rig.view().map(view -> view.statuses().values()).orElse(List.of())) {
                 note(new Peaks(0, node.logBytes() >> 20, 0, node.pressure().stateBytes() >> 20));
             }
             try {
