@@ -48,7 +48,7 @@ final class CombinedCalls implements Gatherings.Sum {
             total.writeTo(out);
         }
         Envelopes.end(out, begun);
-        return out.takePayload();
+        return out.size() < out.array().length / 2 ? out.takePayload() : Payload.of(out.array(), 0, out.size());
     }
 
     /** Those of a run that hold any of these piles. */

@@ -47,6 +47,8 @@ public final class HomePile {
     private long patienceMillis = MOST_PATIENCE_MILLIS;
     private EnvelopeWriter members = new EnvelopeWriter(0);
     private long bytesBesideSum;
+    private long weighedSumBytes;
+    private int weighedMemberBytes;
 
     /** Set once it is closed. It is empty once the pile is settled, or has been added to another. */
     private volatile @Nullable Payload envelope;
@@ -135,7 +137,9 @@ public final class HomePile {
                 patienceMillis = Math.min(patienceMillis, mayBeHeld && part.waits() ? limit / LIMIT_PARTS : 0);
             }
         }
-        reweigh();
+        if (sum.bytes() != weighedSumBytes || members.bytes().array().length != weighedMemberBytes) {
+            reweigh();
+        }
         return true;
     }
 
@@ -206,6 +210,8 @@ public final class HomePile {
         long beside = BOOKKEEPING_BYTES + members.bytes().array().length + (closed == null ? 0 : closed.length());
         memory.hold(beside - bytesBesideSum);
         bytesBesideSum = beside;
+        weighedSumBytes = sum.bytes();
+        weighedMemberBytes = members.bytes().array().length;
         bytes = closed == null ? sum.mostEncodedBytes() + memberBytes : closed.length();
     }
 }

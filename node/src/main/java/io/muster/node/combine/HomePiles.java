@@ -86,7 +86,7 @@ public final class HomePiles {
         Kin kin = new Kin(new Target(call, partial), isHeld ? cohort : null, call.isRetry());
         // A worker that was in the last round is no rerun, and a small sum costs little to send again.
         boolean isDoubtful =
-                call.isRetry() || (!isHeld && partial instanceof RoundPart && partial.bytes() >= bulkBytes);
+                call.isRetry() || (cohort == null && partial instanceof RoundPart && partial.bytes() >= bulkBytes);
         while (true) {
             HomePile found = isDoubtful ? null : latest.get(kin);
             if (found != null && !found.isClosed() && found.add(call, partial, member, !holdsCredit)) {

@@ -11,6 +11,9 @@ public final class Pile {
     /** A total and its members must fit in one packet. */
     private static final long MOST_BYTES = Pulls.MOST_ANSWER_BYTES - (8 << 20);
 
+    /** A pile below this part of the memory cannot fill it by one addition, and is spared the forecast. */
+    private static final int SLIGHT_PARTS = 512;
+
     private final PileMemory memory;
     private @Nullable Partial total;
     private long bytes;
@@ -38,7 +41,10 @@ public final class Pile {
     }
 
     /** A sum may take a few times its parts. One that would take more, as when sparse ones turn dense, must find room first. */
-    public boolean hasRoomFor(Partial more) {
+    public synchronized boolean hasRoomFor(Partial more) {
+        if (bytes + more.bytes() < memory.limitBytes() / SLIGHT_PARTS && !memory.isShort()) {
+            return true;
+        }
         long growth = growthOnAdding(more);
         return growth <= 3 * more.bytes() || memory.hasRoomFor(growth);
     }

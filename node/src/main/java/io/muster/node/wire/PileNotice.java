@@ -75,8 +75,11 @@ public record PileNotice(
         if (parties != null) {
             RoundKey round = parties.round;
             out.i64(round.namespace).i64(round.objectKey).varint(round.round);
-            out.varint(parties.count).varint(parties.present.cardinality());
-            parties.present.stream().forEach(out::varint);
+            int first = parties.present.nextSetBit(0);
+            out.varint(parties.count).varint(first / Byte.SIZE);
+            out.blob(parties.present
+                    .get(first - first % Byte.SIZE, parties.count)
+                    .toByteArray());
             out.varint(parties.patienceMillis).bool(parties.asksIfNew);
         }
     }
@@ -84,10 +87,11 @@ public record PileNotice(
     private static Parties readParties(ByteReader in) {
         RoundKey round = new RoundKey(in.i64(), in.i64(), in.varint());
         int count = in.natural();
-        BitSet present = new BitSet();
-        for (int left = in.count(); left > 0; left--) {
-            present.set(in.upTo(count - 1));
-        }
+        int skipped = in.upTo(count / Byte.SIZE);
+        int length = in.count();
+        byte[] bits = new byte[skipped + length];
+        System.arraycopy(in.array(), in.skip(length), bits, skipped, length);
+        BitSet present = BitSet.valueOf(bits);
         return new Parties(round, count, present, in.varint(), in.bool());
     }
 }
