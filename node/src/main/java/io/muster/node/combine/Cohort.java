@@ -2,6 +2,7 @@ package io.muster.node.combine;
 
 import io.muster.node.wire.FleetShare;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The workers of one node that waited for the same opening of a barrier or an allreduce. Once released, they go on to their
@@ -14,6 +15,12 @@ public final class Cohort {
 
     /** The others are given up on when none has come for this part of a round. */
     private static final int PATIENCE_PARTS = 16;
+
+    /** For a round's first miss. A sixteenth of a quick round is less than a collector's pause. */
+    private static final int FIRST_PATIENCE_PARTS = 3;
+
+    /** A program that misses in every round is given that much patience only once in so many rounds. */
+    private static final int ROUNDS_PER_TRIAL = 8;
 
     private static final long LEAST_PATIENCE_NANOS = 2_000_000;
     private static final long MOST_PATIENCE_NANOS = 250_000_000;
@@ -28,6 +35,11 @@ public final class Cohort {
     private final AtomicInteger away = new AtomicInteger();
     private final int parties;
     private final long previousReleaseAt;
+    private @Nullable Cohort previous;
+
+    /** How many rounds running had a miss before this one. A first round has yet to show that it needs none. */
+    private volatile int missedRounds = 1;
+
     private volatile boolean released;
     private volatile int size;
     private volatile long releasedAt;
@@ -38,10 +50,19 @@ public final class Cohort {
 
     private volatile int misses;
 
+    /** Small ones cost little to send twice, and their members are better recorded early. */
+    volatile boolean hasLargePiles;
+
     Cohort(int parties, long previousReleaseAt) {
         this.parties = parties;
         this.previousReleaseAt = previousReleaseAt;
         dueThrough = previousReleaseAt - 1;
+    }
+
+    /** The cohort in which its workers waited last. */
+    Cohort(int parties, Cohort previous) {
+        this(parties, previous.releasedAt);
+        this.previous = previous;
     }
 
     void join() {
@@ -52,14 +73,14 @@ public final class Cohort {
         return released;
     }
 
-    void release(long now) {
+    synchronized void release(long now) {
+        if (previous != null) {
+            missedRounds = previous.misses > 0 ? previous.missedRounds + 1 : 0;
+            previous = null;
+        }
         releasedAt = lastReturnAt = now;
         size = away.get();
         released = true;
-    }
-
-    long releasedAt() {
-        return releasedAt;
     }
 
     /**
@@ -96,7 +117,10 @@ public final class Cohort {
             return 0;
         }
         long round = Math.max(releasedAt - previousReleaseAt, now - releasedAt);
-        long patience = Math.clamp(round / PATIENCE_PARTS, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS) >> misses;
+        int parts = hasLargePiles && misses == 0 && missedRounds % ROUNDS_PER_TRIAL == 0
+                ? FIRST_PATIENCE_PARTS
+                : PATIENCE_PARTS;
+        long patience = Math.clamp(round / parts, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS) >> misses;
         long left = patience - (now - Math.max(lastReturnAt, openedAt));
         if (left <= 0) {
             miss(openedAt, now);

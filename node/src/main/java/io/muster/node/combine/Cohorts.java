@@ -36,8 +36,8 @@ public final class Cohorts {
         int place = (slot + Long.hashCode(arrival.namespace())) & (PLACES - 1);
         Cohort cohort = gathering.get(place);
         if (cohort == null || cohort.isReleased()) {
-            Cohort next = new Cohort(
-                    ArrivalCalls.partiesOf(arrival), last == null ? nanoClock.getAsLong() : last.releasedAt());
+            int parties = ArrivalCalls.partiesOf(arrival);
+            Cohort next = last == null ? new Cohort(parties, nanoClock.getAsLong()) : new Cohort(parties, last);
             Cohort rival = gathering.compareAndExchange(place, cohort, next);
             cohort = rival == cohort || rival == null ? next : rival;
         }

@@ -256,6 +256,9 @@ public final class PileSender {
             offer(trip);
             trip.stage = Stage.PROBING;
         } else if (cohort != null) {
+            if (trip.pile.bytes() >= adders.bulkBytes() / 2) {
+                cohort.hasLargePiles = true;
+            }
             held.computeIfAbsent(cohort, _ -> new ArrayDeque<>()).add(trip);
         } else {
             follow(trip, opened.before());

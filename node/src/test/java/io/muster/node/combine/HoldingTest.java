@@ -3,6 +3,8 @@ package io.muster.node.combine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.wire.FleetShare;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +24,27 @@ class HoldingTest {
             cohort.countBack(1, now, ROUND);
         }
         assertThat(now - ROUND).isEqualTo(Cohort.MOST_HELD_NANOS);
+    }
+
+    @Test
+    void aPauseIsBorneOnlyByAProgramThatSeldomMisses() {
+        long round = 96 * MILLISECOND;
+        List<Long> patiences = new ArrayList<>();
+        Cohort cohort = new Cohort(1, 0);
+        cohort.release(0);
+        for (int number = 1; number <= 11; number++) {
+            cohort = new Cohort(1, cohort);
+            cohort.join();
+            cohort.hasLargePiles = true;
+            long now = number * round;
+            cohort.release(now);
+            long patience = cohort.nanosLeft(now, now);
+            patiences.add(patience / MILLISECOND);
+            if (number < 10) {
+                assertThat(cohort.nanosLeft(now, now + patience)).isZero();
+            }
+        }
+        assertThat(patiences).containsExactly(32L, 6L, 6L, 6L, 6L, 6L, 6L, 6L, 32L, 6L, 32L);
     }
 
     @Test
