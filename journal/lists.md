@@ -74,6 +74,10 @@ These are estimates, and none was built.
 The kernel and the adding take about 200, so even all of these leave the nodes near twice the floor. The rest is 768 totals a round on
 their way through three logs, and the compiler, which takes as much as everything else for a node's first ten seconds.
 
+One warm run with three cores a node gave this timeline, in ms from the barrier's opening. The last merge was added at 91. The last total
+was sent at 97, reached its log at 102 and was applied at 114. The barrier opened at 116, and the first release went 3 later. So totals
+take 23 of the 28 ms after the last merge, and the lists of arrivals and reads take 5.
+
 ## Planted bugs
 
 Each was planted in a copy, and `RoundStoriesTest` was run.
