@@ -1,5 +1,6 @@
 package io.muster.node.replica;
 
+import io.muster.node.wire.Envelopes;
 import io.muster.node.entry.ApplyCost;
 import io.muster.node.entry.CallRuns;
 import io.muster.node.entry.LazyState;
@@ -161,7 +162,7 @@ public final class Replicas implements ReplicaKeeper {
         return absences;
     }
 
-    public void onCalls(int from, CallSection calls) {
+    public void onCalls(int from, CallSection calls) { if (calls.kind() != Envelopes.Kind.COMBINED && !view.settings().isBulk(calls.length())) { bulkWindow.onSmallCalls(view.now()); }
         GroupReplica group = find(calls.group());
         if (group == null) {
             onWhoLeads(from, calls.group());
