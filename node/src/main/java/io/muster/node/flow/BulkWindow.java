@@ -14,11 +14,11 @@ public final class BulkWindow {
     private static final long PATIENCE_MILLIS = 100;
 
     /** After a small call, more are expected for this long. */
-private static final long NARROW_MILLIS = 50;
+    private static final long NARROW_MILLIS = 50;
 
-private static final int NARROWING = 4;
+    private static final int NARROWING = 4;
 
-/** One primary's bulk. */
+    /** One primary's bulk. */
     public interface Source {
         long uncommittedBytes();
 
@@ -33,16 +33,19 @@ private static final int NARROWING = 4;
     /** The sources that have any bulk, in the order of their turns, and until when each one's bytes count. */
     private final SequencedMap<Source, Long> countedUntil = new LinkedHashMap<>();
 
-    private long roomBytes; private long narrowUntil;
+    private long roomBytes;
+    private long narrowUntil;
 
     public BulkWindow(long limitBytes) {
         this.limitBytes = limitBytes;
     }
 
     /** Gives up some of bulk's speed for a while, for the sake of the small calls that follow. */
-public void onSmallCalls(long now) { narrowUntil = now + NARROW_MILLIS; }
+    public void onSmallCalls(long now) {
+        narrowUntil = now + NARROW_MILLIS;
+    }
 
-/** Lets in what fits. The sources are all that have bulk waiting or uncommitted. */
+    /** Lets in what fits. The sources are all that have bulk waiting or uncommitted. */
     public void fill(Collection<? extends Source> sources, long now) {
         countedUntil.keySet().retainAll(sources);
         roomBytes = now < narrowUntil ? limitBytes / NARROWING : limitBytes;

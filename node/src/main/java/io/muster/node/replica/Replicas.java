@@ -1,6 +1,5 @@
 package io.muster.node.replica;
 
-import io.muster.node.wire.Envelopes;
 import io.muster.node.entry.ApplyCost;
 import io.muster.node.entry.CallRuns;
 import io.muster.node.entry.LazyState;
@@ -12,6 +11,7 @@ import io.muster.node.link.Leadership;
 import io.muster.node.relay.LoneCaller;
 import io.muster.node.status.Absence;
 import io.muster.node.wire.CallSection;
+import io.muster.node.wire.Envelopes;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.Entry;
@@ -162,7 +162,10 @@ public final class Replicas implements ReplicaKeeper {
         return absences;
     }
 
-    public void onCalls(int from, CallSection calls) { if (calls.kind() != Envelopes.Kind.COMBINED && !view.settings().isBulk(calls.length())) { bulkWindow.onSmallCalls(view.now()); }
+    public void onCalls(int from, CallSection calls) {
+        if (calls.kind() != Envelopes.Kind.COMBINED && !view.settings().isBulk(calls.length())) {
+            bulkWindow.onSmallCalls(view.now());
+        }
         GroupReplica group = find(calls.group());
         if (group == null) {
             onWhoLeads(from, calls.group());

@@ -35,12 +35,18 @@ class BulkWindowTest {
         assertThat(second.uncommitted).isPositive();
     }
 
-    @Test void itIsNarrowForAWhileAfterSmallCalls() {
-window.onSmallCalls(0); fill(49); assertThat(turns).hasToString("a");
+    @Test
+    void itIsNarrowForAWhileAfterSmallCalls() {
+        window.onSmallCalls(0);
+        fill(49);
+        assertThat(turns).hasToString("a");
 
-fill(50); assertThat(turns).hasToString("aba"); }
+        fill(50);
+        assertThat(turns).hasToString("aba");
+    }
 
-@Test void aPrimaryThatHasGoneLeavesItsRoom() {
+    @Test
+    void aPrimaryThatHasGoneLeavesItsRoom() {
         window.fill(List.of(first), 0);
         window.fill(List.of(second), 1);
 

@@ -1,0 +1,38 @@
+# Fresh nodes: the compiler and the collector
+
+No flag was changed. Each figure is one run on 8 cores of a busy machine, where one build's time varied by half.
+
+## The compiler
+
+`muster_levels.py` on a million rows, with packed arrays. Times are in seconds, and CPU is for all three nodes.
+
+| Flags | First forest | Nodes' CPU | Of that, C2 | Second forest |
+|---|---|---|---|---|
+| None | 16.4, 12.7 | 45, 42 | 21, 19 | 14.6, 8.4 |
+| An ahead-of-time cache, trained on `levels` and `round` | 16.3 | 56 | 27 | 12.3 |
+| C2's thresholds about ten times as high | 15.9, 14.4, 13.7 | 46, 31, 30 | 4, 2, 2 | 12.8, 8.6 |
+| `FreqInlineSize=100`, `InlineSmallCode=1000` | 15.5 | 49 | 14 | |
+| Both of those | 13.1 | 32 | 2 | 10.0 |
+| C1 alone | 11.1 | 23 | 0 | |
+
+JDK 25's cache holds classes and profiles but no code, so C2 has as much to do. Training took 34 s. Higher thresholds save C2's time, but
+lukewarm code then stays in its slow profiling form. Like flags slowed a round's later seconds from 124 to 200 ms, and `mix`'s median from 5 to 41.
+
+Polling takes nothing from the workers here: a local node with two cores never polls.
+
+## The collector
+
+In a round of 256 KiB, totals live for about as long as the young space takes to fill, so over half of it is promoted. G1 shrinks that space to
+meet its goal, which promotes more, and grows the heap. Three quarters of its time then went to first touches of pages, within pauses.
+
+| Flags, with heaps of 8 GiB | Three nodes' pauses in about 9 s | Growth of their memory, GiB |
+|---|---|---|
+| None | 3.2 s | 5.3 |
+| `NewSize=384m` | 1.6 s | 2.5 |
+| `MaxTenuringThreshold=6`, `SurvivorRatio=2` | 1.9 s | 2.3 |
+| `G1HeapRegionSize=1m`, so that totals are never copied | 1.1 s | 2.4 |
+| The last two rows together | 0.6 s | 2.3 |
+
+But with small regions a round of 1 MiB took 2.2 s against 1.5, with five changes of primary against none. A fixed young space
+[pauses for 208 ms](collector.md#pauses) while objects are loaded. `MaxGCPauseMillis=50` and `SurvivorRatio=2` alone gave nothing clear.
+The next thing to try is to touch the heap from a background thread as it grows.
