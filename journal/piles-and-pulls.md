@@ -51,6 +51,10 @@ A client's copy of a call is probed in the same way before it joins a pile. That
 clients change homes. Their originals were in piles that no primary knew of, and the copies spoiled them: 335 members were sent back in one
 burst, which took 12.6 s. Large piles are now offered at once, and a probe follows those of its target. Bursts took 7.1 to 8.4 s, and bare TCP 6.1 to 7.8.
 
+That is not settled. In a later sitting bare TCP took 4.5 s, six bursts took 6.9 to 10.9, and one other took 43 s and carried nine times its
+bytes. One suspect was that a pull changed its way after a single late check, and so fetched its answer again. It now bears a second of silence.
+Four bursts then took 6.6 to 9.0 s, which is too few to show that the collapse has gone. An original can still arrive after its copy, and spoil a pile.
+
 ## The large allreduce, step by step
 
 | Change | Seconds a round |
@@ -81,3 +85,4 @@ Each hop still stores a whole part before it forwards it. Pulling in slices migh
 | A closed pile takes a member | At first nothing; `mergesThatComeWhileATotalIsOnItsWayShareTheNext` |
 | The data lane's word alone proves a loss | At first nothing; `aTotalThatTakesManySecondsOnItsLinkIsSentOnce`, once its total took the bulk lane |
 | A paused group's "later" settles a pile | At first nothing; `aGroupThatCannotLookForRecordsDoesNotSettleAPile` |
+| A takeover passes held piles | Nothing: in the story, the rerun first asks for its record, which has the piles logged |

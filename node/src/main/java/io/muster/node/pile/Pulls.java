@@ -42,6 +42,8 @@ public final class Pulls {
     /** A lane that passes nothing is usually found faulty much sooner. This lets the longest answer cross 10 Mbit/s. */
     private static final long MOST_CARRYING_MILLIS = 120_000;
 
+    private static final long LONG_CARRYING_MILLIS = 10_000;
+
     /** Time for the requests to come. */
     private static final long LEAST_YIELDING_MILLIS = 20;
 
@@ -249,14 +251,20 @@ public final class Pulls {
     private void review(Asking pull) {
         long carriedMillis = pull.answeredAt == 0 ? 0 : clock.now() - pull.answeredAt;
         boolean isFaulty = carriedMillis > 0 && peers.health().isFaulty(pull.way.firstHopTo(pull.node));
-        if (pull.silentSince == 0 && !isFaulty && carriedMillis < SILENCE_MILLIS) {
-            check(pull);
-        } else if (!pull.way.equals(junctions.wayTo(pull.node))) {
+        long silentMillis = pull.silentSince == 0 ? 0 : clock.now() - pull.silentSince;
+        // Ways change often on full links, where a second answer would only add to the delay.
+        boolean seemsBroken = isFaulty
+                || pull.linkHasClosed
+                || silentMillis >= peers.patience(SILENCE_MILLIS / 2)
+                || carriedMillis >= LONG_CARRYING_MILLIS;
+        if (seemsBroken && !pull.way.equals(junctions.wayTo(pull.node))) {
             send(pull);
         } else if (carriedMillis >= (isFaulty ? SILENCE_MILLIS : MOST_CARRYING_MILLIS)) {
             end(pull, null);
         } else {
-            junctions.doubt(pull.node);
+            if (seemsBroken || silentMillis >= 2 * peers.patience(CHECK_EVERY_MILLIS)) {
+                junctions.doubt(pull.node);
+            }
             check(pull);
         }
     }
