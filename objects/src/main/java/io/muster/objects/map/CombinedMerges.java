@@ -44,9 +44,11 @@ final class CombinedMerges implements Partial {
                 Partial brief = call.argumentsLength() <= ShortMerges.MAX_COMBINED_BYTES
                         ? ShortMerges.of(argumentsOf(call), true)
                         : null;
-                return brief != null || isSlowForItsBytes(argumentsOf(call))
-                        ? brief
-                        : from(Merges.readAll(new Arguments("merge-all", argumentsOf(call)), Sums.PACKED));
+                if (brief != null || isSlowForItsBytes(argumentsOf(call))) {
+                    return brief;
+                }
+                Merges merges = Merges.readAll(new Arguments("merge-all", argumentsOf(call)), Sums.PACKED);
+                return merges.isWide() ? null : from(merges);
             } catch (Refusal | MalformedException e) {
                 return null;
             }

@@ -9,6 +9,7 @@ import io.muster.objects.vectors.Merge;
 import io.muster.objects.vectors.Sums;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Layout;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Values;
 import java.util.AbstractList;
@@ -23,7 +24,7 @@ import java.util.function.Function;
  * @param parts in key order
  */
 record Merges(Merge merge, boolean isMergeAll, List<Part> parts, int members) {
-    /** A merge-all of more keys is wide: its parts would take too much heap, so they are read anew for each use. */
+    /** A merge-all of more keys, or blocks, is wide: its parts would take too much heap, so they are read anew for each use. */
     static final int MAX_UNPACKED_KEYS = 16_384;
 
     record Part(Key key, Addend addend) {}
@@ -53,11 +54,14 @@ record Merges(Merge merge, boolean isMergeAll, List<Part> parts, int members) {
         int[] starts = new int[Math.min(in.remaining(), 16)];
         int count = 0;
         long elements = 0;
+        long blocks = 0;
         try {
             for (int left = in.count(); left > 0; left--) {
                 int start = in.position();
                 Key.read(in, "a key");
-                elements += sums.readOperand(in).layout().length();
+                Layout layout = sums.readOperand(in).layout();
+                elements += layout.length();
+                blocks += blocksOf(layout);
                 if (count == starts.length) {
                     starts = Arrays.copyOf(starts, count + Math.min(count, left));
                 }
@@ -75,7 +79,7 @@ record Merges(Merge merge, boolean isMergeAll, List<Part> parts, int members) {
         arguments.end();
         List<Part> encoded = new EncodedParts(
                 in.array(), starts, count, at -> sums.readOperand(at).mergedBy(merge));
-        List<Part> parts = count > MAX_UNPACKED_KEYS ? encoded : new ArrayList<>(encoded);
+        List<Part> parts = blocks > MAX_UNPACKED_KEYS ? encoded : new ArrayList<>(encoded);
         parts.forEach(part -> arguments.checkFits(merge, part.addend.layout()));
         return new Merges(merge, true, parts, 1);
     }
@@ -93,26 +97,34 @@ record Merges(Merge merge, boolean isMergeAll, List<Part> parts, int members) {
         boolean isMergeAll = in.bool();
         int count = isMergeAll ? in.count() : 1;
         List<Part> parts = new ArrayList<>(1);
-        int[] starts = count > MAX_UNPACKED_KEYS ? new int[count] : null;
+        int[] starts = new int[count];
+        long blocks = 0;
         Key previous = null;
         for (int i = 0; i < count; i++) {
-            int start = in.position();
+            starts[i] = in.position();
             Key key = Key.read(in, "a key");
             if (previous != null && key.compareTo(previous) <= 0) {
                 throw new MalformedException("the keys of combined merges must rise");
             }
             previous = key;
             Addend total = sums.readTotal(merge, in);
-            if (starts == null) {
+            blocks += blocksOf(total.layout());
+            if (blocks <= MAX_UNPACKED_KEYS) {
                 parts.add(new Part(key, total));
-            } else {
-                starts[i] = start;
             }
         }
-        if (starts != null) {
+        if (blocks > MAX_UNPACKED_KEYS) {
             parts = new EncodedParts(in.array(), starts, count, at -> sums.readTotal(merge, at));
         }
         return new Merges(merge, isMergeAll, parts, members);
+    }
+
+    boolean isWide() {
+        return parts instanceof EncodedParts;
+    }
+
+    private static int blocksOf(Layout layout) {
+        return Math.max(1, layout.blockCount());
     }
 
     /** An open snapshot remembers each key that changes, and cannot be given up in the middle of a wide call. */

@@ -15,6 +15,9 @@ public final class PackedAccumulator extends Accumulator {
     /** Begins a saved one or a total, where a value would have its tag. */
     public static final int TAG = 0x7D;
 
+    /** For a block with one term, beside that term's bytes. */
+    static final int HEAP_BYTES_PER_BLOCK = MergedBlock.HEAP_BYTES_WHEN_EMPTY + Term.HEAP_BYTES_WHEN_EMPTY;
+
     private static final int HEAP_BYTES_WHEN_EMPTY = 112;
 
     /** For a layout, or for what surrounds the elements of a block's usual terms. */
@@ -47,8 +50,7 @@ public final class PackedAccumulator extends Accumulator {
 
     /** The heap of one whose blocks are all there, beside what their terms have in them. */
     static long frameBytes(Layout layout) {
-        return emptyBytes(layout)
-                + (long) (MergedBlock.HEAP_BYTES_WHEN_EMPTY + Term.zeros(null).weight()) * layout.blockCount();
+        return emptyBytes(layout) + (long) HEAP_BYTES_PER_BLOCK * layout.blockCount();
     }
 
     /** Reads a piece that is all of the reader's bytes. Blocks that it lacks are zeros until their pieces are read. */

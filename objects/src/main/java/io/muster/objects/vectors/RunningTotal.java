@@ -38,7 +38,7 @@ public final class RunningTotal {
 
     /** The heap that it takes or points to. */
     public long bytes() {
-        return HEAP_BYTES_WHEN_EMPTY + (lone != null ? lone.size() : sum == null ? 0 : sum.bytes());
+        return HEAP_BYTES_WHEN_EMPTY + (lone != null ? lone.heapBytes() : sum == null ? 0 : sum.bytes());
     }
 
     /** The most that {@link #writeTo} writes. */

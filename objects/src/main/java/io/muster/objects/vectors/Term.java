@@ -26,7 +26,7 @@ record Term(@Nullable Merge merge, int layer, PackedArray array, int index, int 
     static final int END = 0xFF;
 
     private static final int FIRST = 0xFE;
-    private static final int HEAP_BYTES_WHEN_EMPTY = 192;
+    static final int HEAP_BYTES_WHEN_EMPTY = 192;
 
     /** Stands for an empty block of any type and length. */
     private static final PackedArray ZEROS = alone(Layout.of(ElementType.INT64, Chunk.LENGTH), 1, Packer::addEmpty);

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One operand, or what several add up to, checked and read where it lies. Immutable. */
 public final class Total implements Addend {
+    private static final int HEAP_BYTES_PER_EMPTY_BLOCK = 12;
+
     private final Merge merge;
     private final Layout layout;
 
@@ -70,7 +72,7 @@ public final class Total implements Addend {
                     throw new MalformedException("a total's block is one term and its rounding errors");
                 }
             }
-            blocks.add(terms);
+            blocks.add(terms.isEmpty() ? List.of() : terms);
         }
         return new Total(merge, layout, magnitude, null, blocks, in.position() - start);
     }
@@ -183,6 +185,15 @@ public final class Total implements Addend {
     /** Its encoded bytes. */
     int size() {
         return size;
+    }
+
+    /** About the heap that it takes, as it is or as kept terms, beside what one block always needs. */
+    long heapBytes() {
+        long bytes = size;
+        for (int index = 1; index < layout.blockCount(); index++) {
+            bytes += isEmpty(index) ? HEAP_BYTES_PER_EMPTY_BLOCK : PackedAccumulator.HEAP_BYTES_PER_BLOCK;
+        }
+        return bytes;
     }
 
     /** At least the absolute value of each of its integers, and of each sum of some of its operands. */
