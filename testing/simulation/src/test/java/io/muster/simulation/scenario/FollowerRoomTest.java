@@ -1,5 +1,6 @@
 package io.muster.simulation.scenario;
 
+import io.muster.simulation.workload.Bulky;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;

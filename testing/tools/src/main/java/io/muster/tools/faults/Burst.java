@@ -1,5 +1,9 @@
 package io.muster.tools.faults;
 
+import io.muster.protocol.NdArray;
+import java.util.stream.Collectors;
+import java.util.Map;
+import io.muster.simulation.workload.Bulky;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.protocol.SparseLongs;
@@ -35,7 +39,8 @@ final class Burst {
         OVERWRITES,
         QUEUE_ITEMS,
         DENSE_SUMS,
-        SPARSE_SUMS,
+        /** Every call takes a hundred times its own bytes. */
+        BULKY_SUMS,
         /** Every call reads the same value. */
         EQUAL_RESULTS,
         /** Every call adds to one vector and gets the total. */
@@ -59,7 +64,7 @@ final class Burst {
         kind = dice.pick(List.of(Kind.values()));
         int power = dice.chance(0.6) ? dice.between(18, LARGEST_POWER) : dice.between(6, 17);
         bytes = Math.min((1 << power) + dice.oneOf(0, 0, -32, -8, 8), 1 << LARGEST_POWER);
-        boolean smallCalls = kind == Kind.SPARSE_SUMS || kind == Kind.EQUAL_RESULTS || kind == Kind.DISTINCT_RESULTS;
+        boolean smallCalls = kind == Kind.BULKY_SUMS || kind == Kind.EQUAL_RESULTS || kind == Kind.DISTINCT_RESULTS;
         calls = Math.clamp((smallCalls ? 4 : 1) * totalBytes / bytes, 4, MOST_CALLS);
         named = dice.chance(smallCalls ? 0.7 : 0.3);
         callers = Math.min(calls, dice.oneOf(1, 8, MOST_CONNECTIONS, named ? MOST_CONNECTIONS : 200));
@@ -73,8 +78,7 @@ final class Burst {
                 .mapToObj(number -> (named ? clients.get().clientName(name + "-" + number) : clients.get()).build())
                 .toList();
         AtomicInteger next = new AtomicInteger();
-        if (kind != Kind.EQUAL_RESULTS
-                || succeeds(-1, () -> connections.getFirst().value(name).set(value(0)))) {
+        if (succeeds(-1, () -> prepare(connections.getFirst()))) {
             try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
                 for (int caller = 0; caller < callers; caller++) {
                     Muster muster = connections.get(caller % connections.size());
@@ -114,10 +118,11 @@ final class Burst {
             case DENSE_SUMS ->
                 tried.allMatch(
                         call -> agrees(call, reader.map(name + "-" + call).get("sum"), dense(call)));
-            case SPARSE_SUMS ->
-                isCountOfCalls(
-                        tried.mapToLong(call -> reader.map(name + "-" + call).size())
-                                .sum());
+            case BULKY_SUMS ->
+                tried.allMatch(call -> {
+                    long keys = reader.map(name + "-" + call).size();
+                    return agrees(call, keys == 0 ? null : keys, (long) bulkyKeys());
+                });
             case EQUAL_RESULTS ->
                 made.isEmpty() || Objects.deepEquals(reader.value(name).get(), value(0));
             case DISTINCT_RESULTS -> isCountOfCalls(reader.map(name).get("sum") instanceof long[] sum ? sum[0] : 0);
@@ -154,6 +159,14 @@ final class Burst {
         }
     }
 
+    private void prepare(Muster muster) {
+        if (kind == Kind.EQUAL_RESULTS) {
+            muster.value(name).set(value(0));
+        } else if (kind == Kind.DISTINCT_RESULTS) {
+            muster.map(name).merge("sum", noise());
+        }
+    }
+
     private void make(Muster muster, int call) {
         switch (kind) {
             case VALUES -> muster.value(name + "-" + call).set(value(call));
@@ -161,7 +174,7 @@ final class Burst {
             case OVERWRITES -> muster.map(name).set("" + call % OVERWRITTEN_KEYS, value(call % OVERWRITTEN_KEYS));
             case QUEUE_ITEMS -> muster.queue(name).put(value(call));
             case DENSE_SUMS -> muster.map(name + "-" + call).merge("sum", dense(call));
-            case SPARSE_SUMS -> muster.map(name + "-" + call).merge("sum", sparseOne());
+            case BULKY_SUMS -> muster.map(name + "-" + call).mergeAll(bulkySums());
             case EQUAL_RESULTS -> {
                 if (!Objects.deepEquals(muster.value(name).get(), value(0))) {
                     failures.add(name + ", call " + call + ": it read another value");
@@ -192,6 +205,22 @@ final class Burst {
         return call % 2 == 0
                 ? elements.asLongStream().toArray()
                 : elements.mapToDouble(element -> element / 3.0).toArray();
+    }
+
+    private int bulkyKeys() {
+        return Math.ceilDiv(bytes, Bulky.MOST_HEAP_BYTES);
+    }
+
+    private Map<String, NdArray> bulkySums() {
+        NdArray each = Bulky.taking(bytes / bulkyKeys());
+        return IntStream.range(0, bulkyKeys()).boxed().collect(Collectors.toMap(key -> "sum-" + key, _ -> each));
+    }
+
+    /** No packing shortens a sum that begins with this. Its first element is left for the count of calls. */
+    private long[] noise() {
+        long[] noise = new long[bytes / Long.BYTES];
+        ByteBuffer.wrap(filler).asLongBuffer().get(noise, 1, noise.length - 1);
+        return noise;
     }
 
     private SparseLongs sparseOne() {
