@@ -31,7 +31,7 @@ These scripts call objects through a proxy with no id. Each was run against a bu
 | `python/slow-tunnel-resends-for-ever` | `test_an_upload_that_buffers_hide_is_not_begun_again_for_ever` |
 | `record/known-close-hides-named-lease` | None, since a named client cannot acquire |
 | `record/known-expired-acquire-keeps-permit` | `twoHoldOnePermitOnlyOnceTheFirstLeaseHasExpired` |
-| `sets/frozen-worker-stages-for-ever` | `test_a_worker_that_has_lost_its_lease_takes_one_up_to_stage` |
+| `sets/frozen-worker-stages-for-ever` | `test_a_worker_that_has_lost_its_lease_takes_one_up_to_upload` |
 | `sets/many-loops-lose-leases` | `test_the_leases_of_many_loops_are_renewed_together` |
 | `sets/resent-part-counts-wrongly` | `StagedRoomStoriesTest.aPartThatIsSentAgainThroughANodeWithAnotherHeapCountsOnce` |
 | `sets/slow-link-stages-for-ever` | `test_a_large_attempt_over_a_slow_link_is_sent_once` |

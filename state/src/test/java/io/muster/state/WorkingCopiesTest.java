@@ -50,6 +50,16 @@ class WorkingCopiesTest {
     @ParameterizedTest
     @EnumSource
     void itFitsTheHeap(Story story) throws Exception {
+        run(story, LogRules.VERSION_3);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = "(SPARSE|WIDE)_.*", mode = EnumSource.Mode.MATCH_ALL)
+    void soItDoesUnderTodaysRules(Story story) throws Exception {
+        run(story, LogRules.CURRENT);
+    }
+
+    private static void run(Story story, LogRules rules) throws Exception {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx" + story.heapMebibytes + "m",
@@ -58,7 +68,8 @@ class WorkingCopiesTest {
                         "-cp",
                         System.getProperty("java.class.path"),
                         Child.class.getName(),
-                        story.name())
+                        story.name(),
+                        rules.name())
                 .redirectErrorStream(true)
                 .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
@@ -73,7 +84,7 @@ class WorkingCopiesTest {
 
         public static void main(String[] arguments) {
             Child child = new Child();
-            child.group.state.follow(LogRules.VERSION_3);
+            child.group.state.follow(LogRules.valueOf(arguments[1]));
             switch (Story.valueOf(arguments[0])) {
                 case SPARSE_MERGE_INTO_EVERY_STORED_VECTOR -> child.mergeSparsely(44, false);
                 case THE_SAME_UNDER_AN_OPEN_SNAPSHOT -> child.mergeSparsely(115, true);

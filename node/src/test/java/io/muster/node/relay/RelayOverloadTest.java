@@ -55,6 +55,12 @@ class RelayOverloadTest {
         assertThat(senders).map(Client::hasRoom).containsExactly(true, true, false);
         run(350);
         assertThat(senders).allMatch(Client::hasRoom).noneMatch(sender -> sender.paused);
+
+        run(500);
+        senders.get(1).call("value", "set", BUDGET - 200);
+        run(1);
+        answerUntilQuiet();
+        assertThat(senders.get(1).statuses).as("of one that was late").containsExactly(Status.OK);
     }
 
     @Test

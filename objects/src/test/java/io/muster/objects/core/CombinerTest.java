@@ -11,6 +11,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.ElementType;
 import io.muster.protocol.NdArray;
 import io.muster.protocol.Operation;
+import io.muster.protocol.SparseArray;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 public class CombinerTest {
@@ -290,6 +292,20 @@ public class CombinerTest {
         assertThat(map.call("merge-and-get", "i", new int[] {5})).isEqualTo(new int[] {Integer.MAX_VALUE});
     }
 
+    /** Neither fits by itself, so no order of the two calls would succeed, though their total is zero. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 100, 200_000})
+    void intsThatOverflowInEveryOrderAreRefusedThoughTheyCancel(int length) {
+        int[] ends = {0, length - 1};
+        int most = Integer.MAX_VALUE;
+        for (String method : List.of("put", "merge")) {
+            map.call(method, method, SparseArray.of(ends, new int[] {5, 5}, length));
+            Partial total = partial("merge", method, SparseArray.of(ends, new int[] {most, -most}, length));
+            total.absorb(partial("merge", method, SparseArray.of(ends, new int[] {-most, most}, length)));
+            assertRefused(Status.OVERFLOW, total);
+        }
+    }
+
     @Test
     void aBoundThatHasGrownStaleDoesNotRefuse() {
         long[] large = new long[100];
@@ -330,6 +346,7 @@ public class CombinerTest {
         Partial sparse = partial("merge", "k", new SparseDoubles(1 << 20, new int[] {5}, new double[] {1}));
         sparse.absorb(partial("merge", "k", new SparseDoubles(1 << 20, new int[] {1 << 19}, new double[] {1})));
         assertThat(sparse.bytes()).isLessThan(1500);
+        assertThat(write(sparse)).hasSizeLessThan(100);
     }
 
     private double[] gaussians(int length) {

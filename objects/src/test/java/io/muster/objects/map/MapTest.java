@@ -7,6 +7,7 @@ import io.muster.objects.core.Canonical;
 import io.muster.objects.values.FakeHost;
 import io.muster.objects.values.Key;
 import io.muster.objects.vectors.StoredValues;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Limits;
 import io.muster.protocol.SparseDoubles;
@@ -263,6 +264,9 @@ class MapTest {
                 }
             });
             assertThat(parts).containsExactlyElementsOf(expected);
+            FakeHost restored = new FakeHost(LiveMap.TYPE);
+            parts.forEach(part -> restored.object.restore(new ByteReader(part)));
+            assertThat(Values.result(restored.call("all"))).isEqualTo(Values.result(fresh.call("all")));
             assertThat(Values.result(map.call("all"))).isEqualTo(Values.result(model));
         }
         model.keySet().forEach(key -> map.call("remove", key));

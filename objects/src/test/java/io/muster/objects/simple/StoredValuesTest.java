@@ -144,6 +144,16 @@ class StoredValuesTest {
     }
 
     @Test
+    void aLargeSumIsSavedInSmallParts() {
+        long[] counts = random.longs(500_001, -1L << 40, 1L << 40).toArray();
+        map.call("merge", "k", counts);
+
+        assertThat(map.parts()).allSatisfy(part -> assertThat(part.length).isLessThan(300_000));
+        map.reload();
+        assertThat(map.call("get", "k")).isEqualTo(counts);
+    }
+
+    @Test
     void aSmallSparseMergeOfVersion4ReservesWhatItUnpacksTo() {
         map.rules = LogRules.VERSION_4;
         int length = 1 << 17;

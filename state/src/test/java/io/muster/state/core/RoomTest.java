@@ -52,6 +52,7 @@ class RoomTest {
         assertThat(merges.stream().map(group::call)).contains(Status.LATER);
         long prepaid = 2L * merges.getFirst().bytes().length;
         assertThat(group.state.view().bytes()).isLessThan(10 * (MIB + prepaid));
+        assertThat(group.state.view().charges().total()).isBetween(9L * MIB, 10L * MIB);
         assertThat(group.state.view().charges().putOff()).isGreaterThan(90 * (MIB - prepaid));
 
         allow(Room.UNLIMITED);

@@ -1,9 +1,11 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.node.status.PathEvent.SHARED_RESULTS_MISSED;
 import static io.muster.node.status.PathEvent.SHARED_RESULTS_PULLED;
 import static io.muster.node.status.PathEvent.SHARED_RESULTS_REUSED;
 import static io.muster.simulation.cluster.SimulatedNetwork.oneWay;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.env.Lane;
@@ -63,6 +65,44 @@ class BulkStoriesTest extends CombiningStory {
         assertReturns(readers.getLast().call(TOTAL), large(1));
         assertReturns(first, large(1));
         assertThat(counted(SHARED_RESULTS_PULLED)).isPositive();
+    }
+
+    @Test
+    void aReadIsMadeAgainIfItsResultIsGoneWhenItIsPulled() {
+        List<SimulatedClient> readers = workers(2, this::clientOnlyOf, d);
+        call(put(0));
+        Cut lost = network.drop(oneWay(a, d).and(BulkStoriesTest::isBulk));
+        Answer first = readers.getFirst().call(TOTAL);
+        assertNoAnswerFor(20 * MILLISECOND, first);
+        lost.heal();
+        Cut late = network.hold(oneWay(a, d).and(packet -> packet.lane() != Lane.CONTROL));
+        Answer second = readers.getLast().call(TOTAL);
+        world.runFor(20 * MILLISECOND);
+        resultOf(clientOnlyOf(a).call(put(1)));
+        world.runFor(400 * MILLISECOND);
+        late.heal();
+
+        assertReturns(second, large(1));
+        assertReturns(first, large(1));
+        world.runFor(20 * MILLISECOND);
+        assertThat(counted(SHARED_RESULTS_MISSED)).isPositive();
+    }
+
+    @Test
+    void aSmallCallPassesBulkThatWaitsForItsTurnInTheLog() {
+        List<SimulatedClient> writers = workers(60, this::clientOnlyOf, a, d);
+        world.runFor(SECOND); // Less bulk is let in just after small calls.
+        Cut uncommitted = network.hold(oneWay(a, b).or(oneWay(a, c)).and(packet -> packet.lane() != Lane.CONTROL));
+        var bulk = writers.stream()
+                .map(writer -> writer.muster().callAsync("queue", "q", "put", (Object) new byte[BYTES]))
+                .toList();
+        world.runFor(20 * MILLISECOND);
+        var small = clientOnlyOf(a).muster().callAsync("queue", "q", "put", 1);
+        world.runFor(20 * MILLISECOND);
+        uncommitted.heal();
+
+        long place = (Long) valueOf(small);
+        assertThat(bulk.stream().filter(put -> (Long) valueOf(put) > place)).hasSizeGreaterThan(writers.size() / 3);
     }
 
     @Test

@@ -57,6 +57,16 @@ class CombiningJunctionStoriesTest extends CombiningStory {
         assertReturns(send(TOTAL), times(workers.size()));
     }
 
+    @Test
+    void homesGoRoundAJunctionThatCannotPassOnEvenTheirNotices() {
+        Cut late = network.hold(oneWay(junction, a));
+        assertAllSucceed(callAll(workers, MERGE));
+        late.heal();
+        world.runFor(100 * MILLISECOND);
+
+        assertReturns(send(TOTAL), times(workers.size()));
+    }
+
     private static boolean hasTotal(Packet packet) {
         return packet.bytes() != null && packet.bytes().length > 4 * times(1).elements().length;
     }

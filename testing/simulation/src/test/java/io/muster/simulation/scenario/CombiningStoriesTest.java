@@ -14,7 +14,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Namespace;
 import io.muster.node.env.Lane;
-import io.muster.node.pile.Pulls;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
@@ -270,7 +269,7 @@ class CombiningStoriesTest extends CombiningStory {
         assertAllSucceed(together(() -> merges));
         assertThat(counted(COMBINED_CALLS_SENT)).isEqualTo(1);
         assertThat(counted(MEMBERS_SENT_BACK)).isZero();
-        assertThat(largestPacket[0]).isLessThan(Pulls.MOST_ANSWER_BYTES);
+        assertThat(largestPacket[0]).isLessThan(10_000_000);
         SimulatedClient reader = workers.getFirst();
         assertReturns(
                 reader.follow(

@@ -1,6 +1,5 @@
 package io.muster.simulation.scenario;
 
-import io.muster.simulation.workload.Bulky;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
@@ -13,6 +12,7 @@ import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork;
 import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.workload.Bulky;
 import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,6 +1,5 @@
 package io.muster.simulation.scenario;
 
-import io.muster.simulation.workload.Bulky;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.workload.Bulky;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

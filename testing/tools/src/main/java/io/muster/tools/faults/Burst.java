@@ -1,17 +1,16 @@
 package io.muster.tools.faults;
 
-import io.muster.protocol.NdArray;
-import java.util.stream.Collectors;
-import java.util.Map;
-import io.muster.simulation.workload.Bulky;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
+import io.muster.protocol.NdArray;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.workload.Bulky;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -21,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
