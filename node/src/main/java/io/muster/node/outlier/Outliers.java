@@ -73,7 +73,7 @@ public final class Outliers {
         neighbours = new Neighbours(map).of(self);
         nextTimingAt = clock.now() + WARM_AFTER_MILLIS;
         periodBeganNanos = tickedAtNanos = clock.nanos();
-        peers.health().setAside(map.isAside(self));
+        reviewStanding();
     }
 
     public void useMap(ClusterMap newer) {
@@ -88,7 +88,7 @@ public final class Outliers {
             LOG.warn("This node {}", newer.asideOf(self).description);
         }
         map = newer;
-        peers.health().setAside(map.isAside(self));
+        reviewStanding();
     }
 
     public void receive(int peer, Topic topic, ByteReader in) {
@@ -103,6 +103,7 @@ public final class Outliers {
         long nanos = clock.nanos();
         stalledNanos += hasWork ? Math.max(0, nanos - tickedAtNanos - PROMPT_TICK_NANOS) : 0;
         tickedAtNanos = nanos;
+        reviewStanding();
         if (now < nextTimingAt) {
             return;
         }
@@ -116,6 +117,16 @@ public final class Outliers {
                 peers.begin(neighbour, Lane.CONTROL, Topic.TIMING).i64(nanos);
             }
         }
+    }
+
+    /** With nobody to take its clients, they would be sent to and fro, and never finish a long call. */
+    private void reviewStanding() {
+        peers.health()
+                .setAside(map.isAside(self) && map.membersInService().stream().anyMatch(this::answers));
+    }
+
+    private boolean answers(Member member) {
+        return clock.now() - peers.lastHeard(member.id()) < peers.patience(SILENT_MILLIS);
     }
 
     private void endPeriod(long now, long nanos, boolean takesClients) {

@@ -185,14 +185,26 @@ public final class ClusterMap {
         return member == null ? null : member.address();
     }
 
-    /** The addresses of the members that clients should use. */
-    public List<String> servingAddresses() {
-        List<Member> active = activeMembers();
-        List<Member> inService = active.stream()
+    /** The active members that have not been set aside. */
+    public List<Member> membersInService() {
+        return activeMembers().stream()
                 .filter(member -> member.aside() == Member.Aside.NO)
                 .toList();
-        return (inService.isEmpty() ? active : inService)
-                .stream().map(Member::address).toList();
+    }
+
+    /**
+     * The addresses that clients are told of. The cluster can outlive the members in service if they are no majority, so
+     * the directory's replicas are then listed too.
+     */
+    public List<String> servingAddresses() {
+        List<Member> active = activeMembers();
+        List<Integer> reserve = active.isEmpty() || 2 * membersInService().size() > active.size()
+                ? List.of()
+                : groups.getLast().target();
+        return active.stream()
+                .filter(member -> member.aside() == Member.Aside.NO || reserve.contains(member.id()))
+                .map(Member::address)
+                .toList();
     }
 
     public Member.Aside asideOf(int node) {

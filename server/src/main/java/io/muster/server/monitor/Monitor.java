@@ -43,10 +43,10 @@ public final class Monitor {
         String whyNotReady() {
             if (status.credentials().expired()) {
                 return "the node's certificate has expired";
-            } else if (map.isAside(status.node())) {
-                return "it " + map.asideOf(status.node()).description;
             } else if (status.faultyLinks().givesWay()) {
-                return "its links to other nodes are faulty";
+                return map.isAside(status.node())
+                        ? "it " + map.asideOf(status.node()).description
+                        : "its links to other nodes are faulty";
             } else if (!serving
                     || !map.groups().stream().allMatch(this::holdsItsShareOf)
                     || status.replicas().stream().anyMatch(replica -> replica.recovering() || replica.lost())) {
