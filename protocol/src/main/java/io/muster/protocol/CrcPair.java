@@ -1,5 +1,6 @@
 package io.muster.protocol;
 
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
@@ -17,6 +18,15 @@ public final class CrcPair {
     public static long of(byte[] bytes, int offset, int length) {
         CrcPair pair = new CrcPair();
         pair.add(bytes, offset, length);
+        return pair.value();
+    }
+
+    /** Of what the buffer has left. It is not moved. */
+    public static long of(ByteBuffer bytes) {
+        CrcPair pair = new CrcPair();
+        pair.castagnoli.update(bytes.mark());
+        pair.ieee.update(bytes.reset());
+        bytes.reset();
         return pair.value();
     }
 

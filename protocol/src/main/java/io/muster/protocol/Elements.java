@@ -1,5 +1,6 @@
 package io.muster.protocol;
 
+import java.nio.ByteOrder;
 import java.nio.ByteBuffer;
 
 /**
@@ -29,19 +30,34 @@ public record Elements(Object array, int offset, int count, int width) {
             PackedLongs.pack(out, longs, offset + first, howMany, width);
         } else {
             int at = out.reserve(howMany * width);
-            writeFixedWidth(out.array(), at, offset + first, howMany);
+            if (!tryFill(LittleEndian.view(out.array(), at, howMany * width), first)) {
+                narrowInts(out.array(), at, offset + first, howMany);
+            }
         }
     }
 
-    private void writeFixedWidth(byte[] bytes, int at, int first, int howMany) {
-        ByteBuffer target = LittleEndian.view(bytes, at, howMany * width);
+    /** Encodes as many as fill the buffer, if that takes only a copy. Its position stays, but not its byte order. */
+    public boolean tryFill(ByteBuffer target, int first) {
+        int howMany = target.remaining() / width;
+        target.order(ByteOrder.LITTLE_ENDIAN);
         if (array instanceof double[] doubles) {
-            target.asDoubleBuffer().put(doubles, first, howMany);
+            target.asDoubleBuffer().put(doubles, offset + first, howMany);
         } else if (array instanceof float[] floats) {
-            target.asFloatBuffer().put(floats, first, howMany);
-        } else if (width == Integer.BYTES) {
-            target.asIntBuffer().put((int[]) array, first, howMany);
-        } else if (width == Short.BYTES) {
+            target.asFloatBuffer().put(floats, offset + first, howMany);
+        } else if (array instanceof long[] longs && width == Long.BYTES) {
+            target.asLongBuffer().put(longs, offset + first, howMany);
+        } else if (array instanceof int[] ints && width == Integer.BYTES) {
+            target.asIntBuffer().put(ints, offset + first, howMany);
+        } else if (array instanceof byte[] bytes) {
+            target.put(target.position(), bytes, offset + first, howMany);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void narrowInts(byte[] bytes, int at, int first, int howMany) {
+        if (width == Short.BYTES) {
             narrowToShorts((int[]) array, first, howMany, bytes, at);
         } else {
             narrowToBytes((int[]) array, first, howMany, bytes, at);

@@ -1,7 +1,7 @@
 package io.muster.client.engine;
 
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CrcPair;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Elements;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ final class Piece {
         Piece piece = new Piece(elements);
         long[] checksums = new long[(piece.length + BLOCK_BYTES - 1) / BLOCK_BYTES];
         for (int block = 0; block < checksums.length; block++) {
-            checksums[block] = checksum(piece.encode(block));
+            checksums[block] = CrcPair.of(piece.encode(block));
         }
         piece.checksums = checksums;
         return piece;
@@ -64,13 +64,20 @@ final class Piece {
             return;
         }
         for (int at = from; at < length && target.hasRemaining(); ) {
-            ByteWriter block = encode(at / BLOCK_BYTES);
-            changed |= checksum(block) != expected[at / BLOCK_BYTES];
+            int block = at / BLOCK_BYTES;
+            int blockBytes = Math.min(BLOCK_BYTES, length - block * BLOCK_BYTES);
+            int count = Math.min(blockBytes - at % BLOCK_BYTES, target.remaining());
+            ByteBuffer room = target.slice(target.position(), count);
+            boolean isInPlace = count == blockBytes && elements.tryFill(room, at / elements.width());
+            ByteBuffer encoded = isInPlace ? room : encode(block);
+            changed |= CrcPair.of(encoded) != expected[block];
             if (changed) {
                 throw new LentArrayChangedException();
             }
-            int count = Math.min(block.size() - at % BLOCK_BYTES, target.remaining());
-            target.put(block.array(), at % BLOCK_BYTES, count);
+            if (!isInPlace) {
+                room.put(0, encoded, at % BLOCK_BYTES, count);
+            }
+            target.position(target.position() + count);
             at += count;
         }
     }
@@ -90,16 +97,12 @@ final class Piece {
         }
     }
 
-    private ByteWriter encode(int block) {
+    private ByteBuffer encode(int block) {
         int perBlock = BLOCK_BYTES / elements.width();
         int first = block * perBlock;
         ByteWriter out = BLOCK.get();
         out.truncate(0);
         elements.writeTo(out, first, Math.min(perBlock, elements.count() - first));
-        return out;
-    }
-
-    private static long checksum(ByteWriter block) {
-        return CrcPair.of(block.array(), 0, block.size());
+        return ByteBuffer.wrap(out.array(), 0, out.size());
     }
 }
