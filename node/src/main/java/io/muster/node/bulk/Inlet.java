@@ -96,7 +96,7 @@ public final class Inlet {
         }
         if (array.length < length) {
             byte[] start = array;
-            array = inlets.window.arrays.take(length);
+            array = inlets.arrays.take(length);
             System.arraycopy(start, 0, array, 0, start.length);
         }
         inlets.busy.add(this);
@@ -107,7 +107,7 @@ public final class Inlet {
     public void onFilled() {
         WindowPlace place = requireNonNull(filling);
         var frame =
-                new WholeFrame(array, frameBytes, FrameArrays.areReusedFor(frameBytes) ? inlets.window.arrays : null);
+                new WholeFrame(array, frameBytes, FrameArrays.areReusedFor(frameBytes) ? inlets.arrays : null);
         HeldParts first = attempt();
         if (first != null && first.place == place) {
             first.isNextLetIn = true;

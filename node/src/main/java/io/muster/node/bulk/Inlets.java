@@ -19,6 +19,9 @@ public final class Inlets {
     final HomeWindow window;
     final Executor thread;
     final Runnable countHeldBack;
+    /** The relay's own, so that the next is still in its core's cache. */
+    final FrameArrays arrays = new FrameArrays();
+
     final Set<Inlet> busy = new LinkedHashSet<>();
 
     private final Queue<Ready> ready = new ArrayDeque<>();

@@ -41,6 +41,9 @@ public interface Connection {
         return true;
     }
 
+    /** The client is about to be told that it may send a bulk frame. */
+    default void onBulkInvited() {}
+
     /** The relay has no room for more. The array of an unfinished bulk frame must be asked for again. */
     default void pause() {}
 

@@ -175,6 +175,7 @@ public final class Session implements BulkSender {
 
     @Override
     public void sendRoom() {
+        connection.onBulkInvited();
         sendFrame(Frames.ROOM, _ -> {});
     }
 

@@ -47,6 +47,10 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     /** Replies up to this size, such as histograms, do not wait behind larger ones. */
     private static final int ORDINARY_FRAME_BYTES = 1 << 20;
 
+    /** So much of a bulk frame is read before its length is known, and is copied. */
+    private static final int BULK_HEAD_BYTES = 1 << 10;
+
+    private static final int MOST_BULK_AT_ONCE = 4 << 20;
     private static final int MOST_BYTES_BEHIND = 4 << 20;
 
     /**
@@ -75,6 +79,7 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     private boolean channelHasQueue;
     private boolean paused;
     private boolean readsBulk;
+    private boolean hasInvitedBulk;
     private @Nullable Future<?> reassurance;
     private long backlogBytes;
     private long transferredBytes;
@@ -163,7 +168,44 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     }
 
     @Override
+    public void onBulkInvited() {
+        hasInvitedBulk = bareSocket != null;
+    }
+
+    @Override
+    public boolean expectsBulk() {
+        return (hasInvitedBulk || readsBulk) && !isEnding();
+    }
+
+    @Override
+    public int readBulk() {
+        Socket socket = Objects.requireNonNull(bareSocket);
+        ChannelHandlerContext own = Objects.requireNonNull(context);
+        int total = 0;
+        try {
+            while (total < MOST_BULK_AT_ONCE && expectsBulk() && takesInput() && socket.isOpen()) {
+                int count = readIntoFrame(socket);
+                if (count == 0) {
+                    ByteBuf in = SharedReadBuffer.read(socket, this);
+                    if (in == null || !in.isReadable()) {
+                        return in == null ? -1 : total;
+                    }
+                    count = in.readableBytes();
+                    channelRead(own, in);
+                }
+                total += count;
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            exceptionCaught(own, e);
+        }
+        return total;
+    }
+
+    @Override
     protected int readAheadBytes() {
+        if (hasInvitedBulk) {
+            return BULK_HEAD_BYTES;
+        }
         return host.isShortOfRoom() ? RelayHost.READ_BYTES : SharedReadBuffer.BYTES;
     }
 
@@ -171,6 +213,7 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     protected void onFrame(byte[] bytes, int length) {
         transferredBytes += length;
         heardAt = System.nanoTime();
+        hasInvitedBulk = false;
         if (readsBulk) {
             readsBulk = false;
             session.onBulkFilled();

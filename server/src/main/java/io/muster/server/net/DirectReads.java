@@ -1,5 +1,6 @@
 package io.muster.server.net;
 
+import java.util.ArrayDeque;
 import io.netty.channel.Channel;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandler;
@@ -17,8 +18,17 @@ import org.jspecify.annotations.Nullable;
  * Lets one thread's connections read their sockets past their channels, as a {@link SocketWriter} writes to them. When thousands
  * take turns, a read through a channel waits for a dozen objects that have left the cache, one after another. Here the ready
  * sockets are listed first, so that the few objects that they need can be fetched together. Netty keeps every other event.
+ *
+ * <p>Sockets that bring bulk stand in line, and only a little is read from them in each batch. So small calls pass, and a
+ * frame waits in the kernel until the thread can see to it while it is in the cache.
  */
 public final class DirectReads {
+    /** A batch ends once so much bulk has been read. */
+    private static final int BULK_READ_BYTES = 256 << 10;
+
+    /** Or a thread that is busy with small calls would make senders seem slow, which costs them their places. */
+    private static final long LONGEST_WAIT_NANOS = 100_000_000;
+
     private static final int TOGETHER = 32;
     private static final int TOUCH_DEPTH = 3;
     private static final EpollIoEvent READABLE = () -> EpollIoOps.EPOLLIN;
@@ -36,6 +46,7 @@ public final class DirectReads {
     private Watched[] ready = {};
 
     private int readyCount;
+    private final ArrayDeque<Watched> bulkLine = new ArrayDeque<>();
 
     /** A connection that can read by itself. */
     public interface Reader {
@@ -44,12 +55,20 @@ public final class DirectReads {
 
         /** Returns false if the channel must see to it after all. */
         boolean readSocket();
+
+        /** Whether a bulk frame has begun, or has been invited. */
+        boolean expectsBulk();
+
+        /** Reads on towards its end. Returns how much, or -1 if the channel must see to it after all. */
+        int readBulk();
     }
 
     private final class Watched implements EpollIoHandle {
         private final EpollIoHandle channel;
         private @Nullable IoRegistration registration;
         private @Nullable Reader reader;
+        private boolean isInLine;
+        private long inLineSince;
 
         Watched(EpollIoHandle channel) {
             this.channel = channel;
@@ -58,15 +77,16 @@ public final class DirectReads {
         @Override
         public void handle(IoRegistration own, IoEvent event) {
             if (reader != null && ((EpollIoEvent) event).ops().value() == EpollIoOps.EPOLLIN.value()) {
-                onReady(this);
+                if (!isInLine) {
+                    onReady(this);
+                }
             } else {
                 channel.handle(own, event);
             }
         }
 
-        void read() {
-            if (!Objects.requireNonNull(reader).readSocket()
-                    && Objects.requireNonNull(registration).isValid()) {
+        void leaveToChannel() {
+            if (Objects.requireNonNull(registration).isValid()) {
                 channel.handle(registration, READABLE);
             }
         }
@@ -124,11 +144,16 @@ public final class DirectReads {
         }
         ready[readyCount++] = socket;
         if (readyCount == TOGETHER) {
-            readAll();
+            readReady();
         }
     }
 
-    void readAll() {
+    void endBatch() {
+        readReady();
+        readSomeBulk();
+    }
+
+    private void readReady() {
         int count = readyCount;
         readyCount = 0;
         long sum = 0;
@@ -139,7 +164,31 @@ public final class DirectReads {
         }
         sink = sum;
         for (int i = 0; i < count; i++) {
-            ready[i].read();
+            Watched socket = ready[i];
+            Reader reader = Objects.requireNonNull(socket.reader);
+            if (reader.expectsBulk()) {
+                socket.isInLine = true;
+                socket.inLineSince = System.nanoTime();
+                bulkLine.add(socket);
+            } else if (!reader.readSocket()) {
+                socket.leaveToChannel();
+            }
+        }
+    }
+
+    /** Those that are left are still readable, so the thread does not sleep. */
+    private void readSomeBulk() {
+        for (long bytes = 0; !bulkLine.isEmpty(); ) {
+            if (bytes >= BULK_READ_BYTES && System.nanoTime() - bulkLine.element().inLineSince < LONGEST_WAIT_NANOS) {
+                return;
+            }
+            Watched socket = bulkLine.remove();
+            socket.isInLine = false;
+            int count = Objects.requireNonNull(socket.reader).readBulk();
+            bytes += Math.max(0, count);
+            if (count < 0) {
+                socket.leaveToChannel();
+            }
         }
     }
 }

@@ -2,6 +2,7 @@ package io.muster.server.net;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.channel.unix.Socket;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
@@ -115,6 +116,23 @@ public abstract class FrameReader extends ChannelInboundHandlerAdapter {
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> ((SocketChannel) channel).shutdownOutput());
         Future<?> deadline = channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, SECONDS);
         channel.closeFuture().addListener(_ -> deadline.cancel(false));
+    }
+
+    /**
+     * Reads more of the current frame, past the channel and with no copy, and returns how much that was. It
+     * does nothing unless the frame has an array that is long enough.
+     */
+    protected final int readIntoFrame(Socket socket) {
+        byte[] target = frame;
+        if (target == null || target.length < length || !heldBack.isEmpty()) {
+            return 0;
+        }
+        int count = ArrayReads.read(socket, target, filled, length - filled);
+        filled += count;
+        if (filled == length) {
+            deliver(target);
+        }
+        return count;
     }
 
     /** Goes on with the input that was held back. */

@@ -57,7 +57,7 @@ record SteadyEpoll(IoHandler epoll) implements IoHandler {
     @Override
     public int run(IoHandlerContext context) {
         int events = epoll.run(context);
-        DirectReads.ofThread().readAll();
+        DirectReads.ofThread().endBatch();
         return events;
     }
 
