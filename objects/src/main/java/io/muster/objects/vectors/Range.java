@@ -8,24 +8,28 @@ import io.muster.protocol.LittleEndian;
  * Bounds on some floating numbers, found from their exponents alone.
  *
  * @param unit each is a whole multiple of this power of two
- * @param most the largest absolute value, which is infinite or NaN if one of them is
+ * @param most at least the largest absolute value, and infinite or NaN if one of them is
  */
 record Range(double unit, double most) {
     private static final long DOUBLE_EXPONENT = 0x7FFL << 52;
+    private static final long LOWER_HALF = 0xFFFF_FFFFL;
     private static final int FLOAT_EXPONENT = 0xFF << 23;
 
-    /** The bits of absolute values are in the order of the values. Taking one away first sends zeros to the top. */
+    /**
+     * The bits of absolute values are in the order of the values. Taking one away first sends zeros to the top. Only their
+     * upper halves are compared, since AVX2 has no minimum of longs, and the loop would take five times as long.
+     */
     static Range ofDoubles(byte[] bytes, int at, int count) {
         checkFromIndexSize(at, 8 * count, bytes.length);
-        long least = Long.MAX_VALUE;
-        long most = 0;
+        int least = Integer.MAX_VALUE;
+        int most = 0;
         for (int i = 0; i < count; i++) {
             long bits = LittleEndian.getLong(bytes, at + 8 * i);
-            least = Math.min(least, (bits - 1) & Long.MAX_VALUE);
-            most = Math.max(most, bits & Long.MAX_VALUE);
+            least = Math.min(least, (int) ((bits - 1) >>> Integer.SIZE) & Integer.MAX_VALUE);
+            most = Math.max(most, (int) (bits >>> Integer.SIZE) & Integer.MAX_VALUE);
         }
-        double unit = Math.ulp(Double.longBitsToDouble(Math.min(least, DOUBLE_EXPONENT)));
-        return new Range(unit, Double.longBitsToDouble(most));
+        double unit = Math.ulp(Double.longBitsToDouble(Math.min((long) least << Integer.SIZE, DOUBLE_EXPONENT)));
+        return new Range(unit, Double.longBitsToDouble((long) most << Integer.SIZE | LOWER_HALF));
     }
 
     static Range ofFloats(byte[] bytes, int at, int count) {
