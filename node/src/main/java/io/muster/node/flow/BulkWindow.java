@@ -40,6 +40,11 @@ public final class BulkWindow {
         this.limitBytes = limitBytes;
     }
 
+    /** False while it will stay narrow for a good while anyway. */
+    public boolean wantsNewsOfSmallCalls(long now) {
+        return narrowUntil - now <= NARROW_MILLIS * 9 / 10;
+    }
+
     /** Gives up some of bulk's speed for a while, for the sake of the small calls that follow. */
     public void onSmallCalls(long now) {
         narrowUntil = now + NARROW_MILLIS;

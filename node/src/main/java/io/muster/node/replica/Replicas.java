@@ -1,5 +1,7 @@
 package io.muster.node.replica;
 
+import io.muster.state.core.Arrivals;
+import io.muster.state.records.Envelope;
 import io.muster.node.entry.ApplyCost;
 import io.muster.node.entry.CallRuns;
 import io.muster.node.entry.LazyState;
@@ -163,7 +165,7 @@ public final class Replicas implements ReplicaKeeper {
     }
 
     public void onCalls(int from, CallSection calls) {
-        if (calls.kind() != Envelopes.Kind.COMBINED && !view.settings().isBulk(calls.length())) {
+        if (bulkWindow.wantsNewsOfSmallCalls(view.now()) && areSmallAndPrompt(calls)) {
             bulkWindow.onSmallCalls(view.now());
         }
         GroupReplica group = find(calls.group());
@@ -178,6 +180,17 @@ public final class Replicas implements ReplicaKeeper {
             primary.accept(from, calls.kind(), calls.bytes(), calls.offset(), calls.length());
         }
         activate(group);
+    }
+
+    /** Arrivals wait for the round's totals, so slowing those for their sake would only delay them. */
+    private boolean areSmallAndPrompt(CallSection calls) {
+        if (calls.kind() == Envelopes.Kind.COMBINED || view.settings().isBulk(calls.length())) {
+            return false;
+        }
+        Envelopes run = new Envelopes().wrap(calls.bytes(), calls.offset(), calls.length());
+        return run.next()
+                && !run.isCombined()
+                && !Arrivals.include(run.parseInto(new Envelope()).call());
     }
 
     /** The group, if this node leads it. Either way the other node hears who does, now or at the next change. */
