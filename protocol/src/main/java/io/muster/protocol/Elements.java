@@ -1,7 +1,7 @@
 package io.muster.protocol;
 
-import java.nio.ByteOrder;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * An array's elements, which can be encoded a part at a time. They are not copied.

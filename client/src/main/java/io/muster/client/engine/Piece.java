@@ -1,7 +1,7 @@
 package io.muster.client.engine;
 
-import io.muster.protocol.CrcPair;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CrcPair;
 import io.muster.protocol.Elements;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

@@ -15,7 +15,6 @@ public final class HomeWindow {
     /** For what has come from those who fell behind while there was no room among the slow. */
     final Credits setAside;
 
-
     public HomeWindow(long unitBytes) {
         prompt = new Credits(unitBytes);
         slow = new Credits(SLOW_UNITS * unitBytes);

@@ -106,8 +106,7 @@ public final class Inlet {
     /** That array now has the whole frame. */
     public void onFilled() {
         WindowPlace place = requireNonNull(filling);
-        var frame =
-                new WholeFrame(array, frameBytes, FrameArrays.areReusedFor(frameBytes) ? inlets.arrays : null);
+        var frame = new WholeFrame(array, frameBytes, FrameArrays.areReusedFor(frameBytes) ? inlets.arrays : null);
         HeldParts first = attempt();
         if (first != null && first.place == place) {
             first.isNextLetIn = true;

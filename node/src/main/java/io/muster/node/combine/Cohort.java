@@ -13,6 +13,9 @@ public final class Cohort {
     /** No call is held for longer, however steadily the workers come. */
     static final long MOST_HELD_NANOS = 1_500_000_000;
 
+    /** The same if they send bulk. It is then the node that keeps them waiting, and more totals would only slow it. */
+    static final long MOST_HELD_WITH_BULK_NANOS = 4_000_000_000L;
+
     /** The others are given up on when none has come for this part of a round. */
     private static final int PATIENCE_PARTS = 16;
 
@@ -49,6 +52,7 @@ public final class Cohort {
     private volatile long dueThrough;
 
     private volatile int misses;
+    private volatile long mostHeldNanos = MOST_HELD_NANOS;
 
     /** Small ones cost little to send twice, and their members are better recorded early. */
     volatile boolean hasLargePiles;
@@ -98,6 +102,12 @@ public final class Cohort {
         return released && left == 0;
     }
 
+    /** A member has asked for room for bulk, so it is on its way. */
+    void onBulkComing(long now) {
+        lastReturnAt = now;
+        mostHeldNanos = MOST_HELD_WITH_BULK_NANOS;
+    }
+
     /** For a total that is being sent. */
     FleetShare share() {
         return away.get() == 0 && parties > 0 ? new FleetShare(releasedAt, size, parties) : FleetShare.NONE;
@@ -125,7 +135,7 @@ public final class Cohort {
         if (left <= 0) {
             miss(openedAt, now);
         }
-        return Math.max(0, Math.min(left, MOST_HELD_NANOS - (now - openedAt)));
+        return Math.max(0, Math.min(left, mostHeldNanos - (now - openedAt)));
     }
 
     private synchronized void miss(long openedAt, long now) {

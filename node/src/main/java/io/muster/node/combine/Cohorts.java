@@ -51,6 +51,10 @@ public final class Cohorts {
         }
     }
 
+    public void onBulkComing(Cohort cohort) {
+        cohort.onBulkComing(nanoClock.getAsLong());
+    }
+
     /** So many of its members have come to their next wait, or never will. */
     public void countBack(Cohort cohort, int members) {
         if (cohort.countBack(members, nanoClock.getAsLong(), tripNanos)) {

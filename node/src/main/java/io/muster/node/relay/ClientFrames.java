@@ -48,7 +48,10 @@ final class ClientFrames implements SessionHost {
 
     private void onOtherFrame(Session session, int type, ByteReader in) {
         switch (type) {
-            case Frames.ROOM_WANTED -> session.inlet().onRoomWanted(Math.min(in.natural(), Limits.MAX_FRAME_BYTES));
+            case Frames.ROOM_WANTED -> {
+                relay.cohortTracker.onRoomWanted(session);
+                session.inlet().onRoomWanted(Math.min(in.natural(), Limits.MAX_FRAME_BYTES));
+            }
             case Frames.PING -> {
                 session.pong(relay.intake.isPaused(session) || session.awaitsRoom());
                 if (home.isStuck()) {

@@ -61,6 +61,13 @@ final class CohortTracker {
         call.countedBack = true;
     }
 
+    void onRoomWanted(Session session) {
+        Cohort cohort = lastCohorts[session.seat];
+        if (cohort != null && away[session.seat] > 0) {
+            cohorts.onBulkComing(cohort);
+        }
+    }
+
     void onArrival(PendingCall call, CallView arrival) {
         countBack(call);
         call.waitsWith = cohorts.join(arrival, call.slot, lastCohorts[call.session().seat]);

@@ -1,7 +1,5 @@
 package io.muster.node.replica;
 
-import io.muster.state.core.Arrivals;
-import io.muster.state.records.Envelope;
 import io.muster.node.entry.ApplyCost;
 import io.muster.node.entry.CallRuns;
 import io.muster.node.entry.LazyState;
@@ -26,6 +24,8 @@ import io.muster.state.api.AbandonedBatch;
 import io.muster.state.api.GroupState;
 import io.muster.state.api.Reminder;
 import io.muster.state.api.StateView;
+import io.muster.state.core.Arrivals;
+import io.muster.state.records.Envelope;
 import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;

@@ -27,6 +27,17 @@ class HoldingTest {
     }
 
     @Test
+    void workersThatAskForRoomAreAwaitedLongerButNotForEver() {
+        Cohort cohort = released(FLEET);
+        long now = ROUND;
+        while (cohort.nanosLeft(ROUND, now) > 0) {
+            now += GAP;
+            cohort.onBulkComing(now);
+        }
+        assertThat(now - ROUND).isEqualTo(Cohort.MOST_HELD_WITH_BULK_NANOS);
+    }
+
+    @Test
     void aPauseIsBorneOnlyByAProgramThatSeldomMisses() {
         long round = 96 * MILLISECOND;
         List<Long> patiences = new ArrayList<>();

@@ -26,7 +26,7 @@ final class ArrayReads {
     static int read(Socket socket, byte[] target, int at, int wanted) {
         int most = Math.min(wanted, MOST_BYTES);
         MemorySegment room = MemorySegment.ofArray(target).asSlice(at, most);
-        return (int)
-                Math.max(0, Libc.call(() -> (long) RECV.invokeExact(socket.intValue(), room, (long) most, MSG_DONTWAIT)));
+        return (int) Math.max(
+                0, Libc.call(() -> (long) RECV.invokeExact(socket.intValue(), room, (long) most, MSG_DONTWAIT)));
     }
 }

@@ -2,7 +2,6 @@ package io.muster.server.net;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.channel.unix.Socket;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
@@ -12,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.Future;
