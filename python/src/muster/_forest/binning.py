@@ -12,6 +12,10 @@ from .recipe import Recipe
 from .rows import MOST_DRAWS, Array, Lots, Rows, scramble
 
 SAMPLE_ROWS = 100_000
+#: The columns of a split. A leaf's feature is negative. A right child follows its sibling.
+FEATURE, LAST_LEFT_BIN, GAPS_GO_LEFT, LEFT_CHILD = range(4)
+GAP = 255
+_CELLS_IN_CACHE = 1 << 18
 
 
 class Summary(NamedTuple):
@@ -80,8 +84,6 @@ class Binning:
         self.noise = 1e-15 + 2 * summary.row_count / (summary.total_weight * self.scale)
 
     def apply(self, rows: Rows, lots: Lots) -> Binned:
-        from .kernels import find_bins
-
         weights = lots.weight_of_a_copy(rows.weights)[:, None] * self.scale
         if self.classes:
             channels, amounts = rows.targets[:, None], weights
@@ -91,7 +93,7 @@ class Binning:
         if self.counts_draws:
             channels = numpy.pad(channels, [(0, 0), (0, 1)], constant_values=self.shape[2] - 1)
             amounts = numpy.pad(amounts, [(0, 0), (0, 1)], constant_values=1)
-        bins = find_bins(rows.features, self.edges)
+        bins = _find_bins(rows.features, self.edges)
         return Binned(
             bins, lots, channels.astype(numpy.int32, order="C"), amounts.round().astype(self.dtype, order="C")
         )
@@ -115,6 +117,22 @@ def joined(parts: Sequence[Rows]) -> Rows:
     features, targets, weights = zip(*parts)
     all_weights = None if weights[0] is None else numpy.concatenate(weights)
     return Rows(numpy.concatenate(features), numpy.concatenate(targets), all_weights)
+
+
+def _find_bins(features: Array, edges: Array) -> Array:
+    # The same float32 values lie above an edge as above that edge rounded down, and they compare faster.
+    narrow = edges.astype(numpy.float32)
+    narrow[narrow > edges] = numpy.nextafter(narrow[narrow > edges], numpy.float32(-numpy.inf))
+    bins = numpy.empty(features.shape, numpy.uint8)
+    step = max(256, _CELLS_IN_CACHE // features.shape[1])
+    for start in range(0, len(features), step):
+        columns = features[start : start + step].T.copy()
+        below = numpy.zeros(columns.shape, numpy.uint8)
+        for edge in narrow.T[:-1]:
+            below += (columns > edge[:, None]).view(numpy.uint8)
+        below[numpy.isnan(columns)] = GAP
+        bins[start : start + step] = below.T
+    return bins
 
 
 def _edges(column: Array, max_bins: int) -> Array:

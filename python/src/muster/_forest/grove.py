@@ -16,7 +16,7 @@ from .._task import Task
 from .._tasks import Tasks
 from .binning import Binned, Binning
 from .recipe import Recipe
-from .rows import Array
+from .rows import Array, Lots, Rows
 from .sapling import Sapling
 
 #: Of one shard's histograms in one pass. A level that needs more takes several.
@@ -38,15 +38,19 @@ class Plan(NamedTuple):
     def decisions(self, client: Client, number: int) -> Map[Blocking]:
         return client.map(f"{self.name}/{number}/decisions")
 
-    def totals(self, client: Client | Task, number: int, tree: int) -> Any:
-        """A map for each tree spreads them over the groups."""
-        return client.map(f"{self.name}/{number}/totals/{tree}")
+    @property
+    def stands(self) -> int:
+        """Trees are dealt into stands, each with one map of totals and one task to split it."""
+        return min(len(self.shards), len(self.recipe.seeds))
+
+    def totals(self, client: Client | Task, number: int, stand: int) -> Any:
+        return client.map(f"{self.name}/{number}/totals/{stand}")
 
     def counting(self, client: Client, number: int) -> Tasks[Blocking]:
         return client.tasks(f"{self.name}/{number}/count", len(self.shards), job=self.job)
 
     def splitting(self, client: Client, number: int) -> Tasks[Blocking]:
-        return client.tasks(f"{self.name}/{number}/split", len(self.recipe.seeds), job=self.job)
+        return client.tasks(f"{self.name}/{number}/split", self.stands, job=self.job)
 
 
 class Grove:
@@ -101,19 +105,29 @@ def work_on_pass(plan: Plan, number: int) -> None:
     def count(task: Task) -> None:
         if own := grove():
             for tree, sapling in own.growing().items():
-                plan.totals(task, number, tree).merge("sum", sapling.count(task.index, own.shard(task.index)))
+                histograms = sapling.count(task.index, own.shard(task.index))
+                plan.totals(task, number, tree % plan.stands).merge(str(tree), histograms)
 
     def split(task: Task) -> None:
-        # None if the tree is grown, or if another attempt has won.
-        totals = plan.totals(client, number, task.index).get("sum")
-        if totals is not None and (own := grove()):
-            task.map(plan.decisions(client, number).name).set(str(task.index), own.saplings[task.index].decide(totals))
-            plan.totals(task, number, task.index).delete()
+        own = grove()
+        for tree, sapling in own.growing().items() if own else ():
+            if tree % plan.stands == task.index:
+                totals = plan.totals(client, number, task.index).get(str(tree))
+                if totals is None:  # Another attempt has won.
+                    return
+                task.map(plan.decisions(client, number).name).set(str(tree), sapling.decide(totals))
+        plan.totals(task, number, task.index).delete()
 
     plan.counting(client, number).run(count)
     plan.splitting(client, number).run(split)
     if grove.cache_info().currsize and (kept := grove()):
         _latest[:] = [kept]
+
+
+def load_kernels(recipe: Recipe, binning: Binning, rows: Rows) -> None:
+    """Has a worker load or compile its loops while the driver prepares the shards."""
+    sapling = Sapling(recipe, binning, 0, 1)
+    sapling.decide(sapling.count(0, binning.apply(rows, Lots.of(rows))))
 
 
 def fetch(pickled: list[Any]) -> Binned:

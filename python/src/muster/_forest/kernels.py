@@ -1,4 +1,4 @@
-"""The loops over rows and histograms."""
+"""The loops over rows and histograms. Numba takes most of a second to load, so a driver does without them."""
 
 from __future__ import annotations
 
@@ -7,29 +7,15 @@ from typing import Any, Callable, TypeVar, cast
 import numba
 import numpy
 
+from .binning import FEATURE, GAP, GAPS_GO_LEFT, LAST_LEFT_BIN, LEFT_CHILD
 from .rows import Array
 
 F = TypeVar("F", bound=Callable[..., Any])
 
-#: The columns of a split. A leaf's feature is negative. A right child follows its sibling.
-FEATURE, LAST_LEFT_BIN, GAPS_GO_LEFT, LEFT_CHILD = range(4)
-GAP = 255
 
 
 def _compiled(function: F) -> F:
     return cast(F, numba.njit(nogil=True, cache=True)(function))
-
-
-@_compiled
-def find_bins(features: Array, edges: Array) -> Array:
-    bins = numpy.empty(features.shape, numpy.uint8)
-    for row in range(features.shape[0]):
-        for column in range(features.shape[1]):
-            value, below = features[row, column], 0
-            for edge in range(edges.shape[1]):
-                below += edges[column, edge] < value
-            bins[row, column] = GAP if numpy.isnan(value) else below
-    return bins
 
 
 @_compiled
@@ -44,19 +30,23 @@ def add_rows(
     """Moves each drawn row down to its leaf, and adds it to the leaf's histogram if that has a place."""
     bins, channels, amounts = shard
     rows, draws, nodes = drawn
+    # Unsigned indices spare Numba's checks for negative ones.
+    unsigned = numpy.uint32
+    last_bin = out.shape[2] - 1
     for index in range(len(rows)):
-        row, node = rows[index], nodes[index]
+        row, node = rows[index], unsigned(nodes[index])
         while splits[node, FEATURE] >= 0:
-            own = bins[row, splits[node, FEATURE]]
+            own = bins[row, unsigned(splits[node, FEATURE])]
             goes_right = 1 - splits[node, GAPS_GO_LEFT] if own == GAP else own > splits[node, LAST_LEFT_BIN]
-            node = splits[node, LEFT_CHILD] + goes_right
+            node = unsigned(splits[node, LEFT_CHILD] + goes_right)
         nodes[index] = node
-        place = places[node]
-        if place >= 0:
-            for part in range(channels.shape[1]):
-                channel, amount = channels[row, part], amounts[row, part] * draws[index]
+    for part in range(channels.shape[1]):
+        for index in range(len(rows)):
+            if places[unsigned(nodes[index])] >= 0:
+                row, place = rows[index], unsigned(places[unsigned(nodes[index])])
+                channel, amount = unsigned(channels[row, part]), amounts[row, part] * draws[index]
                 for k in range(tried.shape[1]):
-                    out[place, k, min(bins[row, tried[place, k]], out.shape[2] - 1), channel] += amount
+                    out[place, k, unsigned(min(bins[row, tried[place, k]], last_bin)), channel] += amount
 
 
 @_compiled

@@ -22,6 +22,7 @@ from .rows import Lots, Rows
 from .sapling import Sapling
 
 _TREES_TOGETHER = 32
+_THREADS = 8
 _FEWEST_SHARD_ROWS = 20_000
 _MOST_SHARD_ROWS = 500_000
 
@@ -32,17 +33,21 @@ class Levels:
         self._recipe = recipe
         self._binning = binning
 
-    def grow_on_rows(self, rows: Rows, lots: Lots, on_pass: Callable[[int], object]) -> Iterator[Sapling]:
+    def grow_on_rows(self, rows: Rows, on_pass: Callable[[int], object]) -> Iterator[Sapling]:
         total, run = len(rows.targets), self._crew.run
         # Each shard sends whole histograms, so more of them than there are workers would only add bytes.
         count = max(min(self._crew.size, total // _FEWEST_SHARD_ROWS), -(-total // _MOST_SHARD_ROWS))
+        if run is not None:
+            for _ in range(min(count, run.workers)):
+                run.executor.submit(grove.load_kernels, self._recipe, self._binning, part_of(rows, slice(2)))
+        lots = Lots.of(rows)
 
         def prepare(number: int) -> Callable[[], Binned]:
             part = slice(total * number // count, total * (number + 1) // count)
             binned = self._binning.apply(part_of(rows, part), Lots(lots.tickets[part], lots.copies[part]))
             return (lambda: binned) if run is None else partial(grove.fetch, run.share(binned).pickled)
 
-        with ThreadPoolExecutor(min(count, 8)) as threads:
+        with ThreadPoolExecutor(min(count, _THREADS)) as threads:
             return self.grow(list(threads.map(prepare, range(count))), on_pass)
 
     def grow(self, shards: Sequence[Callable[[], Binned]], on_pass: Callable[[int], object]) -> Iterator[Sapling]:
@@ -91,8 +96,8 @@ class _Job:
             raise
         except Exception:
             self.end()
-            for tree in trees.growing():
-                plan.totals(client, number, tree).delete()
+            for stand in range(plan.stands):
+                plan.totals(client, number, stand).delete()
             raise
         return patiently(plan.decisions(client, number).all)
 
@@ -107,9 +112,10 @@ class _Job:
     def _call_workers(self, plan: Plan, number: int) -> None:
         """Each call returns when the whole pass is done, so the first is enough."""
         shared = self._run.share(plan)
-        tasks = max(len(plan.shards), len(plan.recipe.seeds))
+        calls = min(self._run.workers or len(plan.shards), len(plan.shards))
         submit: Callable[..., Any] = self._run.executor.submit
-        futures = [submit(work_on_pass, shared, number) for _ in range(min(self._run.workers or tasks, tasks))]
+        with ThreadPoolExecutor(min(calls, _THREADS)) as threads:
+            futures = list(threads.map(lambda _: submit(work_on_pass, shared, number), range(calls)))
         for future in wait(futures, return_when=FIRST_COMPLETED).done:
             error = future.exception()
             if error is not None and not (isinstance(error, OutcomeUnknownError) and error.status is Status.NO_ANSWER):

@@ -4,9 +4,7 @@ from __future__ import annotations
 
 import numpy
 
-from . import kernels
-from .binning import Binned, Binning
-from .kernels import FEATURE, LEFT_CHILD
+from .binning import FEATURE, LEFT_CHILD, Binned, Binning
 from .recipe import Recipe
 from .rows import Array, scramble
 
@@ -31,6 +29,8 @@ class Sapling:
 
     def count(self, number: int, shard: Binned) -> Array:
         """The shard's histograms for this pass."""
+        from . import kernels
+
         if number not in self._drawn:
             draws = shard.lots.draws(self.seed) if self._recipe.bootstrap else shard.lots.copies
             rows = numpy.flatnonzero(draws).astype(numpy.uint32)
@@ -49,6 +49,8 @@ class Sapling:
         self._drawn.pop(shard_number, None)
 
     def decide(self, totals: Array) -> Array:
+        from . import kernels
+
         recipe = self._recipe
         return kernels.best_splits(
             totals, self._features_to_try(), recipe.classes, self._binning.has_gaps, recipe.min_samples_leaf

@@ -33,7 +33,7 @@ class Training:
         if isinstance(data, list) and self.growth == "trees":
             data = joined([file.rows() for file in data])
         self._files = data if isinstance(data, list) else []
-        self._held = None if isinstance(data, list) else (data, Lots.of(data))
+        self._held = None if isinstance(data, list) else data
 
     def grow(self) -> list[Any]:
         from tqdm.auto import tqdm
@@ -49,7 +49,7 @@ class Training:
     def out_of_bag(self, trees: list[Any]) -> tuple[Array, Array]:
         """The rows' predictions, and their targets."""
         if self._held is not None:
-            return _trees.out_of_bag(trees, *self._held), self._held[0].targets
+            return _trees.out_of_bag(trees, self._held, Lots.of(self._held)), self._held.targets
         predictions, targets = zip(*self._crew.map(_trees.out_of_bag_in_file, trees, self._files))
         return numpy.concatenate(predictions), numpy.concatenate(targets)
 
@@ -58,7 +58,7 @@ class Training:
         seeds = self._recipe.seeds
         step = max(1, min(_ROWS_PER_CALL // self._summary.row_count, len(seeds) // self._crew.size))
         batches = [seeds[first : first + step] for first in range(0, len(seeds), step)]
-        for trees in self._crew.map(_trees.grow_whole, (self._recipe, *self._held), batches):
+        for trees in self._crew.map(_trees.grow_whole, (self._recipe, self._held, Lots.of(self._held)), batches):
             yield from trees
 
     def _by_levels(self, on_pass: Callable[[int], object]) -> Iterator[Any]:
@@ -69,6 +69,6 @@ class Training:
         if self._held is None:
             saplings = levels.grow([partial(file.binned, binning) for file in self._files], on_pass)
         else:
-            saplings = levels.grow_on_rows(*self._held, on_pass)
+            saplings = levels.grow_on_rows(self._held, on_pass)
         for sapling in saplings:
             yield _trees.from_sapling(sapling, self._recipe, binning, self._summary.sample)
