@@ -378,6 +378,27 @@ class TaskSetTest {
     }
 
     @Test
+    void aWorkerTakesATaskAtOnceOnlyFromOneThatHasTwoMore() {
+        count = 6;
+        hint = new long[] {0, 1, 2};
+        assertThat(claim("ada")).containsExactly(0);
+        hint = new long[] {5};
+        assertThat(claim("cyd")).containsExactly(5);
+        batchSize = 2;
+        hint = new long[] {3, 4};
+        assertThat(claim("bob")).containsExactly(3, 4);
+        complete(3, 4, 5);
+        tasks.reload();
+
+        proven = true;
+        hint = new long[0];
+        assertThat(claim("bob")).isEmpty();
+        assertThat(claim("cyd")).containsExactly(2);
+        complete(2);
+        assertThat(claim("cyd")).isEmpty();
+    }
+
+    @Test
     void aWorkerThatHadNoTaskGetsOneThatWouldWaitBehindAnothers() {
         count = 3;
         hint = new long[0];

@@ -55,10 +55,7 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
             if (!set.cutOff.isEmpty()) {
                 set.abort("a task's writes were cut off before the cluster was upgraded, and cannot be finished", call);
             } else {
-                grants = grantEach(claims, live, call.now());
-                if (call.rules().hasWaves()) {
-                    live.shortenGrace(call.now());
-                }
+                grants = grantEach(claims, live, call.rules(), call.now());
                 if (call.rules().hasWaves() && grants.length > 1 + claims.size()) {
                     set.wavesOf(live, claims.get(0).worker()).closing.onStart(call.now());
                 }
@@ -69,11 +66,11 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
         call.complete(Values.result(grants));
     }
 
-    private long[] grantEach(List<Claim> claims, Schedule live, long now) throws Schedule.Hopeless {
+    private long[] grantEach(List<Claim> claims, Schedule live, LogRules rules, long now) throws Schedule.Hopeless {
         live.reviewIfDue(now);
         LongStream.Builder result = LongStream.builder().add(0);
         for (Claim claim : claims) {
-            List<OpenTask> tasks = live.grant(claim, now);
+            List<OpenTask> tasks = live.grant(claim, rules, now);
             result.add(tasks.size());
             tasks.forEach(task -> result.add(task.index));
             if (!tasks.isEmpty()) {

@@ -49,6 +49,7 @@ final class Schedule {
     private final Unclaimed unclaimed;
     private final TaskLeases taskLeases = new TaskLeases();
     private final Tracebacks tracebacks = new Tracebacks();
+    private final Shares shares = new Shares();
     private final Pace pace = new Pace();
 
     /** The open tasks that wanted another attempt at the last review. */
@@ -110,12 +111,6 @@ final class Schedule {
         return pace.meanMillis();
     }
 
-    void shortenGrace(long now) {
-        if (pace.meanMillis() > 0) {
-            unclaimed.shortenGraceOfSpares(now + pace.meanMillis() / 2);
-        }
-    }
-
     long graceMillis() {
         return pace.graceMillis(unclaimed());
     }
@@ -151,7 +146,7 @@ final class Schedule {
     }
 
     /** A worker that still holds tasks cannot have heard of them, so it is given the same again. */
-    List<OpenTask> grant(Claim claim, long now) throws Hopeless {
+    List<OpenTask> grant(Claim claim, LogRules rules, long now) throws Hopeless {
         duplicates &= claim.duplicates();
         maxAttempts = claim.maxAttempts() == 0 ? maxAttempts : claim.maxAttempts();
         Lease held = taskLeases.leaseOf(claim.worker());
@@ -161,7 +156,17 @@ final class Schedule {
         }
         Lease lease = new Lease(claim.worker(), claim.holder(), claim.leaseMillis(), now);
         int room = Math.min(claim.tasks(), MAX_OPEN - taskLeases.tasks().size());
-        unclaimed.pick(claim, room, pace, now, index -> lease.add(open(index)));
+        long[] hint = claim.hint();
+        boolean isThrough = hint != null && claim.proven() && Arrays.stream(hint).noneMatch(unclaimed::contains);
+        int surplus = isThrough && room > 0 ? shares.takeSurplus(claim.worker(), unclaimed::contains) : Shares.NONE;
+        if (surplus != Shares.NONE) {
+            lease.add(open(surplus));
+        } else {
+            unclaimed.pick(claim, room, pace, now, index -> lease.add(open(index)));
+        }
+        if (hint != null && !claim.proven() && !lease.tasks.isEmpty() && rules.hasWaves()) {
+            shares.onFirstClaim(claim.worker(), hint);
+        }
         if (lease.tasks.isEmpty() && !offered.isEmpty()) {
             addOffered(lease, claim, now);
         }
@@ -466,6 +471,7 @@ final class Schedule {
         unclaimed.save(records.add(PROGRESS, progress), TAKEN, SPARE);
         taskLeases.save(records, TASK, LEASE);
         tracebacks.save(records);
+        shares.save(records);
         records.addNow(
                 RESTING,
                 taskLeases.tasks().stream()
@@ -485,6 +491,7 @@ final class Schedule {
                 unclaimed.restore(in);
             }
             case Tracebacks.TAG -> tracebacks.restore(in);
+            case Shares.SHARE, Shares.LAST_TASK -> shares.restore(tag, in);
             case TAKEN -> unclaimed.take(in.natural());
             case SPARE -> unclaimed.restoreSpare(in.natural());
             case TASK -> taskLeases.open(OpenTask.read(in));
@@ -496,6 +503,6 @@ final class Schedule {
     }
 
     long bytes() {
-        return 400 + unclaimed.bytes() + taskLeases.bytes() + tracebacks.bytes() + 64L * offered.size();
+        return 400 + unclaimed.bytes() + shares.bytes() + taskLeases.bytes() + tracebacks.bytes() + 64L * offered.size();
     }
 }

@@ -64,13 +64,6 @@ final class Unclaimed {
         }
     }
 
-    /** A grace that outlasts a task would leave a worker with two more than another, level after level. */
-    void shortenGraceOfSpares(long endsAt) {
-        if (graceEndsAt != NEVER && 2 * spare.size() >= size()) {
-            graceEndsAt = Math.min(graceEndsAt, endsAt);
-        }
-    }
-
     void take(int task) {
         if (!spare.isEmpty()) {
             spare.remove(task);
