@@ -13,7 +13,6 @@ from .rows import Array
 F = TypeVar("F", bound=Callable[..., Any])
 
 
-
 def _compiled(function: F) -> F:
     return cast(F, numba.njit(nogil=True, cache=True)(function))
 

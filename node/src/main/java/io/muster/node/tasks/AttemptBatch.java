@@ -1,7 +1,6 @@
 package io.muster.node.tasks;
 
 import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
-import static java.util.function.Predicate.not;
 
 import io.muster.node.pile.Adders;
 import io.muster.objects.values.CommonResults;
@@ -139,32 +138,31 @@ final class AttemptBatch {
         });
     }
 
-    /** The set cannot be done yet, so the workers claim meanwhile. They get their next tasks only afterwards, as those may read the writes. */
+    /**
+     * The set cannot be done yet, so the workers claim meanwhile. They get their next tasks once the writes are made, as
+     * those may read them, but need not wait for the set to hear of that.
+     */
     private void applyAndClaim(BatcherPort port, StagedBatch staged) {
         List<WorkerCall> claimants = Claims.asManyAsFit(members);
-        if (claimants.isEmpty()) {
-            staged.apply(applied -> applied(port, applied));
-            return;
-        }
         Runnable goOn = () -> {
             if (written && grants != null) {
                 batcher.onGrants(port, claimants, grants);
-                Set<WorkerCall> served = Set.copyOf(claimants);
-                end(port, members.stream().filter(not(served::contains)).toList(), BatchEnding.WON);
             }
         };
-        Claims.ask(port, batcher, claimants, this::moveOn, result -> {
-            grants = result;
-            goOn.run();
-        });
-        staged.apply(applied -> {
-            if (SetAddress.isOk(applied)) {
-                written = true;
+        if (!claimants.isEmpty()) {
+            Claims.ask(port, batcher, claimants, () -> WorkerCall.moveOn(claimants), result -> {
+                grants = result;
                 goOn.run();
-            } else {
-                fail(port, applied);
-            }
-        });
+            });
+        }
+        staged.apply(
+                tellSet -> {
+                    written = true;
+                    members.removeAll(Set.copyOf(claimants));
+                    goOn.run();
+                    tellSet.run();
+                },
+                applied -> applied(port, applied));
     }
 
     private void applied(BatcherPort port, byte[] result) {

@@ -272,6 +272,10 @@ final class AttemptBatcher {
         return node.nanos() - shortSince < (isWriting ? WRITING_PATIENCE_NANOS : ROOM_PATIENCE_NANOS);
     }
 
+    synchronized boolean hasUnclaimed() {
+        return !claims.isExhausted();
+    }
+
     synchronized void noteUnclaimed(long unclaimed) {
         claims.noteUnclaimed(unclaimed);
     }

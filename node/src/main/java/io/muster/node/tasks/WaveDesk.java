@@ -130,6 +130,21 @@ final class WaveDesk implements WaveExchange.Holder {
         });
     }
 
+    /** Workers that can get further tasks need not wait for the set to hear of it. */
+    @Override
+    public void onWritten(ReservedSums name) {
+        port.execute(() -> {
+            Held held = find(name);
+            if (held != null && batcher.hasUnclaimed()) {
+                List<WorkerCall> claimants = held.members.stream()
+                        .filter(member -> member.claim != null)
+                        .toList();
+                held.members.removeIf(member -> member.claim != null);
+                batcher.onEnded(port, claimants, BatchEnding.WON);
+            }
+        });
+    }
+
     private @Nullable Held find(ReservedSums name) {
         Held held = byNumber.get(name.number());
         return held != null && held.digest == name.digest() ? held : null;

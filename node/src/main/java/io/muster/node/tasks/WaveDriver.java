@@ -135,7 +135,7 @@ final class WaveDriver {
         var decide = set.operation("decide-wave", id, receipts.toLongArray());
         port.callOnce(set.namespace(), NO_WAIT_LIMIT, decide, stuck, result -> {
             if (Arrays.equals(result, CommonResults.of(true))) {
-                staged.apply(this::shareSources, _ -> {});
+                staged.apply(this::announceWritten, _ -> {});
             } else if (SetAddress.isOk(result)) {
                 staged.discard();
             } else if (result[0] == Status.FULL.code()) {
@@ -148,16 +148,15 @@ final class WaveDriver {
         });
     }
 
-    /** Every worker must learn which entries hold its writes, so that it notices if one is later lost. */
-    private void shareSources(Runnable then) {
+    /** Tells the homes that the writes are made, and in which entries, so that their workers notice if one is later lost. */
+    private void announceWritten(Runnable then) {
         ByteWriter entries = new ByteWriter();
         int[] slots = bySlot.keySet().stream().mapToInt(slot -> slot).toArray();
         sources.forEachOwning(slots, (range, index) -> range.write(entries).varint(index));
         CallSweep.over(
-                homes.stream().filter(home -> home.node() != pulls.self()).toList(),
+                homes,
                 (home, ended) -> {
-                    byte[] request = new ByteWriter()
-                            .i64(home.desk())
+                    byte[] request = home.writeTo(new ByteWriter())
                             .raw(entries.toArray())
                             .toArray();
                     ask(home.node(), Service.WAVE_SOURCES, request, _ -> ended.run());

@@ -25,6 +25,8 @@ public final class WaveExchange {
         /** Gives the sums once they hold exactly those batches. Null if they never will. */
         void whenComplete(ReservedSums name, Consumer<@Nullable PiledWrites> then);
 
+        void onWritten(ReservedSums name);
+
         void leave();
 
         TaskSources sources();
@@ -40,9 +42,13 @@ public final class WaveExchange {
                         sums -> answer.accept(sums == null ? null : slotsOf(sums))));
         pulls.serve(Service.WAVE_SOURCES, (_, request, answer) -> {
             ByteReader in = new ByteReader(request);
-            Holder holder = byDesk.get(in.i64());
+            ReservedSums name = ReservedSums.read(in);
+            Holder holder = byDesk.get(name.desk());
             while (holder != null && in.hasMore()) {
                 holder.sources().onAnswer(EraRange.read(in), in.varint());
+            }
+            if (holder != null) {
+                holder.onWritten(name);
             }
             answer.accept(null);
         });

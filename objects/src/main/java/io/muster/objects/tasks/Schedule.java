@@ -157,7 +157,8 @@ final class Schedule {
         Lease lease = new Lease(claim.worker(), claim.holder(), claim.leaseMillis(), now);
         int room = Math.min(claim.tasks(), MAX_OPEN - taskLeases.tasks().size());
         long[] hint = claim.hint();
-        boolean isThrough = hint != null && claim.proven() && Arrays.stream(hint).noneMatch(unclaimed::contains);
+        boolean isThrough =
+                hint != null && claim.proven() && Arrays.stream(hint).noneMatch(unclaimed::contains);
         int surplus = isThrough && room > 0 ? shares.takeSurplus(claim.worker(), unclaimed::contains) : Shares.NONE;
         if (surplus != Shares.NONE) {
             lease.add(open(surplus));
@@ -503,6 +504,11 @@ final class Schedule {
     }
 
     long bytes() {
-        return 400 + unclaimed.bytes() + shares.bytes() + taskLeases.bytes() + tracebacks.bytes() + 64L * offered.size();
+        return 400
+                + unclaimed.bytes()
+                + shares.bytes()
+                + taskLeases.bytes()
+                + tracebacks.bytes()
+                + 64L * offered.size();
     }
 }

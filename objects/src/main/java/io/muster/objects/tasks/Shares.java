@@ -43,7 +43,10 @@ final class Shares {
     }
 
     void save(RecordRuns records) {
-        records.addNow(SHARE, byWorker.entrySet(), (share, out) -> out.i64(share.getKey()).varint(share.getValue()))
+        records.addNow(
+                        SHARE,
+                        byWorker.entrySet(),
+                        (share, out) -> out.i64(share.getKey()).varint(share.getValue()))
                 .add(LAST_TASK, lastTasks.stream().mapToLong(task -> task).toArray());
     }
 

@@ -120,6 +120,26 @@ class TaskStoriesTest extends TaskStory {
     }
 
     @Test
+    void aWorkersNextTaskDoesNotWaitForTheSetToHearOfItsWrites() {
+        List<Integer> begun = new ArrayList<>();
+        Answer run = work(clientOnlyOf(c), 2, task -> {
+            begun.add(task.index());
+            task.counter(ON_B).add(1);
+        });
+        until(a, Moment.BATCH_DECIDED);
+        Runnable thawWrites = b.pause();
+        assertNoAnswerFor(30 * MILLISECOND, run);
+        Runnable thawSet = a.pause();
+        thawWrites.run();
+        assertNoAnswerFor(30 * MILLISECOND, run);
+        assertThat(begun).containsExactly(0, 1);
+
+        thawSet.run();
+        assertThat(resultOf(run).isOk()).isTrue();
+        assertThat(read("counter", ON_B, "get").value()).isEqualTo(2L);
+    }
+
+    @Test
     void vectorsOfTwoLengthsForANewKeyAbortTheSetAndTheRefusedTaskWritesNoMore() {
         List<Answer> runs = new ArrayList<>();
         for (Machine home : List.of(b, c)) {

@@ -58,6 +58,24 @@ class WaveStoriesTest extends WaveStory {
     }
 
     @Test
+    void aWorkerBeginsItsNextTaskOnlyOnceItsWaveIsWritten() {
+        List<Integer> begun = new ArrayList<>();
+        Answer run = work(clientOnlyOf(c), 2, task -> {
+            begun.add(task.index());
+            List.of(SUM, ON_B).forEach(map -> task.map(map).merge("k", wide(1, LENGTH)));
+        });
+        until(a, Moment.BATCH_DECIDED);
+        Runnable thaw = b.pause();
+        assertNoAnswerFor(50 * MILLISECOND, run);
+        assertThat(timesReached(Moment.TASKS_RESERVED)).isPositive();
+        assertThat(begun).containsExactly(0);
+
+        thaw.run();
+        assertAllSucceed(List.of(run));
+        assertTotals(2);
+    }
+
+    @Test
     void aDuplicateOfAReservedTaskWaitsForItAndSpoilsNoSum() {
         handOutAndRun(3);
         List<Answer> answers = List.of(
