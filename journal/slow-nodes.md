@@ -39,3 +39,9 @@ trips promptly, and so go unnoticed. That has not been tried.
 - A period was ten timings. A starved node's clock leaves out its pauses, so its periods took 2 s and it missed the 5 s. Periods now use real time.
 - Invitations in every period overshot, with 26 clients on a new node whose share was 17. The count that a neighbour reports is a period old.
 - Timings began at the start, and doubled an idle node's packets for its first seconds. A cold node now neither judges nor is judged.
+
+## The slow round after a power cut
+
+On 48 machines, 0.4.0 once took 4.2 s for a round some time after a power cut of all, which fitted the timer on which totals were sent again. Totals are
+now pulled, and that timer is gone. `RoundWaitsTest` cuts the power of 16 simulated nodes and starts them 0, 40 or 300 ms apart. No later round takes
+700 ms. The story was not run on 0.4.0, so it does not show that the cause is gone. Only the 48 machines can.

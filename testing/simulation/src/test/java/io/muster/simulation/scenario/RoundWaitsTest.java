@@ -19,6 +19,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The longest round, in simulated time, of a worker on each of 16 nodes while one node or link fails. */
 class RoundWaitsTest {
@@ -75,6 +77,23 @@ class RoundWaitsTest {
         void oneStalledConnection() {
             Machine neighbour = cluster.machineOf(victim.id() ^ 1);
             network.hold(between(victim, neighbour).and(packet -> packet.lane() == Lane.DATA));
+            assertNoRoundTakes(700);
+        }
+
+        /** Machines come back one by one, so routers begin with guesses, and primaries are handed back under load. */
+        @ParameterizedTest
+        @ValueSource(ints = {0, 40, 300})
+        void theRoundsAfterAPowerCutOfAll(int millisApart) {
+            cluster.machines().forEach(Machine::cutPower);
+            world.runFor(2 * SECOND);
+            for (Machine machine : cluster.machines()) {
+                machine.start();
+                world.runFor(millisApart * MILLISECOND);
+            }
+            long restartedAt = world.now();
+            within(30 * SECOND, () -> openedAt > restartedAt);
+            longestRound = 0;
+            world.runFor(5 * SECOND);
             assertNoRoundTakes(700);
         }
 
