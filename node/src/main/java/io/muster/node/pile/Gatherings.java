@@ -75,15 +75,9 @@ public final class Gatherings {
         sums.put(service, newSum);
     }
 
-    /** Any thread may call it. The node thread gets the sum of all but the missing sources, which is empty if all are. */
-    public void gather(Service service, List<Source> sources, BiConsumer<Payload, List<Source>> done) {
-        adders.nodeThread()
-                .execute(() -> gather(service, sources, List.of(), done).run());
-    }
-
     /**
-     * The same on the node thread, with some parts that are here already. It may be done before it returns. The sum keeps
-     * its room until the task that is returned has run, which it may do early or often.
+     * Gives the sum of the parts at hand and all but the missing sources, which may be empty. It may be done before it
+     * returns. The sum keeps its room until the task that is returned has run, which it may do early or often.
      */
     public Runnable gather(
             Service service, List<Source> sources, List<Payload> atHand, BiConsumer<Payload, List<Source>> done) {

@@ -1,5 +1,7 @@
 package io.muster.node.tasks;
 
+import io.muster.protocol.ByteReader;
+import io.muster.node.pile.Pulls;
 import io.muster.node.pile.Pile;
 import io.muster.node.pile.PileMemory;
 import io.muster.objects.core.Partial;
@@ -41,7 +43,16 @@ final class PiledWrites {
     }
 
     /** Some of a stop's writes that follow one another. */
-    record Stretch(Stop stop, int from, int to, long mostEncodedBytes) {}
+    record Stretch(Stop stop, int from, int to, long mostEncodedBytes) {
+        /** For a wave, which has only one step. */
+        ByteWriter writeTo(ByteWriter out) {
+            return out.varint(stop.slot).varint(from).varint(to).varint(mostEncodedBytes);
+        }
+
+        static Stretch read(ByteReader in) {
+            return new Stretch(new Stop(0, in.natural()), in.natural(), in.natural(), in.varint());
+        }
+    }
 
     private record Target(String object, Object withinObject) {}
 
@@ -95,15 +106,23 @@ final class PiledWrites {
         return runs.size();
     }
 
-    List<Stop> stops() {
-        return runs.keySet().stream().sorted().toList();
-    }
-
     /** All the writes in their order, in stretches that are short enough to be copied. */
     List<Stretch> stretches() {
-        return stops().stream()
-                .flatMap(stop -> runAt(stop).cut(stop, STRETCH_BYTES).stream())
-                .toList();
+        return stretchesOf(STRETCH_BYTES);
+    }
+
+    /** The same as a wave's parts, several of which fit into one sum. */
+    List<Stretch> parts() {
+        return stretchesOf(mostSumBytes(memory) / 4);
+    }
+
+    /** Nothing is added to a sum of this length, which must fit a packet, and the piles' memory as it is copied. */
+    static long mostSumBytes(PileMemory memory) {
+        return Math.min(memory.limitBytes() / 3, Pulls.MOST_ANSWER_BYTES);
+    }
+
+    private List<Stretch> stretchesOf(long bytes) {
+        return runs.keySet().stream().sorted().flatMap(stop -> runAt(stop).cut(stop, bytes).stream()).toList();
     }
 
     Stretch allAt(Stop stop) {
@@ -150,12 +169,17 @@ final class PiledWrites {
             Target target = new Target(write.object(), more.target());
             Pile open = totals.get(target);
             long before = open == null ? 0 : open.bytes();
-            if (open != null && mayAdd(open, more) && open.add(more)) {
+            if (open != null && isShortEnough(open) && mayAdd(open, more) && open.add(more)) {
                 return open.bytes() - before;
             }
             Pile fresh = new Pile(memory);
             fresh.add(more);
             return append(new Entry(copyOf(write, write.namesLength()), write.leads(), target, fresh));
+        }
+
+        private boolean isShortEnough(Pile open) {
+            long most = mostSumBytes(memory);
+            return open.bytes() < most || open.mostEncodedBytes() < most;
         }
 
         /** Sparse sums become dense only if there is room. */
@@ -169,7 +193,7 @@ final class PiledWrites {
             for (Entry other : others) {
                 Pile open = totals.get(other.target);
                 long before = open == null ? 0 : open.bytes();
-                boolean added = open != null && other.total != null && open.takeOver(other.total);
+                boolean added = open != null && other.total != null && isShortEnough(open) && open.takeOver(other.total);
                 gained += open != null && added ? open.bytes() - before : append(other);
             }
             return gained;

@@ -1,5 +1,8 @@
 package io.muster.node.tasks;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
+import io.muster.node.tasks.PiledWrites.Stretch;
 import io.muster.node.pile.Gatherings;
 import io.muster.node.pile.Gatherings.Source;
 import io.muster.node.pile.PileMemory;
@@ -15,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,19 +31,19 @@ public final class SlotGatherer {
     private final PileMemory memory;
     private final BatcherPort port;
 
-    /** What a driver asks for, with the most bytes that each home's part has. */
-    record Order(SetAddress set, long batch, int slot, Map<ReservedSums, Long> parts) {
+    /** What a driver asks for: a stretch of the slot's writes from each of some homes. */
+    record Order(SetAddress set, long batch, int slot, Map<ReservedSums, Stretch> parts) {
         byte[] encode() {
             ByteWriter out = new ByteWriter().i64(set.namespace()).blob(set.nameBytes());
             out.i64(batch).varint(slot);
-            parts.forEach((home, bytes) -> home.writeTo(out).varint(bytes));
+            parts.forEach((home, part) -> part.writeTo(home.writeTo(out)));
             return out.toArray();
         }
 
         static Order read(ByteReader in) {
             Order order = new Order(SetAddress.of(in.i64(), in.blob()), in.i64(), in.natural(), new LinkedHashMap<>());
             while (in.hasMore()) {
-                order.parts.put(ReservedSums.read(in), in.varint());
+                order.parts.put(ReservedSums.read(in), Stretch.read(in));
             }
             return order;
         }
@@ -74,44 +76,93 @@ public final class SlotGatherer {
         gatherings.addWith(Service.WAVE_PARTS, () -> new SumOfParts(new PiledWrites(memory, new AtomicLong())));
         pulls.serve(
                 Service.WAVE_GATHERING,
-                (_, request, answer) -> gatherer.gather(Order.read(new ByteReader(request)), answer));
+                (_, request, answer) -> gatherer.new Job(Order.read(new ByteReader(request)), answer).goOn(Payload.EMPTY));
     }
 
-    private void gather(Order order, Consumer<@Nullable Payload> answer) {
-        Map<Source, Long> numbers = new LinkedHashMap<>();
-        order.parts.forEach((home, bytes) -> numbers.put(
-                new Source(home.node(), WaveExchange.requestForPart(home, order.slot), bytes), home.number()));
-        gatherings.gather(Service.WAVE_PARTS, List.copyOf(numbers.keySet()), (sum, missing) -> {
-            if (missing.isEmpty()) {
-                stage(order, sum, answer);
+    /**
+     * One order. Homes may have written different keys, so a sum may be as long as all its parts. It therefore pulls only
+     * as many at a time as it could hold side by side, and stages a sum that has grown before it goes on.
+     */
+    private final class Job {
+        private final int slot;
+        private final Stager stager;
+        private final Map<Source, Long> numbers = new LinkedHashMap<>();
+        private final Deque<Source> unasked;
+        private @Nullable Consumer<@Nullable Payload> asker;
+
+        Job(Order order, Consumer<@Nullable Payload> asker) {
+            this.asker = asker;
+            slot = order.slot;
+            stager = new Stager(port, order.set, order.batch, order.batch, () -> answer(null));
+            order.parts.forEach((home, part) -> numbers.put(
+                    new Source(home.node(), WaveExchange.requestForPart(home, part), part.mostEncodedBytes()),
+                    home.number()));
+            unasked = new ArrayDeque<>(numbers.keySet());
+        }
+
+        void goOn(Payload sum) {
+            List<Source> next = takeThoseThatFitBeside(sum.length());
+            if (!next.isEmpty()) {
+                add(next, sum);
+            } else if (!sum.isEmpty()) {
+                stage(sum);
             } else {
-                long[] lost = missing.stream()
-                        .mapToLong(source -> numbers.getOrDefault(source, 0L))
-                        .toArray();
-                answer.accept(new Report(Status.OK, new long[0], lost).encode());
+                report(Status.OK, List.of());
             }
-        });
-    }
+        }
 
-    /** Each gathering names its pieces afresh, since another may have cut the same sum in other places. */
-    private void stage(Order order, Payload sum, Consumer<@Nullable Payload> answer) {
-        AtomicBoolean answered = new AtomicBoolean();
-        Stager stager = new Stager(port, order.set, order.batch, order.batch, () -> {
-            if (!answered.getAndSet(true)) {
-                answer.accept(null);
+        private List<Source> takeThoseThatFitBeside(long sumBytes) {
+            long most = PiledWrites.mostSumBytes(memory);
+            List<Source> next = new ArrayList<>();
+            long bytes = sumBytes;
+            while (!unasked.isEmpty() && 2 * sumBytes <= most && (bytes == 0 || bytes + unasked.element().bytes() <= most)) {
+                bytes += unasked.element().bytes();
+                next.add(unasked.remove());
             }
-        });
-        int bytes = sum.length();
-        memory.hold(bytes);
-        stager.stage(order.slot, sum, _ -> StagedPiece.unorderedTurn(port.random()), () -> {
-            memory.hold(-bytes);
-            byte[] failure = stager.failure();
-            if (!answered.getAndSet(true)) {
-                answer.accept(
-                        new Report(failure == null ? Status.OK : Status.of(failure[0]), stager.receipts(), new long[0])
-                                .encode());
+            return next;
+        }
+
+        private void add(List<Source> sources, Payload sum) {
+            int bytes = sum.length();
+            memory.hold(bytes);
+            Runnable freeRoom = gatherings.gather(Service.WAVE_PARTS, sources, bytes == 0 ? List.of() : List.of(sum), (larger, missing) -> {
+                memory.hold(-bytes);
+                if (missing.isEmpty()) {
+                    goOn(larger);
+                } else {
+                    report(Status.OK, missing);
+                }
+            });
+            freeRoom.run(); // Or a group that cannot stage would keep all others from gathering.
+        }
+
+        /** Each gathering names its pieces afresh, since another may have cut the same sum in other places. */
+        private void stage(Payload sum) {
+            int bytes = sum.length();
+            memory.hold(bytes);
+            stager.stage(slot, sum, _ -> StagedPiece.unorderedTurn(port.random()), () -> {
+                memory.hold(-bytes);
+                byte[] failure = stager.failure();
+                if (failure != null) {
+                    report(Status.of(failure[0]), List.of());
+                } else if (asker != null) {
+                    goOn(Payload.EMPTY);
+                }
+            });
+        }
+
+        private void report(Status status, List<Source> missing) {
+            long[] lost = missing.stream().mapToLong(source -> numbers.getOrDefault(source, 0L)).toArray();
+            answer(new Report(status, stager.receipts(), lost).encode());
+        }
+
+        private void answer(@Nullable Payload report) {
+            Consumer<@Nullable Payload> told = asker;
+            asker = null;
+            if (told != null) {
+                told.accept(report);
             }
-        });
+        }
     }
 
     private record SumOfParts(PiledWrites sums) implements Gatherings.Sum {

@@ -222,18 +222,18 @@ final class WaveDesk implements WaveExchange.Holder {
                 entrant.drop();
                 sentBack.addAll(entrant.members());
             } else {
-                add(byNumber.computeIfAbsent((Long) answer.get(1), _ -> new Held(node.newPiles())), batch, entrant);
+                add(byNumber.computeIfAbsent((Long) answer.get(1), _ -> new Held(node.newPiles())), batch, entrant, (Boolean) answer.get(5));
             }
         });
         batcher.sendBack(port, sentBack, (long[]) answer.get(4));
         runAll(afterAnswer);
     }
 
-    private void add(Held held, long batch, WaveEntrant entrant) {
+    private void add(Held held, long batch, WaveEntrant entrant, boolean mayOverlap) {
         held.digest += batch;
         held.adding++;
         List<WorkerCall> overlapping = new ArrayList<>();
-        entrant.members().forEach(member -> (member.overlaps ? overlapping : held.members).add(member));
+        entrant.members().forEach(member -> (mayOverlap && member.overlaps ? overlapping : held.members).add(member));
         batcher.onEnded(port, overlapping, BatchEnding.WON);
         entrant.addTo(
                 held.sums,

@@ -2,6 +2,8 @@ package io.muster.node.tasks;
 
 import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
 
+import io.muster.node.tasks.PiledWrites.Stretch;
+import java.util.Iterator;
 import io.muster.node.pile.Pulls;
 import io.muster.node.pile.Pulls.Service;
 import io.muster.node.tasks.SlotGatherer.Order;
@@ -38,7 +40,7 @@ final class WaveDriver {
     private final long id;
     private final Runnable stuck;
     private final List<ReservedSums> homes = new ArrayList<>();
-    private final Map<Integer, Order> bySlot = new TreeMap<>();
+    private final Map<Integer, List<Order>> bySlot = new TreeMap<>();
     private final LongArrayList receipts = new LongArrayList();
     private final LongSet lost = new LongRBTreeSet();
     private @Nullable Setback setback;
@@ -57,7 +59,7 @@ final class WaveDriver {
     }
 
     void start() {
-        CallSweep.over(homes, this::askForSlots, () -> CallSweep.over(bySlot.values(), this::gather, this::decide));
+        CallSweep.over(homes, this::askForSlots, () -> CallSweep.over(bySlot.values(), (orders, then) -> gatherInTurn(orders.iterator(), then), this::decide));
     }
 
     private void askForSlots(ReservedSums home, Runnable then) {
@@ -72,23 +74,35 @@ final class WaveDriver {
         });
     }
 
+    /** The homes' first parts of a slot go together, and so on, since those are the likeliest to have the same keys. */
     private void addSlots(ReservedSums home, ByteReader in) {
+        int slot = -1;
+        int place = 0;
         while (in.hasMore() && setback == null) {
-            Order order = bySlot.computeIfAbsent(in.natural(), slot -> new Order(set, id, slot, new LinkedHashMap<>()));
-            long bytes = in.varint();
-            order.parts().put(home, bytes);
-            if (bytes > Pulls.MOST_ANSWER_BYTES || bySlot.size() > TaskCalls.MAX_WRITES) {
+            Stretch part = Stretch.read(in);
+            place = part.stop().slot() == slot ? place + 1 : 0;
+            slot = part.stop().slot();
+            List<Order> orders = bySlot.computeIfAbsent(slot, _ -> new ArrayList<>(1));
+            if (place == orders.size()) {
+                orders.add(new Order(set, id, slot, new LinkedHashMap<>()));
+            }
+            orders.get(place).parts().put(home, part);
+            if (part.mostEncodedBytes() > Pulls.MOST_ANSWER_BYTES || bySlot.size() > TaskCalls.MAX_WRITES) {
                 setback = Setback.REFUSED;
             }
         }
     }
 
+    private void gatherInTurn(Iterator<Order> orders, Runnable then) {
+        if (setback == null && orders.hasNext()) {
+            gather(orders.next(), () -> gatherInTurn(orders, then));
+        } else {
+            then.run();
+        }
+    }
+
     /** If the primary fails, this node gathers the slot itself, so that a primary's bad link costs no home its sums. */
     private void gather(Order order, Runnable then) {
-        if (setback != null) {
-            then.run();
-            return;
-        }
         byte[] request = order.encode();
         Consumer<@Nullable Payload> onAnswer = answer -> port.execute(() -> {
             Report report = reportOf(answer);

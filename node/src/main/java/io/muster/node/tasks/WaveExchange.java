@@ -1,5 +1,6 @@
 package io.muster.node.tasks;
 
+import io.muster.node.tasks.PiledWrites.Stretch;
 import io.muster.node.pile.Adders;
 import io.muster.node.pile.Pulls;
 import io.muster.node.pile.Pulls.Service;
@@ -12,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Gives other nodes the sums that this home holds for waves: their slots to a driver, and each slot's part to its gatherer. Thread-safe. */
+/** Gives other nodes the sums that this home holds for waves: a list of their parts to a driver, and each part to its gatherer. Thread-safe. */
 public final class WaveExchange {
     final Pulls pulls;
     final Adders adders;
@@ -39,7 +40,7 @@ public final class WaveExchange {
                 Service.WAVE_SLOTS,
                 (_, request, answer) -> find(
                         ReservedSums.read(new ByteReader(request)),
-                        sums -> answer.accept(sums == null ? null : slotsOf(sums))));
+                        sums -> answer.accept(sums == null ? null : partsOf(sums))));
         pulls.serve(Service.WAVE_SOURCES, (_, request, answer) -> {
             ByteReader in = new ByteReader(request);
             ReservedSums name = ReservedSums.read(in);
@@ -84,24 +85,22 @@ public final class WaveExchange {
         }
     }
 
-    private static Payload slotsOf(PiledWrites sums) {
+    private static Payload partsOf(PiledWrites sums) {
         ByteWriter out = new ByteWriter();
-        sums.stops()
-                .forEach(stop -> out.varint(stop.slot()).varint(sums.allAt(stop).mostEncodedBytes()));
+        sums.parts().forEach(part -> part.writeTo(out));
         return out.takePayload();
     }
 
-    static byte[] requestForPart(ReservedSums name, int slot) {
-        return name.writeTo(new ByteWriter().varint(slot)).toArray();
+    static byte[] requestForPart(ReservedSums name, Stretch part) {
+        return name.writeTo(part.writeTo(new ByteWriter())).toArray();
     }
 
     private void givePart(ByteReader request, Consumer<@Nullable Payload> answer) {
-        PiledWrites.Stop stop = new PiledWrites.Stop(0, request.natural());
+        Stretch part = Stretch.read(request);
         find(ReservedSums.read(request), sums -> {
             if (sums == null) {
                 answer.accept(null);
             } else {
-                PiledWrites.Stretch part = sums.allAt(stop);
                 adders.execute(part.mostEncodedBytes(), () -> answer.accept(sums.encode(part)));
             }
         });

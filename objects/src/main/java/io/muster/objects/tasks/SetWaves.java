@@ -58,6 +58,7 @@ final class SetWaves {
     private long driver;
     private boolean gathering;
     private boolean writing;
+    private boolean hasFailedToStage;
     private long pausedUntil;
     private int triesForRoom;
     private int doublings;
@@ -86,7 +87,7 @@ final class SetWaves {
             open.tasks.add((int) task);
             leasesLeft += schedule.reserve((int) task, now);
         }
-        closing.onReserved(haste, tasks.length, leasesLeft, now);
+        closing.onReserved(allowsOverlap() ? haste : Haste.MUST_GO_ON, tasks.length, leasesLeft, now);
         homes.compute(desk, (key, home) -> new Home(desk, now, home == null ? NO_WAITER : home.waiter));
         return open.number;
     }
@@ -160,6 +161,11 @@ final class SetWaves {
         return Math.max(pausedUntil, hasClosed ? now : closing.closeAt(schedule, now));
     }
 
+    /** A worker that has gone on can neither send its writes another way nor be told why they failed, so it would repeat them for ever. */
+    boolean allowsOverlap() {
+        return !hasFailedToStage;
+    }
+
     boolean isGathering(long id) {
         return gathering && id == lastTry;
     }
@@ -195,6 +201,7 @@ final class SetWaves {
             pausedUntil = now + (MOST_TRIES_FOR_ROOM - triesForRoom) * ROOM_PAUSE_MILLIS + lastTry % ROOM_PAUSE_MILLIS;
         } else {
             triesForRoom = 0;
+            hasFailedToStage = true;
             free(this::isInTry, Fate.UNSTAGED, now);
         }
     }
@@ -315,7 +322,7 @@ final class SetWaves {
 
     void save(RecordRuns records) {
         ByteWriter progress = new ByteWriter().varint(lastNumber).i64(lastTry).i64(driver);
-        progress.bool(gathering).bool(writing);
+        progress.bool(gathering).bool(writing).bool(hasFailedToStage);
         closing.write(progress.signed(pausedUntil).varint(triesForRoom).varint(doublings));
         records.add(PROGRESS, progress)
                 .addNow(
@@ -343,6 +350,7 @@ final class SetWaves {
                 driver = in.i64();
                 gathering = in.bool();
                 writing = in.bool();
+hasFailedToStage = in.bool();
                 pausedUntil = in.signed();
                 triesForRoom = in.natural();
                 doublings = in.upTo(MOST_DOUBLINGS);

@@ -16,8 +16,8 @@ import java.util.stream.LongStream;
  *
  * <ul>
  *   <li>{@code reserve COUNT DESK NODE HASTE WAIT_MILLIS BYTES (BATCH TASKS)...}: a list of an ORDER, the reservation's number,
- *       the number of unclaimed tasks, the batches that are refused, and the won or reserved tasks that are why. The wave closes
- *       within WAIT_MILLIS, unless that is negative. BYTES is the size of the largest batch.
+ *       the number of unclaimed tasks, the batches that are refused, the won or reserved tasks that are why, and whether workers
+ *       may overlap. The wave closes within WAIT_MILLIS, unless that is negative. BYTES is the size of the largest batch.
  *   <li>{@code attend COUNT DESK RESERVATIONS}: renews their lease, and waits for a list of an ORDER and a vector with the
  *       number and {@link Fate} of each that has ended.
  *   <li>{@code await-rivals COUNT TASKS}: those that are won, once none is reserved.
@@ -72,7 +72,7 @@ record WaveCalls(SetState set) {
                 number,
                 live.unclaimed(),
                 refused.build().toArray(),
-                taken.build().toArray())));
+                taken.build().toArray(), waves.allowsOverlap())));
     }
 
     void attend(Arguments arguments, Invocation call) {

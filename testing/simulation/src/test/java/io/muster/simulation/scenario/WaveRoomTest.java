@@ -4,6 +4,8 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.muster.client.engine.Operations;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
@@ -46,6 +48,25 @@ class WaveRoomTest extends WaveStory {
         assertThat(resultOf(runAlone(c, SET, 500_000)).status()).isEqualTo(Status.FULL);
         assertThat(sum()).isNull();
         within(SECOND, () -> pileBytes() == 0);
+    }
+
+    @Test
+    void aWorkerThatOverlapsLongTasksIsToldSoToo() {
+        SimulatedClient worker = clientOnlyOf(c);
+        for (int key = 0; key < 9; key++) {
+            valueOf(worker.muster().map(SUM).setAsync("ballast" + key, wide(1, 60_000)));
+        }
+        AtomicInteger attempts = new AtomicInteger();
+        Answer run = worker.follow(worker.muster().tasks(SET, 1).overlapping().runAsync(task -> {
+            attempts.incrementAndGet();
+            List.of(SUM, ON_B).forEach(map -> task.map(map).merge("k", wide(1, 125_000)));
+            CompletableFuture<Object> body = new CompletableFuture<>();
+            worker.process().after(20 * SECOND, () -> body.complete(task));
+            return body;
+        }));
+        within(100 * SECOND, run::isGiven);
+        assertThat(run.result().status()).isEqualTo(Status.FULL);
+        assertThat(attempts).hasValue(2);
     }
 
     @Test
