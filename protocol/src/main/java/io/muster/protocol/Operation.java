@@ -13,6 +13,15 @@ public final class Operation {
 
     private Operation() {}
 
+    /** Which argument says how the method merges arrays, or -1 if it merges none. */
+    public static int placeOfOp(String type, String method) {
+        return switch (type) {
+            case "map" -> method.equals("merge-all") ? 1 : method.startsWith("merge") ? 2 : -1;
+            case "allreduce" -> method.equals("reduce") || method.equals("contribute") ? 3 : -1;
+            default -> -1;
+        };
+    }
+
     /** Writes the three names. The arguments follow as values, to the end of the call. */
     public static ByteWriter begin(ByteWriter out, String type, String name, String method) {
         return out.text(type).text(name).text(method);

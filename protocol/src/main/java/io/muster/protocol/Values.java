@@ -32,7 +32,11 @@ public final class Values {
 
     /** Writes a value with its arrays whole, or throws {@link IllegalArgumentException} if it has no encoding. */
     public static void write(ByteWriter out, @Nullable Object value) {
-        new ValueWriter(out, ValueWriter.ArrayForm.WHOLE, false).write(value);
+        write(out, value, ValueWriter.ArrayForm.WHOLE);
+    }
+
+    public static void write(ByteWriter out, @Nullable Object value, ValueWriter.ArrayForm form) {
+        new ValueWriter(out, form, false).write(value);
     }
 
     /**

@@ -80,11 +80,7 @@ public final class Operations {
     }
 
     private static ArrayForm arrayFormFor(String type, String method, @Nullable Object[] arguments) {
-        int placeOfOp = switch (type) {
-            case "map" -> method.equals("merge-all") ? 1 : method.startsWith("merge") ? 2 : -1;
-            case "allreduce" -> method.equals("reduce") || method.equals("contribute") ? 3 : -1;
-            default -> -1;
-        };
+        int placeOfOp = Operation.placeOfOp(type, method);
         if (placeOfOp < 0) {
             return type.equals(TaskCalls.TYPE) || type.indexOf(Operation.SYSTEM_PREFIX) == 0
                     ? ArrayForm.WHOLE

@@ -1,10 +1,10 @@
 package io.muster.node.tasks;
 
-import io.muster.protocol.ByteReader;
-import io.muster.node.pile.Pulls;
 import io.muster.node.pile.Pile;
 import io.muster.node.pile.PileMemory;
+import io.muster.node.pile.Pulls;
 import io.muster.objects.core.Partial;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
 import io.muster.state.apply.Staging;
@@ -122,7 +122,10 @@ final class PiledWrites {
     }
 
     private List<Stretch> stretchesOf(long bytes) {
-        return runs.keySet().stream().sorted().flatMap(stop -> runAt(stop).cut(stop, bytes).stream()).toList();
+        return runs.keySet().stream()
+                .sorted()
+                .flatMap(stop -> runAt(stop).cut(stop, bytes).stream())
+                .toList();
     }
 
     Stretch allAt(Stop stop) {
@@ -193,7 +196,8 @@ final class PiledWrites {
             for (Entry other : others) {
                 Pile open = totals.get(other.target);
                 long before = open == null ? 0 : open.bytes();
-                boolean added = open != null && other.total != null && isShortEnough(open) && open.takeOver(other.total);
+                boolean added =
+                        open != null && other.total != null && isShortEnough(open) && open.takeOver(other.total);
                 gained += open != null && added ? open.bytes() - before : append(other);
             }
             return gained;

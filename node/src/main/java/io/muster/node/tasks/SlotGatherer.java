@@ -1,19 +1,19 @@
 package io.muster.node.tasks;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
-import io.muster.node.tasks.PiledWrites.Stretch;
 import io.muster.node.pile.Gatherings;
 import io.muster.node.pile.Gatherings.Source;
 import io.muster.node.pile.PileMemory;
 import io.muster.node.pile.Pulls;
 import io.muster.node.pile.Pulls.Service;
+import io.muster.node.tasks.PiledWrites.Stretch;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +76,8 @@ public final class SlotGatherer {
         gatherings.addWith(Service.WAVE_PARTS, () -> new SumOfParts(new PiledWrites(memory, new AtomicLong())));
         pulls.serve(
                 Service.WAVE_GATHERING,
-                (_, request, answer) -> gatherer.new Job(Order.read(new ByteReader(request)), answer).goOn(Payload.EMPTY));
+                (_, request, answer) ->
+                        gatherer.new Job(Order.read(new ByteReader(request)), answer).goOn(Payload.EMPTY));
     }
 
     /**
@@ -115,7 +116,9 @@ public final class SlotGatherer {
             long most = PiledWrites.mostSumBytes(memory);
             List<Source> next = new ArrayList<>();
             long bytes = sumBytes;
-            while (!unasked.isEmpty() && 2 * sumBytes <= most && (bytes == 0 || bytes + unasked.element().bytes() <= most)) {
+            while (!unasked.isEmpty()
+                    && 2 * sumBytes <= most
+                    && (bytes == 0 || bytes + unasked.element().bytes() <= most)) {
                 bytes += unasked.element().bytes();
                 next.add(unasked.remove());
             }
@@ -125,14 +128,15 @@ public final class SlotGatherer {
         private void add(List<Source> sources, Payload sum) {
             int bytes = sum.length();
             memory.hold(bytes);
-            Runnable freeRoom = gatherings.gather(Service.WAVE_PARTS, sources, bytes == 0 ? List.of() : List.of(sum), (larger, missing) -> {
-                memory.hold(-bytes);
-                if (missing.isEmpty()) {
-                    goOn(larger);
-                } else {
-                    report(Status.OK, missing);
-                }
-            });
+            Runnable freeRoom = gatherings.gather(
+                    Service.WAVE_PARTS, sources, bytes == 0 ? List.of() : List.of(sum), (larger, missing) -> {
+                        memory.hold(-bytes);
+                        if (missing.isEmpty()) {
+                            goOn(larger);
+                        } else {
+                            report(Status.OK, missing);
+                        }
+                    });
             freeRoom.run(); // Or a group that cannot stage would keep all others from gathering.
         }
 
@@ -152,7 +156,9 @@ public final class SlotGatherer {
         }
 
         private void report(Status status, List<Source> missing) {
-            long[] lost = missing.stream().mapToLong(source -> numbers.getOrDefault(source, 0L)).toArray();
+            long[] lost = missing.stream()
+                    .mapToLong(source -> numbers.getOrDefault(source, 0L))
+                    .toArray();
             answer(new Report(status, stager.receipts(), lost).encode());
         }
 

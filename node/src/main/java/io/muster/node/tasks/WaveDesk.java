@@ -222,7 +222,11 @@ final class WaveDesk implements WaveExchange.Holder {
                 entrant.drop();
                 sentBack.addAll(entrant.members());
             } else {
-                add(byNumber.computeIfAbsent((Long) answer.get(1), _ -> new Held(node.newPiles())), batch, entrant, (Boolean) answer.get(5));
+                add(
+                        byNumber.computeIfAbsent((Long) answer.get(1), _ -> new Held(node.newPiles())),
+                        batch,
+                        entrant,
+                        (Boolean) answer.get(5));
             }
         });
         batcher.sendBack(port, sentBack, (long[]) answer.get(4));

@@ -2,10 +2,9 @@ package io.muster.node.tasks;
 
 import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
 
-import io.muster.node.tasks.PiledWrites.Stretch;
-import java.util.Iterator;
 import io.muster.node.pile.Pulls;
 import io.muster.node.pile.Pulls.Service;
+import io.muster.node.tasks.PiledWrites.Stretch;
 import io.muster.node.tasks.SlotGatherer.Order;
 import io.muster.node.tasks.SlotGatherer.Report;
 import io.muster.objects.tasks.Setback;
@@ -21,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +59,11 @@ final class WaveDriver {
     }
 
     void start() {
-        CallSweep.over(homes, this::askForSlots, () -> CallSweep.over(bySlot.values(), (orders, then) -> gatherInTurn(orders.iterator(), then), this::decide));
+        CallSweep.over(
+                homes,
+                this::askForSlots,
+                () -> CallSweep.over(
+                        bySlot.values(), (orders, then) -> gatherInTurn(orders.iterator(), then), this::decide));
     }
 
     private void askForSlots(ReservedSums home, Runnable then) {

@@ -1,9 +1,9 @@
 package io.muster.node.tasks;
 
-import io.muster.node.tasks.PiledWrites.Stretch;
 import io.muster.node.pile.Adders;
 import io.muster.node.pile.Pulls;
 import io.muster.node.pile.Pulls.Service;
+import io.muster.node.tasks.PiledWrites.Stretch;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;

@@ -350,7 +350,7 @@ final class SetWaves {
                 driver = in.i64();
                 gathering = in.bool();
                 writing = in.bool();
-hasFailedToStage = in.bool();
+                hasFailedToStage = in.bool();
                 pausedUntil = in.signed();
                 triesForRoom = in.natural();
                 doublings = in.upTo(MOST_DOUBLINGS);

@@ -72,7 +72,8 @@ record WaveCalls(SetState set) {
                 number,
                 live.unclaimed(),
                 refused.build().toArray(),
-                taken.build().toArray(), waves.allowsOverlap())));
+                taken.build().toArray(),
+                waves.allowsOverlap())));
     }
 
     void attend(Arguments arguments, Invocation call) {

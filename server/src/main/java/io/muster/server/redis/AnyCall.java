@@ -16,6 +16,7 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,13 +73,14 @@ final class AnyCall {
                 || (type.equals("allreduce") && method.matches("reduce|allgather|broadcast"));
         ByteWriter encoded =
                 new ByteWriter().blob(words[at]).blob(words[at + 1]).blob(words[at + 2]);
+        var form = ArgumentText.formFor(type, method, Arrays.asList(words).subList(at + 3, words.length));
         try {
             for (int i = at + 3; i < words.length; i++) {
                 String text = Scalars.text(words[i]);
                 if (text == null) {
                     Values.write(encoded, words[i]);
                 } else {
-                    ArgumentText.write(encoded, type, method, i - at - 3, text);
+                    ArgumentText.write(encoded, type, method, i - at - 3, text, form);
                 }
             }
         } catch (IllegalArgumentException e) {

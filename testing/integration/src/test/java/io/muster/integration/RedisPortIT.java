@@ -142,6 +142,15 @@ class RedisPortIT {
     }
 
     @Test
+    void smallIntegersAreWidenedOnlyInASum() throws Exception {
+        say("MUSTER.CALL map narrow merge total uint8:200,0");
+        say("MUSTER.CALL map narrow merge total int16:200,-1 sum");
+        assertThat(muster.map("narrow").getLongs("total")).containsExactly(400, -1);
+        assertThat(say("MUSTER.CALL map narrow merge-and-get most uint8:200,0 max"))
+                .contains("uint8:200,0");
+    }
+
+    @Test
     void theGenericCommandTakesNamespacesAndWaitLimits() throws Exception {
         String token = muster.namespaces().create("night").token();
         assertThat(say("MUSTER.CALL NAMESPACE night counter n add 2\nGET n\nMUSTER.CALL NAMESPACE " + token

@@ -41,7 +41,8 @@ class LargeWavesTest extends WaveStory {
     }
 
     private Map<String, Object> totalsAfter(Consumer<Task> body) {
-        List<SimulatedClient> workers = cluster.machines().stream().map(this::clientOnlyOf).toList();
+        List<SimulatedClient> workers =
+                cluster.machines().stream().map(this::clientOnlyOf).toList();
         List<Answer> runs = workers.stream().map(worker -> launch(worker, body)).toList();
         within(MINUTE, () -> {
             for (Machine machine : cluster.machines()) {
@@ -73,7 +74,8 @@ class LargeWavesTest extends WaveStory {
     @Test
     void partsWithTheSameKeysAreStillLoggedOnceByEachReplica() {
         int keys = 15;
-        var totals = totalsAfter(task -> IntStream.range(0, keys).forEach(key -> task.map(SUM).merge("k" + key, wide(1, LENGTH))));
+        var totals = totalsAfter(task ->
+                IntStream.range(0, keys).forEach(key -> task.map(SUM).merge("k" + key, wide(1, LENGTH))));
         assertThat(totals.values()).hasSize(keys).containsOnly((Object) wide(HOMES, LENGTH));
         assertThat(timesReached(Moment.WRITES_STAGED)).isEqualTo(3);
     }
