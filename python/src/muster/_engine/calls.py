@@ -101,6 +101,9 @@ class Call:
     def most_frame_bytes(self) -> int:
         return len(self.operation) + _MOST_HEADER_BYTES
 
+    def labels(self) -> bytes:
+        return b""
+
     def detach(self) -> None:
         """Takes it out of an engine that was interrupted, perhaps while numbering it."""
         if self.result is None:
@@ -144,10 +147,10 @@ class ChainCall(Call):
         self._identities = identities
 
     def is_bulk(self) -> bool:
-        return sum(self._unanswered_sizes()) >= frames.BULK_BYTES
+        return sum(map(len, self._unanswered())) >= frames.BULK_BYTES
 
     def most_frame_bytes(self) -> int:
-        return sum(size + _MOST_HEADER_BYTES for size in self._unanswered_sizes())
+        return sum(len(operation) + _MOST_HEADER_BYTES for operation in self._unanswered())
 
     def frame(self, namespace: int, now: float) -> tuple[bytes, bytes]:
         calls = [
@@ -156,8 +159,11 @@ class ChainCall(Call):
         ]
         return frames.chain(self.request_id, calls)
 
-    def _unanswered_sizes(self) -> list[int]:
-        return [len(operation) for at, operation in enumerate(self._operations) if at not in self.progress.answers]
+    def labels(self) -> bytes:
+        return frames.labels(self._unanswered())
+
+    def _unanswered(self) -> list[bytes]:
+        return [operation for at, operation in enumerate(self._operations) if at not in self.progress.answers]
 
 
 class Calls:

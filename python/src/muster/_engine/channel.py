@@ -97,10 +97,10 @@ class Channel:
         else:
             self.output += head, rest
 
-    def ask_for_room(self, frame_bytes: int) -> None:
+    def ask_for_room(self, frame_bytes: int, labels: bytes) -> None:
         if not self._room_asked:
             self._room_asked = True
-            self.send(frames.frame(frames.ROOM_WANTED, varint(frame_bytes)))
+            self.send(frames.frame(frames.ROOM_WANTED, varint(frame_bytes) + labels))
 
     def give_up_room(self) -> None:
         """The room has been filled, or is no longer wanted. An answer that is still to come must be waited for."""

@@ -226,7 +226,8 @@ class Engine:
             self._send_queued(channel, channel.id, now)
             if calls.queued_bulk:
                 home.silence.call_sent(now)
-                channel.ask_for_room(next(iter(calls.queued_bulk)).most_frame_bytes())
+                bulk = next(iter(calls.queued_bulk))
+                channel.ask_for_room(bulk.most_frame_bytes(), bulk.labels())
             else:
                 channel.give_up_room()
         self.due = min(due, home.silence.due, calls.due, procedures.due, close_by)

@@ -28,7 +28,9 @@ LOGGED = 8
 
 _STATUSES = {status.value: status for status in Status}
 _SYSTEM_PREFIX = ord("$")
-_TASKS = text("tasks")
+_TASKS, _MAP, _BARRIER = text("tasks"), text("map"), text("barrier")
+_MOST_LABELS = 16
+_LONGEST_KEY_IN_LABEL = 127
 #: The type that has each method, and which of its arguments says how to merge.
 _MERGES = {
     **dict.fromkeys(["merge", "merge-and-get"], (text("map"), 2)),
@@ -79,6 +81,29 @@ def chain(request_id: int, calls: list[tuple[bytes, bytes, bool]]) -> tuple[byte
         parts += (len(header) + len(operation) | beside_next << 31).to_bytes(4, "little"), header, operation
     rest = b"".join(parts)
     return frame(CHAIN, varint(request_id), len(rest)), rest
+
+
+def labels(operations: list[bytes]) -> bytes:
+    """Those of the calls on maps that lead up to a barrier, unless they are too many."""
+    found: list[bytes] = []
+    for operation in operations:
+        if operation.startswith(_BARRIER) and len(found) <= _MOST_LABELS:
+            return b"".join(map(_label, found))
+        if operation.startswith(_MAP):
+            found.append(operation)
+    return b""
+
+
+def _label(operation: bytes) -> bytes:
+    import zlib  # Few programs need it.
+
+    reader = Reader(operation)
+    for _ in range(3):
+        reader.raw(reader.varint())
+    end = reader.position
+    if reader.has_more() and reader.byte() == values.TEXT and operation[end + 1] <= _LONGEST_KEY_IN_LABEL:
+        end += 2 + operation[end + 1]
+    return zlib.crc32(operation[:end]).to_bytes(4, "little")
 
 
 def sequenced(client: bytes, sequence: int, floor: int) -> bytes:

@@ -1,5 +1,7 @@
 package io.muster.protocol;
 
+import java.util.zip.CRC32;
+
 /** What a call asks for. Two copies of a call are the same call only if these bytes are equal. */
 public final class Operation {
     /** Answered by the node that receives it. */
@@ -11,6 +13,11 @@ public final class Operation {
     /** Types that start with this are the system's own. All but the two above live in the directory. */
     public static final char SYSTEM_PREFIX = '$';
 
+    /** In one {@link Frames#ROOM_WANTED}. */
+    public static final int MOST_LABELS = 16;
+
+    private static final int LONGEST_KEY_IN_LABEL = 127;
+
     private Operation() {}
 
     /** Which argument says how the method merges arrays, or -1 if it merges none. */
@@ -20,6 +27,22 @@ public final class Operation {
             case "allreduce" -> method.equals("reduce") || method.equals("contribute") ? 3 : -1;
             default -> -1;
         };
+    }
+
+    /** A CRC of the three names, and of the first argument if that is a short text, such as a key. */
+    public static int labelOf(ByteReader operation) {
+        int start = operation.position();
+        for (int names = 0; names < 3; names++) {
+            operation.skip(operation.count());
+        }
+        int end = operation.position();
+        if (operation.hasMore() && operation.u8() == Values.TEXT && operation.peek() <= LONGEST_KEY_IN_LABEL) {
+            operation.skip(operation.count());
+            end = operation.position();
+        }
+        CRC32 label = new CRC32();
+        label.update(operation.array(), start, end - start);
+        return (int) label.getValue();
     }
 
     /** Writes the three names. The arguments follow as values, to the end of the call. */

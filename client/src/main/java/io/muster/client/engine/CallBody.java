@@ -1,5 +1,7 @@
 package io.muster.client.engine;
 
+import io.muster.protocol.ByteWriter;
+
 /** What a call asks the cluster to do, and how far that has got. Equal bodies ask for the same. */
 interface CallBody {
     /** In bytes. */
@@ -23,6 +25,9 @@ interface CallBody {
     default long remainingBytes() {
         return size();
     }
+
+    /** Those of the calls on maps that lead up to a barrier, unless they are too many. */
+    default void writeLabels(ByteWriter out) {}
 
     /** Whether the program asked for that operation to run beside the next. */
     default boolean isBesideNext(int index) {

@@ -1,6 +1,9 @@
 package io.muster.client.engine;
 
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import java.util.Arrays;
 import java.util.Objects;
@@ -78,6 +81,22 @@ final class Chain implements CallBody {
             bytes += operation(i).length;
         }
         return bytes;
+    }
+
+    @Override
+    public void writeLabels(ByteWriter out) {
+        int start = out.size();
+        for (int i = nextAfter(-1), labels = 0; i < count && labels <= Operation.MOST_LABELS; i = nextAfter(i)) {
+            EncodedOperation next = operation(i);
+            if (next.type.equals("barrier")) {
+                return;
+            } else if (next.type.equals("map")) {
+                ByteWriter head = next.encoding.out;
+                out.i32(Operation.labelOf(new ByteReader(head.array(), 0, head.size())));
+                labels++;
+            }
+        }
+        out.truncate(start);
     }
 
     /** The last, once all have succeeded. */

@@ -128,11 +128,13 @@ final class Channel implements Link.Listener {
         return roomGranted;
     }
 
-    void askForRoom(long frameBytes) {
+    void askForRoom(long frameBytes, CallBody body) {
         if (!roomAsked) {
             roomAsked = true;
             keeper.onCallSent();
-            sendNote(note(Frames.ROOM_WANTED).varint(frameBytes), true);
+            ByteWriter question = note(Frames.ROOM_WANTED).varint(frameBytes);
+            body.writeLabels(question);
+            sendNote(question, true);
         }
     }
 

@@ -111,7 +111,7 @@ final class ClientTransport implements Channel.Owner {
             if (bulk == null) {
                 channel.giveUpRoom();
             } else {
-                channel.askForRoom(bulk.mostFrameBytes());
+                channel.askForRoom(bulk.mostFrameBytes(), bulk.body);
             }
         }
         return Math.min(

@@ -38,6 +38,8 @@ public final class Inlet {
     /** The length of the frame that the client waits to send, or 0. */
     private int askedBytes;
 
+    private long askedOrder;
+
     /** The place of that frame until it begins, unless it is taken for a part. */
     private @Nullable WindowPlace promised;
 
@@ -71,8 +73,10 @@ public final class Inlet {
         silentMillis = 0;
     }
 
-    public void onRoomWanted(int length) {
+    /** The frame takes that order in the window's line, or else the last. */
+    public void onRoomWanted(int length, long order) {
         dropPromise();
+        askedOrder = order;
         askedBytes = Math.max(1, length);
         advanceAndCount();
     }
@@ -301,7 +305,10 @@ public final class Inlet {
         if (promised == null && shared != null) {
             return shared;
         }
-        promised = promised == null ? placeToCome(askedBytes) : promised;
+        if (promised == null) {
+            promised = placeToCome(askedBytes);
+            promised.order = askedOrder;
+        }
         return promised;
     }
 

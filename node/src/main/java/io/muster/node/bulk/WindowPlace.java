@@ -24,6 +24,9 @@ final class WindowPlace {
 
     final long bytes;
 
+    /** Its order the next time that it joins a line. */
+    long order = Long.MAX_VALUE;
+
     private final HomeWindow window;
     private final Executor thread;
     private final BooleanSupplier heapHasRoom;
@@ -65,8 +68,9 @@ final class WindowPlace {
                 openIn(wanted);
             } else {
                 int time = ++timesInLine;
-                leaveLine = wanted.request(bytes, Fill.ALL, () -> thread.execute(() -> onGranted(wanted, time)));
+                leaveLine = wanted.request(bytes, Fill.ALL, order, () -> thread.execute(() -> onGranted(wanted, time)));
             }
+            order = Long.MAX_VALUE;
         }
         return isOpen();
     }

@@ -35,6 +35,11 @@ public final class Cohort {
     /** The part of the cohort that is still away by then. */
     private static final int LAST_PARTS = 32;
 
+    final Agenda agenda = new Agenda();
+
+    /** Whether a key has left the agenda since the piles were last compared with that. */
+    volatile boolean hasStruckKeys;
+
     private final AtomicInteger away = new AtomicInteger();
     private final int parties;
     private final long previousReleaseAt;
@@ -106,6 +111,22 @@ public final class Cohort {
     void onBulkComing(long now) {
         lastReturnAt = now;
         mostHeldNanos = MOST_HELD_WITH_BULK_NANOS;
+    }
+
+    public void strike(int[] labels) {
+        if (agenda.strike(labels)) {
+            hasStruckKeys = true;
+        }
+    }
+
+    /** Whether more keys are known to get nothing from those who are still away. */
+    boolean hasFinishedKeys() {
+        return hasStruckKeys && parties > 0 && agenda.covers(away.get());
+    }
+
+    /** For the total of such a key. */
+    FleetShare shareAhead() {
+        return new FleetShare(releasedAt, size, parties, true);
     }
 
     /** For a total that is being sent. */

@@ -55,9 +55,18 @@ public final class Cohorts {
         cohort.onBulkComing(nanoClock.getAsLong());
     }
 
+    /** As {@link Agenda#announce}. The caller must {@link Cohort#strike} the labels before it counts the worker back. */
+    public long announce(Cohort cohort, int[] labels, long lastOrder) {
+        long order = cohort.agenda.announce(labels, lastOrder);
+        if (cohort.hasFinishedKeys()) {
+            onDue.run();
+        }
+        return order;
+    }
+
     /** So many of its members have come to their next wait, or never will. */
     public void countBack(Cohort cohort, int members) {
-        if (cohort.countBack(members, nanoClock.getAsLong(), tripNanos)) {
+        if (cohort.countBack(members, nanoClock.getAsLong(), tripNanos) || cohort.hasFinishedKeys()) {
             onDue.run();
         }
     }

@@ -29,6 +29,10 @@ final class GroupOffers {
     private final BiConsumer<OfferedPile.Id, PileVerdict> tell;
     private final Map<OfferedPile.Id, OfferedPile> known = new HashMap<>();
     private final List<OfferedPile> awaitingFleet = new ArrayList<>(0);
+
+    /** By their target's hash, until they speak for the whole fleet, or a home of theirs no longer holds its own. */
+    private final Map<Integer, List<OfferedPile>> offeredAhead = new HashMap<>();
+
     private final Map<OfferedPile.Id, WaitingProbe> probes = new LinkedHashMap<>();
 
     // Apart, so that small totals never wait for bulk ones.
@@ -71,11 +75,34 @@ final class GroupOffers {
             known.put(id, pile);
             if (notice.parties() != null && !pile.goesApart) {
                 rounds.add(pile);
-            } else if (notice.share().endsRound() && notice.bytes() >= settings.bulkTotalBytes() / HELD_PART_OF_BULK) {
-                awaitingFleet.add(pile);
+            } else if (notice.share().isAhead()) {
+                holdForOtherHomes(pile);
             } else {
-                enqueue(pile);
+                onDue(pile);
             }
+        }
+    }
+
+    private void holdForOtherHomes(OfferedPile pile) {
+        List<OfferedPile> ofTarget = offeredAhead.computeIfAbsent(pile.notice.targetHash(), _ -> new ArrayList<>());
+        ofTarget.add(pile);
+        if (ofTarget.stream().mapToLong(each -> each.notice.share().workers()).sum()
+                >= pile.notice.share().parties()) {
+            takeOfferedAhead(pile).forEach(this::enqueue);
+        }
+    }
+
+    /** Those of the pile's target. */
+    private List<OfferedPile> takeOfferedAhead(OfferedPile pile) {
+        List<OfferedPile> ofTarget = offeredAhead.isEmpty() ? null : offeredAhead.remove(pile.notice.targetHash());
+        return ofTarget == null ? List.of() : ofTarget;
+    }
+
+    private void onDue(OfferedPile pile) {
+        if (pile.notice.share().endsRound() && pile.notice.bytes() >= settings.bulkTotalBytes() / HELD_PART_OF_BULK) {
+            awaitingFleet.add(pile);
+        } else {
+            enqueue(pile);
         }
     }
 
@@ -143,10 +170,14 @@ final class GroupOffers {
                 rounds.onChanged(pile, now);
             }
         }
+        if (!notice.share().isAhead()) {
+            takeOfferedAhead(pile).forEach(this::onDue);
+        }
     }
 
     private void enqueue(OfferedPile pile) {
         (pile.notice.bytes() < settings.bulkTotalBytes() ? small : bulk).add(pile);
+        takeOfferedAhead(pile).forEach(this::enqueue);
     }
 
     private void forget(OfferedPile pile) {

@@ -12,6 +12,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.Operation;
 import io.muster.protocol.Payload;
 import io.muster.state.core.Slots;
 import io.muster.state.records.CombinedMembers;
@@ -33,6 +34,7 @@ public final class HomePile {
     final long id;
     final int slot;
     final int targetHash;
+    final int label;
     final long openedAt;
 
     private final int origin;
@@ -76,6 +78,8 @@ public final class HomePile {
         long objectKey = Slots.keyOf(call);
         slot = Slots.ofKey(objectKey);
         targetHash = kin.target.portableHash();
+        label = Operation.labelOf(
+                new ByteReader(call.bytes(), call.operationOffset(), call.end() - call.operationOffset()));
         openedAt = now;
         sum = new Pile(memory);
         round = partial instanceof RoundPart part ? new RoundKey(call.namespace(), objectKey, part.round()) : null;

@@ -117,7 +117,10 @@ public final class PileReceiver {
         }
         for (ByteReader in = new ByteReader(notices.bytes(), notices.offset(), notices.length()); in.hasMore(); ) {
             PileNotice notice = PileNotice.read(in);
-            if (notice.share().endsRound() && notice.form() != PileNotice.Form.PROBE && notice.parties() == null) {
+            if (notice.share().endsRound()
+                    && !notice.share().isAhead()
+                    && notice.form() != PileNotice.Form.PROBE
+                    && notice.parties() == null) {
                 fleet.count(home, notice.share(), now);
             }
             offers.take(home, notice, clock.now(), probe -> passOn(home, notices.group(), probe.toArray()));

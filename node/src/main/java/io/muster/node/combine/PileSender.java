@@ -15,6 +15,7 @@ import io.muster.node.wire.PileVerdict;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -35,7 +36,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sees a node's {@link HomePiles} to their groups. A pile is due once its cohort is back, or else once the pile before it
+ * Sees a node's {@link HomePiles} to their groups. A pile is due once its cohort is back or has no more for its key, or else once the pile before it
  * is settled. A small one is then sent, and any other is offered, and stays open until it is pulled. No total goes twice
  * unless its group has said that its members have not run. Owned by the node thread.
  */
@@ -232,7 +233,7 @@ public final class PileSender {
             Trip trip = trips.get(next.pile().id);
             if (trip == null && !next.pile().isClosed()) {
                 begin(next);
-            } else if (trip != null && trip.stage == Stage.OFFERING) {
+            } else if (trip != null && trip.stage == Stage.OFFERING && !trip.share.isAhead()) {
                 toTell.add(trip);
             } else if (trip != null && trip.pile.hasOrphan) {
                 endHold(trip);
@@ -243,6 +244,14 @@ public final class PileSender {
     private void endHold(Trip trip) {
         Deque<Trip> line = held.get(trip.pile.kin.cohort());
         if (line != null && line.remove(trip)) {
+            onHoldEnded(trip, FleetShare.NONE);
+        }
+    }
+
+    /** One that was offered ahead may still be waiting at its primary, for homes that have no such pile. */
+    private void onHoldEnded(Trip trip, FleetShare share) {
+        trip.share = share;
+        if (trip.stage != Stage.SENT) {
             offer(trip);
         }
     }
@@ -279,15 +288,35 @@ public final class PileSender {
     }
 
     private boolean release(Cohort cohort, Deque<Trip> line) {
-        for (long now = clock.nanos(); !line.isEmpty(); offer(line.remove())) {
+        for (long now = clock.nanos(); !line.isEmpty(); onHoldEnded(line.remove(), cohort.share())) {
             long left = piles.memory.isShort() ? 0 : cohort.nanosLeft(line.element().pile.openedAt, now);
             if (left > 0) {
                 nanosUntilDue = Math.min(nanosUntilDue, left);
+                if (cohort.hasFinishedKeys()) {
+                    offerAhead(cohort, line);
+                }
                 return false;
             }
-            line.element().share = cohort.share();
         }
         return true;
+    }
+
+    /** Each group's last pile stays, since its primary learns by it that this node's round has ended. */
+    private void offerAhead(Cohort cohort, Deque<Trip> line) {
+        cohort.hasStruckKeys = false;
+        List<Trip> waiting =
+                line.stream().filter(trip -> trip.stage == Stage.WAITING).toList();
+        Int2IntOpenHashMap leftByGroup = new Int2IntOpenHashMap();
+        waiting.forEach(trip -> leftByGroup.addTo(routes.groupOf(trip.pile.slot), 1));
+        for (Trip trip : waiting) {
+            if (trip.pile.bytes() >= adders.bulkBytes()
+                    && !trip.pile.isOfRound()
+                    && !cohort.agenda.expects(trip.pile.label)
+                    && leftByGroup.addTo(routes.groupOf(trip.pile.slot), -1) > 1) {
+                trip.share = cohort.shareAhead();
+                offer(trip);
+            }
+        }
     }
 
     private void offer(Trip trip) {
@@ -369,6 +398,10 @@ public final class PileSender {
             trip.pile.settle();
             piles.latest.remove(trip.pile.kin, trip.pile);
             toTell.remove(trip);
+            Deque<Trip> line = trip.share.isAhead() ? held.get(trip.pile.kin.cohort()) : null;
+            if (line != null) {
+                line.remove(trip);
+            }
             setUnasked(trip, 0);
             trip.successors.forEach(this::offer);
         }
@@ -442,6 +475,7 @@ public final class PileSender {
         return trip.stage == Stage.OFFERING
                 && !trip.isDoubtful
                 && !trip.wasOffered
+                && !trip.share.isAhead()
                 && trip.pile.bytes() < adders.bulkBytes()
                 && unaskedBytes.get(trip.group) < most;
     }

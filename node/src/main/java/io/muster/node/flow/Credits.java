@@ -1,7 +1,8 @@
 package io.muster.node.flow;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 
 /**
@@ -12,7 +13,9 @@ public final class Credits {
     private static final AtomicLongFieldUpdater<Credits> TAKEN =
             AtomicLongFieldUpdater.newUpdater(Credits.class, "taken");
 
-    private final SequencedMap<Object, Request> line = new LinkedHashMap<>();
+    private final NavigableSet<Request> line =
+            new TreeSet<>(Comparator.comparingLong(Request::order).thenComparingLong(Request::number));
+    private long requests;
     private volatile long limit;
     private volatile long taken;
     private volatile boolean hasLine;
@@ -32,7 +35,7 @@ public final class Credits {
         }
     }
 
-    private record Request(long bytes, Fill fill, Runnable granted) {}
+    private record Request(long order, long number, long bytes, Fill fill, Runnable granted) {}
 
     public Credits(long limit) {
         this.limit = limit;
@@ -87,15 +90,25 @@ public final class Credits {
      * leaves the line, unless that is too late.
      */
     public synchronized Runnable request(long bytes, Fill fill, Runnable granted) {
-        Object key = new Object();
-        line.put(key, new Request(bytes, fill, granted));
-        hasLine = true; // Before the room is looked at, so that whoever makes some meanwhile sees the line.
-        serveLine();
-        return () -> withdraw(key);
+        return request(bytes, fill, requests, granted);
     }
 
-    private synchronized void withdraw(Object key) {
-        line.remove(key);
+    /** The same for a request that passes all of a later order. */
+    public synchronized Runnable request(long bytes, Fill fill, long order, Runnable granted) {
+        Request request = new Request(Math.min(order, requests), requests++, bytes, fill, granted);
+        line.add(request);
+        hasLine = true; // Before the room is looked at, so that whoever makes some meanwhile sees the line.
+        serveLine();
+        return () -> withdraw(request);
+    }
+
+    /** The order that a new request has. */
+    public synchronized long lastOrder() {
+        return requests;
+    }
+
+    private synchronized void withdraw(Request request) {
+        line.remove(request);
         serveLine();
     }
 
@@ -115,11 +128,11 @@ public final class Credits {
 
     private synchronized void serveLine() {
         while (!line.isEmpty()) {
-            Request next = line.firstEntry().getValue();
+            Request next = line.first();
             if (!isGrantable(next.bytes, next.fill)) {
                 break;
             }
-            line.pollFirstEntry();
+            line.pollFirst();
             take(next.bytes);
             next.granted.run();
         }

@@ -6,9 +6,11 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Versions;
 import io.muster.protocol.eras.EraRange;
+import java.util.Arrays;
 import java.util.function.ToIntFunction;
 
 /** Takes each frame of a relay's clients to the part of the relay that it is for. */
@@ -49,8 +51,11 @@ final class ClientFrames implements SessionHost {
     private void onOtherFrame(Session session, int type, ByteReader in) {
         switch (type) {
             case Frames.ROOM_WANTED -> {
-                relay.cohortTracker.onRoomWanted(session);
-                session.inlet().onRoomWanted(Math.min(in.natural(), Limits.MAX_FRAME_BYTES));
+                int length = Math.min(in.natural(), Limits.MAX_FRAME_BYTES);
+                int[] labels = new int[Math.min(in.remaining() / Integer.BYTES, Operation.MOST_LABELS)];
+                Arrays.setAll(labels, _ -> in.i32());
+                long order = relay.cohortTracker.onRoomWanted(session, labels, relay.budget.bulk.lastOrder());
+                session.inlet().onRoomWanted(length, order);
             }
             case Frames.PING -> {
                 session.pong(relay.intake.isPaused(session) || session.awaitsRoom());

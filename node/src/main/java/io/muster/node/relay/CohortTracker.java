@@ -8,6 +8,8 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
 import io.muster.protocol.MalformedException;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,9 @@ final class CohortTracker {
     private int[] away = new int[1];
     private final IntArrayList freeSeats = new IntArrayList();
     private int highestSeat;
+
+    /** By seat, the labels that are on its cohort's agenda. */
+    private final Int2ObjectMap<int[]> announced = new Int2ObjectOpenHashMap<>(0);
 
     CohortTracker(Cohorts cohorts) {
         this.cohorts = cohorts;
@@ -61,11 +66,16 @@ final class CohortTracker {
         call.countedBack = true;
     }
 
-    void onRoomWanted(Session session) {
-        Cohort cohort = lastCohorts[session.seat];
-        if (cohort != null && away[session.seat] > 0) {
-            cohorts.onBulkComing(cohort);
+    /** Returns the frame's order in the window's line, given that of the line's end. */
+    long onRoomWanted(Session session, int[] labels, long lastOrder) {
+        int seat = session.seat;
+        Cohort cohort = lastCohorts[seat];
+        if (cohort == null || away[seat] == 0) {
+            return lastOrder;
         }
+        cohorts.onBulkComing(cohort);
+        boolean announces = labels.length > 0 && announced.putIfAbsent(seat, labels) == null;
+        return announces ? cohorts.announce(cohort, labels, lastOrder) : lastOrder;
     }
 
     void onArrival(PendingCall call, CallView arrival) {
@@ -113,6 +123,10 @@ final class CohortTracker {
         Cohort cohort = lastCohorts[seat];
         if (cohort != null && away[seat] > 0) {
             away[seat] -= workers;
+            int[] labels = announced.isEmpty() ? null : announced.remove(seat);
+            if (labels != null) {
+                cohort.strike(labels);
+            }
             cohorts.countBack(cohort, workers);
         }
     }

@@ -38,6 +38,16 @@ class HoldingTest {
     }
 
     @Test
+    void aFramesOrderIsThatOfItsRarestKey() {
+        Agenda agenda = new Agenda();
+        List<Long> orders = new ArrayList<>();
+        for (int[] labels : new int[][] {{1, 2}, {1, 2}, {2, 1}, {1, 3}, {3}}) {
+            orders.add(agenda.announce(labels, 100 + orders.size()));
+        }
+        assertThat(orders).containsExactly(100L, 101L, 102L, 100L, 101L);
+    }
+
+    @Test
     void aPauseIsBorneOnlyByAProgramThatSeldomMisses() {
         long round = 96 * MILLISECOND;
         List<Long> patiences = new ArrayList<>();

@@ -27,6 +27,20 @@ class CreditsTest {
     }
 
     @Test
+    void aRequestWithAnOrderPassesOnlyThoseOfALaterOne() {
+        credits.take(800);
+        credits.request(1, Fill.ALL, () -> granted.add("before"));
+        long order = credits.lastOrder();
+        credits.request(1, Fill.ALL, () -> granted.add("equal"));
+        credits.request(1, Fill.ALL, () -> granted.add("later"));
+        credits.request(1, Fill.ALL, order, () -> granted.add("ordered"));
+        credits.request(1, Fill.ALL, order, () -> granted.add("withdrawn")).run();
+
+        credits.giveBack(800);
+        assertThat(granted).containsExactly("before", "equal", "ordered", "later");
+    }
+
+    @Test
     void aRequestForMoreThanThereIsWaitsOnlyUntilMostIsFree() {
         credits.take(201);
         credits.request(5000, Fill.ALL, () -> granted.add("huge"));
