@@ -8,10 +8,12 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.replication.Entry;
 import io.muster.state.api.GroupState;
+import io.muster.state.apply.WholeReads;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.records.CallList;
 import io.muster.state.records.Envelope;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -37,6 +39,14 @@ public final class CallRuns {
     private int count;
     private int total;
     private boolean full;
+
+    private record ValueRead(long namespace, ByteBuffer operation) {
+        ValueRead(CallView call) {
+            this(
+                    call.namespace(),
+                    ByteBuffer.wrap(call.bytes(), call.operationOffset(), call.end() - call.operationOffset()));
+        }
+    }
 
     public CallRuns() {
         Arrays.setAll(calls, _ -> new Envelope());
@@ -67,18 +77,21 @@ public final class CallRuns {
         return total;
     }
 
-    /** Adds up a figure over the calls that may read whole maps. */
+    /** Adds up a figure over the calls that may read whole maps. A crowd that gets one value counts once. */
     long sumOverWholeReads(ByteReader run, ToLongFunction<CallView> figure) {
         long sum = 0;
+        ValueRead last = null;
         try {
             for (envelopes.wrap(run); envelopes.next(); ) {
-                if ((envelopes.tag() & Envelopes.MAY_READ_WHOLE) != 0
-                        && !envelopes.isCombined()
-                        && !envelopes.isFold()) {
-                    sum += figure.applyAsLong(envelopes.parseInto(calls[0]).call());
-                    calls[0].call().release();
-                } else {
+                if ((envelopes.tag() & Envelopes.MAY_READ_WHOLE) == 0 || envelopes.isCombined() || envelopes.isFold()) {
                     envelopes.skipRows();
+                    last = null;
+                } else if (last == null || envelopes.isWhole() || envelopes.namespace() != last.namespace) {
+                    CallView call = envelopes.parseInto(calls[0]).call();
+                    ValueRead read = WholeReads.keepsResult(call) ? new ValueRead(call) : null;
+                    sum += read != null && read.equals(last) ? 0 : figure.applyAsLong(call);
+                    last = read;
+                    call.release();
                 }
             }
         } catch (MalformedException _) {

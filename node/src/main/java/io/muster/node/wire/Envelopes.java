@@ -259,12 +259,20 @@ public final class Envelopes {
         list.add(origin, tag, fingerprint, isWhole(), callArray(), callOffset, callLength);
     }
 
-    private boolean isWhole() {
+    /** False for a list's later members. */
+    public boolean isWhole() {
         return callOffset == wholeOffset;
     }
 
     private byte[] callArray() {
         return start < rowsEnd ? Objects.requireNonNull(rows).header : in.array();
+    }
+
+    /** The call's, for which no more of it is parsed. */
+    public long namespace() {
+        ByteReader header = new ByteReader(callArray(), callOffset, callLength);
+        header.u8();
+        return header.varint();
     }
 
     public int origin() {

@@ -39,6 +39,11 @@ public record WholeReads(GroupNamespaces namespaces, Extension extension) {
                 || (call.type().length() > 0 && call.bytes()[call.type().offset()] == '@');
     }
 
+    /** Whether an equal call that comes next gets the same result for no more work. */
+    public static boolean keepsResult(CallView call) {
+        return call.method().is(GET) && call.type().is(MAP);
+    }
+
     long workOf(CallView call) {
         NamespaceState space = namespaces.find(call.namespace());
         long work = 0;
