@@ -460,7 +460,10 @@ public final class PileSender {
                 sent.add(trip);
                 bytes += trip.unaskedBytes;
             } else {
-                noticeOf(trip).write(notices);
+                PileNotice notice = noticeOf(trip);
+                if (!trip.pile.isAddedToAnother()) { // Asked afterwards, as an adder may take its members meanwhile.
+                    notice.write(notices);
+                }
             }
         }
         forward(group, notices);

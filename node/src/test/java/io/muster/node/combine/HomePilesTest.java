@@ -87,9 +87,13 @@ class HomePilesTest {
     }
 
     static CallView call(String method, Object... arguments) {
+        return callOf("map", method, arguments);
+    }
+
+    static CallView callOf(String type, String method, Object... arguments) {
         ByteWriter out = new ByteWriter();
         CallHeader.generated(out, 0, CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT, 1, 1, 1, 1, 0);
-        out.text("map").text("stats").text(method);
+        out.text(type).text("stats").text(method);
         for (Object argument : arguments) {
             Values.write(out, argument);
         }
