@@ -39,6 +39,9 @@ final class RecordedCalls {
     /** Since 0.5.0 these are other calls, which cannot ask for an older result. */
     private static final List<String> ON_LEASES = List.of("take", "poll", "acquire", "renew", "release");
 
+    /** Set while recording 0.5.0 or later, where a named client takes no permits, and chooses all its numbers or none. */
+    private static final boolean IS_STRICT = Boolean.getBoolean("recorded.strict");
+
     private final String addresses;
     private final String namespace;
     private final List<String> transcript = new ArrayList<>();
@@ -106,15 +109,19 @@ final class RecordedCalls {
             muster.namespaces().drop("dropped");
         }
         runNamedClients();
+        if (IS_STRICT) {
+            as(null, () -> IntStream.range(0, 2).forEach(_ -> call("semaphore", "busy", "acquire", 1, WEEK_MILLIS)));
+        }
         as(null, () -> IntStream.range(0, 40).forEach(i -> call("counter", "c" + i, "add", i + 1)));
         for (List<Object> wait : WAITS) {
-            var _ = begin(connect((String) wait.get(1)), wait);
+            var _ = begin(connect(IS_STRICT && wait.contains("acquire") ? null : (String) wait.get(1)), wait);
         }
         Thread.sleep(1000);
     }
 
     private void runNamedClients() {
-        as("counting", this::useCounters);
+        as(IS_STRICT ? "adding" : "counting", this::useCounters);
+        as("counting", this::addUnderChosenNumber);
         as("mapping", this::useMaps);
         as("merging", this::merge);
         as("meeting", this::meet);
@@ -144,7 +151,6 @@ final class RecordedCalls {
                 return next.callAsync("counter", "chained", "add", 2);
             });
         });
-        addUnderChosenNumber();
     }
 
     private void addUnderChosenNumber() {
@@ -219,6 +225,9 @@ final class RecordedCalls {
         call("barrier", "numbered", "await", 1, 0, 1);
         note("wait limit", () -> next().withWaitLimit(Duration.ofMillis(20)).await("barrier", "empty", "await", 2));
         call("semaphore", "busy", "init", 2);
+        if (IS_STRICT) {
+            return;
+        }
         call("semaphore", "busy", "acquire", 1);
         call("semaphore", "busy", "acquire", 1, WEEK_MILLIS);
         call("semaphore", "busy", "renew", 2, 2 * WEEK_MILLIS);

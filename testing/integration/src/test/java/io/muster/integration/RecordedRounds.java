@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -33,6 +34,9 @@ final class RecordedRounds {
     private static final int LENGTH = 300;
 
     private static final double HUGE = 1e40;
+
+    /** Three blocks. */
+    private static final int PACKED_LENGTH = 140_000;
 
     private final String addresses;
     private final String namespace;
@@ -62,6 +66,7 @@ final class RecordedRounds {
                 rounds.questionSums(muster);
                 rounds.questionAllreduces(muster);
                 rounds.questionTasks(muster);
+                rounds.questionPackedSums(muster);
             }
             answers.addAll(rounds.transcript);
         }
@@ -94,7 +99,36 @@ final class RecordedRounds {
         }
         muster.allreduce("broken", 2).contribute(0, 0, longs(0));
         muster.allreduce("broken", 2).abort("enough");
+        if (Boolean.getBoolean("recorded.strict")) {
+            writePackedSums(muster);
+        }
         writeTasks(muster);
+    }
+
+    /** Only in the data of 0.5.0 and later: blocks that are empty, that keep their terms, and that are folded. */
+    private void writePackedSums(Muster muster) {
+        together(
+                false,
+                (worker, _) -> worker.tasks("waves", TASKS).runAsync(task -> {
+                    task.map("packed")
+                            .merge(
+                                    "wave",
+                                    new Random(task.index())
+                                            .longs(3000, 0, 1L << 50)
+                                            .toArray());
+                    return CompletableFuture.completedFuture(null);
+                }));
+        for (int i = 0; i < ROUNDS; i++) {
+            muster.map("packed").merge("longs", Arrays.copyOf(longs(i), PACKED_LENGTH));
+            muster.map("packed").merge("least", Arrays.copyOf(longs(i), PACKED_LENGTH), Merge.MIN);
+            muster.map("packed").merge("doubles", Arrays.copyOf(doubles(i, 0), PACKED_LENGTH));
+        }
+    }
+
+    private void questionPackedSums(Muster muster) {
+        ((Map<?, ?>) muster.read("map", "packed", "all"))
+                .forEach((key, total) ->
+                        note("packed " + key, () -> muster.call("map", "packed", "merge-and-get", key, total)));
     }
 
     private void writeTasks(Muster muster) throws InterruptedException {

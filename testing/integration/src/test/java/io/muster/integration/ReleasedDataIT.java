@@ -64,13 +64,17 @@ class ReleasedDataIT {
             return Address.parse(addresses.formatted(node + 1));
         }
 
-        /** The recordings also have the answers to named workers' reruns, which are now refused. */
+        /** The recordings up to format 4 also have the answers to named workers' reruns, which are now refused. */
         void assertAnswers(String cluster, String name) throws IOException {
             List<String> answers = new ArrayList<>(RecordedCalls.question(cluster, this == V0_1_0));
             if (this != V0_1_0) {
                 answers.addAll(RecordedRounds.question(cluster));
             }
             List<String> recorded = Files.readAllLines(file(name + ".txt"));
+            if (compareTo(FORMAT_4) > 0) {
+                assertThat(answers).isEqualTo(recorded);
+                return;
+            }
             assertThat(recorded).containsAll(answers).containsSubsequence(answers);
             // A namespace that is not listed gives no answer, rather than a wrong one.
             assertThat(answers)
