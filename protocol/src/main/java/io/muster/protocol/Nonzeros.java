@@ -74,37 +74,53 @@ final class Nonzeros {
         take(array, from, places, values, count);
     }
 
-    /** Writes a bitmap and its values a strip at a time. Nodes pack their sums so, with no list of places to allocate. */
-    void writeWithBitmap(long[] array, int from, int length, int width, ByteWriter out) {
-        if (values.length < STRIP) {
-            places = new int[STRIP];
-            values = new long[STRIP];
+    /** Writes a bitmap and its integers a strip at a time, with no list of all their places to allocate. */
+    void writeWithBitmap(Object array, int from, int length, int width, ByteWriter out) {
+        if (values.length < STRIP + Places.BATCH) {
+            places = new int[STRIP + Places.BATCH];
+            values = new long[places.length];
         }
         int bitmap = out.reserve((length + 7) / 8);
         for (int first = 0; first < length; first += STRIP) {
-            int found = compact(
-                    array, from + first, Math.min(STRIP, length - first), values, out.array(), bitmap + first / 8);
+            int some = Math.min(STRIP, length - first);
+            int at = bitmap + first / Byte.SIZE;
+            if (array instanceof long[] longs) {
+                flag(longs, from + first, some, places);
+            } else {
+                flag((int[]) array, from + first, some, places);
+            }
+            int found = toBitmap(places, some, out.array(), at);
+            Places.fromBitmap(out.array(), at, some, places);
+            take(array, from + first, places, values, found);
             PackedLongs.pack(out, values, 0, found, width);
         }
     }
 
-    /** A zero is copied too, and the next element overwrites it. */
-    private static int compact(long[] array, int from, int length, long[] values, byte[] bitmap, int at) {
+    private static void flag(long[] array, int from, int length, int[] flags) {
         checkFromIndexSize(from, length, array.length);
-        checkFromIndexSize(0, length, values.length);
+        checkFromIndexSize(0, length, flags.length);
+        for (int i = 0; i < length; i++) {
+            flags[i] = (int) oneIfSet(array[from + i]);
+        }
+    }
+
+    /** It works on a copy, since a loop between two arrays that might be the same gets no vector instructions. */
+    private static void flag(int[] array, int from, int length, int[] flags) {
+        System.arraycopy(array, from, flags, 0, length);
+        for (int i = 0; i < length; i++) {
+            flags[i] = (flags[i] | -flags[i]) >>> 31;
+        }
+    }
+
+    /** Returns how many flags are set. */
+    private static int toBitmap(int[] flags, int length, byte[] bitmap, int at) {
+        Arrays.fill(flags, length, length + Byte.SIZE, 0);
         int found = 0;
-        for (int first = 0; first < length; first += Long.SIZE) {
-            int some = Math.min(Long.SIZE, length - first);
-            long word = 0;
-            for (int i = 0; i < some; i++) {
-                long value = array[from + first + i];
-                values[found] = value;
-                found += (int) oneIfSet(value);
-                word |= oneIfSet(value) << i;
-            }
-            for (int bit = 0; bit < some; bit += Byte.SIZE) {
-                bitmap[at + (first + bit) / Byte.SIZE] = (byte) (word >>> bit);
-            }
+        for (int i = 0; i < length; i += Byte.SIZE) {
+            int low = (flags[i] + 2 * flags[i + 1]) + 4 * (flags[i + 2] + 2 * flags[i + 3]);
+            int high = (flags[i + 4] + 2 * flags[i + 5]) + 4 * (flags[i + 6] + 2 * flags[i + 7]);
+            bitmap[at + (i >> 3)] = (byte) (low + 16 * high);
+            found += Integer.bitCount(low + 16 * high);
         }
         return found;
     }

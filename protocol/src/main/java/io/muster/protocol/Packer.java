@@ -52,9 +52,9 @@ public final class Packer {
         }
         nonzeros.survey(usual, first, length, length / 2 + 1);
         int header = writeHeader(length);
-        if (BlockHeader.form(header) == BlockHeader.BITMAP && usual instanceof long[] longs) {
+        if (BlockHeader.form(header) == BlockHeader.BITMAP && (usual instanceof long[] || usual instanceof int[])) {
             nonzeros.writeWithBitmap(
-                    longs,
+                    usual,
                     first,
                     length,
                     BlockHeader.width(header),
