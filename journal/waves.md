@@ -44,7 +44,7 @@ I expected those to matter, and they do not. In a warm run of 7.9 s with 24 sets
 set. From each set's last body to its end took 0.64 s in all, and 5 to 21 ms for a small set. All 24 first claims took 0.09 s. So no commit was cut.
 
 The timer that did matter was older. The grace for workers' own tasks was 100 ms, and shards took 80. One worker did three shards and another one for
-three levels in a row. With a grace of half a task, the second level is even.
+three levels in a row. With a grace of half a task, the second level is even. [Counts later replaced that](forest-waits.md).
 
 ## Counts
 
