@@ -31,6 +31,12 @@ class BulkLogStoriesTest extends Story {
     }
 
     @Test
+    void theLimitForBulkHoldsWhenSixRoundsWouldPassIt() {
+        assertThat(longestLogOf(4 * MANY, Payload.BULK_BYTES, 3 * LIMIT_FOR_BULK))
+                .isBetween(LIMIT, LIMIT_FOR_BULK);
+    }
+
+    @Test
     void aSmallStateKeepsToTheUsualLimit() {
         assertThat(longestLogOf(1, Payload.BULK_BYTES)).isLessThan(LIMIT / 2);
     }
@@ -41,8 +47,12 @@ class BulkLogStoriesTest extends Story {
     }
 
     private long longestLogOf(int values, int valueBytes) {
+        return longestLogOf(values, valueBytes, 4 * LIMIT);
+    }
+
+    private long longestLogOf(int values, int valueBytes, long writtenBytes) {
         long longest = 0;
-        for (long i = 0; i < 4 * LIMIT / valueBytes; i++) {
+        for (long i = 0; i < writtenBytes / valueBytes; i++) {
             resultOf(client.call(ModelRequest.of("value", "model" + i % values, "set", "x".repeat(valueBytes))));
             world.runFor(20 * MILLISECOND);
             longest = Math.max(longest, b.running().store().logBytes());

@@ -1,0 +1,53 @@
+# Were the tests as strict after the data path changed?
+
+Packed values, piles, waves and the home's window changed or deleted about 110 files of tests and workloads. Each change was read against the old
+test by someone who had not written it. Changes of signatures alone, and new tests, are left out here.
+
+The lesson is that a test can go on passing after it has stopped reaching its case. Sparse vectors and arrays of zeros had been the cheap way to fill a heap,
+and packing made them small. The limit on a total rose from 48 to 127 MiB, and the inputs that had passed it no longer did. So a test should assert that it reached its case.
+Every check that was put back passes, so none of these gaps hid a bug that its test would have shown.
+
+## Weaker, and now repaired
+
+| Check | What it had lost | Now |
+|---|---|---|
+| `Burst.SPARSE_SUMS` | Its calls took no room. Nobody had touched it. | `BULKY_SUMS` merges arrays of short blocks, and each call's keys are checked. |
+| `Burst.DISTINCT_RESULTS` | Its results were short. | The sum begins with noise. |
+| `RelayOverloadTest`, `CombiningStoriesTest` and `CombinedRunsTest`, on totals that fit no packet | No real total was too large, and nothing followed the members to their answers. | `OvergrownTotalTest` does both, with two calls of 48 MB. The story's bound on a packet is 10 MB, not 127 MiB. |
+| `BulkStoriesTest`, on a missed result | `SeedsTest` spares that event because it has a story, which it no longer had. | `aReadIsMadeAgainIfItsResultIsGoneWhenItIsPulled` |
+| `HeldCallsTest` | Small calls passing bulk that waits at the primary | `aSmallCallPassesBulkThatWaitsForItsTurnInTheLog` |
+| `CombiningJunctionStoriesTest` | Its cuts let notices pass, as they must for a junction to add. | A new story cuts those too. |
+| `RelayOverloadTest`, on unused room | Its waits shrank with the time that room is kept, which makes late senders likelier. | A late sender must be served too. |
+| `RoomTest`, on the ceiling | Both bounds grew by what the calls prepay, which is right. | The charges must also stay under the ceiling itself. |
+| `CombinerTest`, on overflow | A total may now outgrow 32 bits, so an assertion went. | Calls that cancel, but overflow in every order, must be refused. |
+| `CombinerTest`, on a sparse partial | Its bound went from 1,000 to 1,500 bytes. It takes 1,260, against 8 MiB if dense. | That stays, and its encoding must be under 100 bytes. |
+| `MapTest`, on snapshots | It compared a snapshot with another of the same map. | The snapshot is also restored and compared with the model. |
+| `StoredValuesTest` on small parts, and `WorkingCopiesTest` | They ran under old rules, which now have code of their own. | They run under today's too. |
+
+## Weaker, and left so
+
+- `Bulky` takes 100 times its bytes, where a sparse vector took up to 50,000 times. Its stories keep their heaps and assertions. The old input is harmless now, which `PackedSumsTest` checks.
+- Nothing checks that small calls pass bulk which the followers' pace holds back, rather than the window.
+- `AppendLanesTest` went with its rule. An append is now bulk by its length alone, and a story checks the order of lanes.
+- Under half of `TaskLevel`'s attempts still check the order of writes, since the others must join waves.
+- In two runs of nine, `TaskRun` lets one failure abort a set, and reopens it. Only the other seven would notice an abort without a cause.
+- A contribution of the wrong shape failed a large round at once. While a party is missing, that now waits for the 10 s that a round may be held.
+
+## As strict as before
+
+| Check | Why |
+|---|---|
+| The soak's limit on the log | It was loosened and then restored. The raised limit for bulk had no test at its cap, and has one in `BulkLogStoriesTest`. |
+| `RefillBesideReadsTest` | It allows 290 reads where it allowed 200, but only 200 until the last chunk, and it now bounds the gaps between chunks, which is the promise. |
+| `StagedRoomStoriesTest` | Parts are no longer staged, so the whole attempt goes through both heaps. The assertions are the same. |
+| The story of parts through any nodes | `aWorkerThatChangesHomesBetweenTwoPartsBeginsAgain` has its late copies and its assertions. |
+| `TrainingRun` | The count of claims is still exact, and the old round is still drawn. |
+| `RandomChains` | After `DROPPED` the outcome is unknown, so an equal call under the same number is a retry, and may get its record. Only such chains are skipped. |
+| `FullHeapsIT` | Negative zeros are not left out, and it requires `NO_ROOM`. |
+| `StagingTest`, `RestoreTest`, `LiveAllreduceTest`, `SharedResultsTest`, `WholeReadsTest` | They have heavier inputs for the same promises. |
+| `HalfRestoredTest`, `LegacyEntryBudgetTest` | They describe old rules, and now say so. |
+| `CombinedRunsTest`, on equal states | Kept terms depend on grouping, and `CombinerTest` compares their values. |
+| `OverloadedTreeTest`, `DroppedCombinedCallTest`, the failover in `CombiningStoriesTest` | Their counts are as exact, or more so. |
+| `HomePilesTest`, `BulkWindowTest`, `PacedLineTest`, `WaveFaultsTest`, `PiledWritesTest` | They carry on their predecessors' checks. |
+| `RandomArrays`, `TaskProgram`, `WatchedStates`, `ReplicaAudit`, `ClientSocket`, `ScriptedCluster` | They draw or check more. |
+| Python's refused types, `ValueTextTest`, the malformed vectors | Types that became legal gave way to others that are not. |
