@@ -49,7 +49,7 @@ final class Schedule {
     private final Unclaimed unclaimed;
     private final TaskLeases taskLeases = new TaskLeases();
     private final Tracebacks tracebacks = new Tracebacks();
-    private final Shares shares = new Shares();
+    private final TaskShares shares = new TaskShares();
     private final Pace pace = new Pace();
 
     /** The open tasks that wanted another attempt at the last review. */
@@ -159,8 +159,8 @@ final class Schedule {
         long[] hint = claim.hint();
         boolean isThrough =
                 hint != null && claim.proven() && Arrays.stream(hint).noneMatch(unclaimed::contains);
-        int surplus = isThrough && room > 0 ? shares.takeSurplus(claim.worker(), unclaimed::contains) : Shares.NONE;
-        if (surplus != Shares.NONE) {
+        int surplus = isThrough && room > 0 ? shares.takeSurplus(claim.worker(), unclaimed::contains) : TaskShares.NONE;
+        if (surplus != TaskShares.NONE) {
             lease.add(open(surplus));
         } else {
             unclaimed.pick(claim, room, pace, now, index -> lease.add(open(index)));
@@ -492,7 +492,7 @@ final class Schedule {
                 unclaimed.restore(in);
             }
             case Tracebacks.TAG -> tracebacks.restore(in);
-            case Shares.SHARE, Shares.LAST_TASK -> shares.restore(tag, in);
+            case TaskShares.SHARE, TaskShares.LAST_TASK -> shares.restore(tag, in);
             case TAKEN -> unclaimed.take(in.natural());
             case SPARE -> unclaimed.restoreSpare(in.natural());
             case TASK -> taskLeases.open(OpenTask.read(in));

@@ -11,7 +11,7 @@ import java.util.function.IntPredicate;
  * How many tasks each worker asked for when it joined. Workers ask for the same tasks set after set, so one that has two
  * more than another must give one up, or the fleet would wait for it every time.
  */
-final class Shares {
+final class TaskShares {
     static final int SHARE = 29;
     static final int LAST_TASK = 30;
     static final int NONE = -1;
