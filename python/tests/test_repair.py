@@ -1,11 +1,9 @@
 import os
-import subprocess
-import sys
 import time
 from concurrent.futures import BrokenExecutor, ThreadPoolExecutor
 
 import pytest
-from conftest import command, eventually, fails_with
+from conftest import command, eventually, fails_with, python
 
 import muster
 from muster import DidNotHappenError, Status
@@ -96,15 +94,16 @@ def test_a_body_that_stopped_early_does_not_count_in_the_reopened_set(client):
     assert client.counter("sum").get() == 3
 
 
-def test_cancelling_a_run_reaches_a_running_call_and_a_waiter(run):
+def test_cancelling_a_run_reaches_a_running_call_and_a_waiter(run, monkeypatch):
     def sleep():
         muster.worker.client().value("begun").set(True)
         time.sleep(600)
 
     with muster.Run(f"cancelled-{os.getpid()}", workers=0) as night, ThreadPoolExecutor(1) as pool:
-        environment = {**os.environ, **{f"MUSTER_{key.upper()}": value for key, value in night.event.items()}}
+        for key, value in night.event.items():
+            monkeypatch.setenv(f"MUSTER_{key.upper()}", value)
         future = night.executor.submit(sleep)
-        worker = subprocess.Popen([sys.executable, "-m", "muster.worker"], env=environment)
+        worker = python("-m", "muster.worker")
         try:
             with muster.Client(namespace=night.namespace) as other:
                 other.value("begun").wait()
@@ -115,3 +114,4 @@ def test_cancelling_a_run_reaches_a_running_call_and_a_waiter(run):
             assert worker.wait(60) == 0
         finally:
             worker.kill()
+            worker.communicate()
