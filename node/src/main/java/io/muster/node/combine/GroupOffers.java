@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -22,6 +24,9 @@ final class GroupOffers {
 
     private static final int MOST_TIMES_LOGGED = 4;
 
+    /** By then a pile's home has ended its hold, unless it has died. */
+    private static final long MOST_AHEAD_MILLIS = TimeUnit.NANOSECONDS.toMillis(Cohort.MOST_HELD_WITH_BULK_NANOS);
+
     final LedGroup group;
     final HeldRounds rounds;
 
@@ -31,7 +36,7 @@ final class GroupOffers {
     private final List<OfferedPile> awaitingFleet = new ArrayList<>(0);
 
     /** By their target's hash, until they speak for the whole fleet, or a home of theirs no longer holds its own. */
-    private final Map<Integer, List<OfferedPile>> offeredAhead = new HashMap<>();
+    private final SequencedMap<Integer, List<OfferedPile>> offeredAhead = new LinkedHashMap<>();
 
     private final Map<OfferedPile.Id, WaitingProbe> probes = new LinkedHashMap<>();
 
@@ -76,6 +81,7 @@ final class GroupOffers {
             if (notice.parties() != null && !pile.goesApart) {
                 rounds.add(pile);
             } else if (notice.share().isAhead()) {
+                pile.heldUntil = now + MOST_AHEAD_MILLIS;
                 holdForOtherHomes(pile);
             } else {
                 onDue(pile);
@@ -88,13 +94,19 @@ final class GroupOffers {
         ofTarget.add(pile);
         if (ofTarget.stream().mapToLong(each -> each.notice.share().workers()).sum()
                 >= pile.notice.share().parties()) {
-            takeOfferedAhead(pile).forEach(this::enqueue);
+            takeOfferedAhead(pile.notice).forEach(this::enqueue);
         }
     }
 
-    /** Those of the pile's target. */
-    private List<OfferedPile> takeOfferedAhead(OfferedPile pile) {
-        List<OfferedPile> ofTarget = offeredAhead.isEmpty() ? null : offeredAhead.remove(pile.notice.targetHash());
+    private void endOverdueHolds(long now) {
+        while (!offeredAhead.isEmpty() && now >= offeredAhead.firstEntry().getValue().getFirst().heldUntil) {
+            offeredAhead.pollFirstEntry().getValue().forEach(this::enqueue);
+        }
+    }
+
+    /** Those of the notice's target. */
+    private List<OfferedPile> takeOfferedAhead(PileNotice notice) {
+        List<OfferedPile> ofTarget = offeredAhead.isEmpty() ? null : offeredAhead.remove(notice.targetHash());
         return ofTarget == null ? List.of() : ofTarget;
     }
 
@@ -124,6 +136,7 @@ final class GroupOffers {
             awaitingFleet.forEach(this::enqueue);
             awaitingFleet.clear();
         }
+        endOverdueHolds(now);
         if (!rounds.isEmpty()) {
             rounds.turn(now);
         }
@@ -146,6 +159,7 @@ final class GroupOffers {
         }
         List<OfferedPile> ahead = new ArrayList<>(0);
         if (notice.bytes() >= settings.bulkTotalBytes()) {
+            takeOfferedAhead(notice).forEach(this::enqueue);
             known.values().stream()
                     .filter(pile -> pile.notice.targetHash() == notice.targetHash() && pile.notice.parties() == null)
                     .forEach(ahead::add);
@@ -171,13 +185,13 @@ final class GroupOffers {
             }
         }
         if (!notice.share().isAhead()) {
-            takeOfferedAhead(pile).forEach(this::onDue);
+            takeOfferedAhead(pile.notice).forEach(this::onDue);
         }
     }
 
     private void enqueue(OfferedPile pile) {
         (pile.notice.bytes() < settings.bulkTotalBytes() ? small : bulk).add(pile);
-        takeOfferedAhead(pile).forEach(this::enqueue);
+        takeOfferedAhead(pile.notice).forEach(this::enqueue);
     }
 
     private void forget(OfferedPile pile) {

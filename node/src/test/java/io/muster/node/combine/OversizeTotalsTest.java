@@ -137,7 +137,7 @@ class OversizeTotalsTest {
         }
     }
 
-    private static final class NeverLogs implements LedGroup {
+    static final class NeverLogs implements LedGroup {
         @Override
         public boolean isStillLed() {
             return true;
