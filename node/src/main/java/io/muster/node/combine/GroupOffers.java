@@ -99,7 +99,8 @@ final class GroupOffers {
     }
 
     private void endOverdueHolds(long now) {
-        while (!offeredAhead.isEmpty() && now >= offeredAhead.firstEntry().getValue().getFirst().heldUntil) {
+        while (!offeredAhead.isEmpty()
+                && now >= offeredAhead.firstEntry().getValue().getFirst().heldUntil) {
             offeredAhead.pollFirstEntry().getValue().forEach(this::enqueue);
         }
     }

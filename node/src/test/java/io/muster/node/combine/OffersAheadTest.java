@@ -28,7 +28,11 @@ class OffersAheadTest {
             new PathCounters(),
             1 << 30);
     private final GroupOffers offers = new GroupOffers(
-            new OversizeTotalsTest.NeverLogs(), pullsFail, NodeSettings.defaults(1 << 30), new PathCounters(), (_, _) -> {});
+            new OversizeTotalsTest.NeverLogs(),
+            pullsFail,
+            NodeSettings.defaults(1 << 30),
+            new PathCounters(),
+            (_, _) -> {});
 
     @BeforeEach
     void offerAhead() {
