@@ -1,6 +1,6 @@
 # Fresh nodes: the compiler and the collector
 
-No flag was changed. Each figure is one run on 8 cores of a busy machine, where one build's time varied by half.
+Only the last section changed a flag. In the others, each figure is one run on 8 cores of a busy machine, where one build's time varied by half.
 
 ## The compiler
 
@@ -36,3 +36,19 @@ meet its goal, which promotes more, and grows the heap. Three quarters of its ti
 But with small regions a round of 1 MiB took 2.2 s against 1.5, with five changes of primary against none. A fixed young space
 [pauses for 208 ms](collector.md#pauses) while objects are loaded. `MaxGCPauseMillis=50` and `SurvivorRatio=2` alone gave nothing clear.
 The next thing to try is to touch the heap from a background thread as it grows.
+
+## Less inlining
+
+These are from a quiet machine, at a509eac5. Each forest cell has two clusters, and each round cell one. The round has 4 KiB and nodes of four cores.
+
+| Flags | First forest, s | Second forest, s | Round 8 s after the start, ms | After 30 s, ms |
+|---|---|---|---|---|
+| None | 11.2, 11.2 | 8.5, 8.5 | 122; 67 to 87 in other sittings | 68 |
+| **`FreqInlineSize=100`, `InlineSmallCode=1000`** | 9.4, 9.4 | 7.8, 7.8 | 80 | 75, with a fourth relay |
+| Those at 50 and 500, and `MaxInlineLevel=6` | 8.8, 9.9 | 7.7, 8.0 | 85 | 83 |
+| The same with fewer loop optimizations | 8.9, 9.4 | 7.3, 7.9 | | |
+| The same with C2's thresholds tripled | 9.0, 8.8 | 7.7, 7.5 | | |
+| The same with `Tier3DelayOn=1000` | 8.4, 9.0 | 7.3, 7.7 | 83 | |
+
+Less inlining saves a sixth of a first forest, and costs a warm round about a tenth. So `muster local` gives the second row only to nodes that
+have at most two cores each and share them with everything else. The first and second forests were not told apart in the output, and the slower is taken for the first.

@@ -22,6 +22,10 @@ public final class JvmFlags {
     private static final int MIN_HEAP_MIB = 256;
     private static final int MAX_HEAP_MIB = 8192;
     private static final int MAX_CORES = 8;
+    private static final int FEW_CORES = 2;
+
+    /** Where the compiler takes its time from the workers, less inlining gains more than it costs. See journal/fresh-nodes.md. */
+    private static final List<String> CHEAPER_COMPILING = List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
 
     /** Heaps get half the memory. The rest is for buffers, the page cache and the workers. */
     private static final int HEAPS_PER_MACHINE = 2;
@@ -50,6 +54,9 @@ public final class JvmFlags {
         if (!pinnedToCpus) {
             int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / nodes, 1, MAX_CORES);
             flags.add("-XX:ActiveProcessorCount=" + cores);
+            if (cores <= FEW_CORES) {
+                flags.addAll(CHEAPER_COMPILING);
+            }
         }
         if (Files.exists(CLASS_ARCHIVE)) {
             flags.add("-XX:SharedArchiveFile=" + CLASS_ARCHIVE);
