@@ -25,7 +25,7 @@ final class WindowPlace {
     final long bytes;
 
     /** Its order the next time that it joins a line. */
-    long order = Long.MAX_VALUE;
+    long order = Credits.LAST;
 
     private final HomeWindow window;
     private final Executor thread;
@@ -70,7 +70,7 @@ final class WindowPlace {
                 int time = ++timesInLine;
                 leaveLine = wanted.request(bytes, Fill.ALL, order, () -> thread.execute(() -> onGranted(wanted, time)));
             }
-            order = Long.MAX_VALUE;
+            order = Credits.LAST;
         }
         return isOpen();
     }

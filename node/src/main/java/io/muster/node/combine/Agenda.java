@@ -1,5 +1,6 @@
 package io.muster.node.combine;
 
+import io.muster.node.flow.Credits;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 
 /**
@@ -8,6 +9,9 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
  * Any thread may use it.
  */
 final class Agenda {
+    private static final int FEW = 8;
+    private static final int RANKS_PER_DOUBLING = Credits.ORDER_GAP / Integer.SIZE;
+
     private final Int2IntOpenHashMap announced = new Int2IntOpenHashMap(0);
     private final Int2IntOpenHashMap coming = new Int2IntOpenHashMap(0);
     private int workersComing;
@@ -17,12 +21,18 @@ final class Agenda {
     synchronized long announce(int[] labels, long lastOrder) {
         firstOrder = firstOrder < 0 ? lastOrder : firstOrder;
         workersComing++;
-        int fewest = Integer.MAX_VALUE;
+        int rank = Credits.ORDER_GAP - 1;
         for (int label : labels) {
             coming.addTo(label, 1);
-            fewest = Math.min(fewest, announced.addTo(label, 1));
+            rank = Math.min(rank, rankOf(label, announced.addTo(label, 1)));
         }
-        return firstOrder + fewest;
+        return firstOrder + rank;
+    }
+
+    /** Keys that are about as rare go by their labels, so that a pile stays in the cache and all homes finish it together. */
+    private static int rankOf(int label, int timesBefore) {
+        int doublings = Integer.SIZE - Integer.numberOfLeadingZeros(timesBefore / FEW);
+        return doublings * RANKS_PER_DOUBLING + Math.floorMod(label, RANKS_PER_DOUBLING);
     }
 
     /** That worker's merges have been added, or never will be. Returns whether any was the last of its key. */

@@ -10,6 +10,12 @@ import java.util.concurrent.atomic.AtomicLongFieldUpdater;
  * afterwards. Those who find none and can wait are granted it in order of asking. Any thread may use it.
  */
 public final class Credits {
+    /** The order of a request that passes no other. */
+    public static final long LAST = Long.MAX_VALUE;
+
+    /** Between the orders of two such requests. */
+    public static final int ORDER_GAP = 1 << 20;
+
     private static final AtomicLongFieldUpdater<Credits> TAKEN =
             AtomicLongFieldUpdater.newUpdater(Credits.class, "taken");
 
@@ -90,12 +96,12 @@ public final class Credits {
      * leaves the line, unless that is too late.
      */
     public synchronized Runnable request(long bytes, Fill fill, Runnable granted) {
-        return request(bytes, fill, requests, granted);
+        return request(bytes, fill, LAST, granted);
     }
 
     /** The same for a request that passes all of a later order. */
     public synchronized Runnable request(long bytes, Fill fill, long order, Runnable granted) {
-        Request request = new Request(Math.min(order, requests), requests++, bytes, fill, granted);
+        Request request = new Request(order == LAST ? lastOrder() : order, requests++, bytes, fill, granted);
         line.add(request);
         hasLine = true; // Before the room is looked at, so that whoever makes some meanwhile sees the line.
         serveLine();
@@ -104,7 +110,7 @@ public final class Credits {
 
     /** The order that a new request has. */
     public synchronized long lastOrder() {
-        return requests;
+        return requests * ORDER_GAP;
     }
 
     private synchronized void withdraw(Request request) {

@@ -2,6 +2,7 @@ package io.muster.node.combine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.flow.Credits;
 import io.muster.node.wire.FleetShare;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,11 +41,15 @@ class HoldingTest {
     @Test
     void aFramesOrderIsThatOfItsRarestKey() {
         Agenda agenda = new Agenda();
-        List<Long> orders = new ArrayList<>();
-        for (int[] labels : new int[][] {{1, 2}, {1, 2}, {2, 1}, {1, 3}, {3}}) {
-            orders.add(agenda.announce(labels, 100 + orders.size()));
+        long first = agenda.announce(new int[] {2, 1}, 0);
+        assertThat(agenda.announce(new int[] {1}, Credits.ORDER_GAP)).isEqualTo(first);
+        for (int worker = 0; worker < 20; worker++) {
+            agenda.announce(new int[] {1, 2}, Credits.ORDER_GAP);
         }
-        assertThat(orders).containsExactly(100L, 101L, 102L, 100L, 101L);
+
+        long ofBusyKeys = agenda.announce(new int[] {1, 2}, Credits.ORDER_GAP);
+        assertThat(agenda.announce(new int[] {1, 3}, Credits.ORDER_GAP)).isStrictlyBetween(first, ofBusyKeys);
+        assertThat(ofBusyKeys).isLessThan(Credits.ORDER_GAP);
     }
 
     @Test
