@@ -25,8 +25,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class AgendaStoriesTest extends RoundStory {
     /** Each worker's key in the first map. Workers are dealt to the three homes in turn. */
-    private static final List<String> KEYS =
-            List.of("rare", "rare", "rare", "lonely", "alone", "single", "busy", "busy", "busy", "busy", "busy", "busy");
+    private static final List<String> KEYS = List.of(
+            "rare", "rare", "rare", "lonely", "alone", "single", "busy", "busy", "busy", "busy", "busy", "busy");
 
     private static final int FIRST_FROZEN = 9;
     private static final double[] ONES =
