@@ -84,6 +84,26 @@ class HeldRoundStoriesTest extends PileStory {
     }
 
     @Test
+    void aRerunThatLeavesOutItsHeldContributionIsToldSoAndSpoilsNoPile() {
+        SimulatedClient firstRun = clientNamed("party 0", d);
+        var first = firstRun.muster().allreduce("named", 3).reduceAsync(0, 0, bulk(1).elements());
+        var other = clientOnlyOf(d).muster().allreduce("named", 3).reduceAsync(1, 0, bulk(1).elements());
+        world.runFor(100 * MILLISECOND);
+        assertThat(counted(CALLS_COMBINED)).isEqualTo(2);
+        assertThat(counted(COMBINED_CALLS_PULLED)).isZero();
+
+        // It never calls the allreduce, so only its takeover can have the pile logged.
+        var instead = clientNamed("party 0", e).muster().callAsync("counter", "instead", "add", 1);
+        within(SECOND, instead::isDone);
+        var last = clientOnlyOf(e).muster().allreduce("named", 3).reduceAsync(2, 0, bulk(1).elements());
+
+        assertThat(instead).isCompletedExceptionally();
+        assertThat(((MusterException) instead.exceptionNow()).status()).isEqualTo(Status.DIVERGED);
+        List.of(first, other, last).forEach(total -> assertThat(valueOf(total)).isEqualTo(bulk(3).elements()));
+        assertThat(counted(MEMBERS_SENT_BACK)).isZero();
+    }
+
+    @Test
     void aPartyThatHasCountedIsNotAddedToAPile() {
         resultOf(clientOnlyOf(d).call(contribution("contribute", 0, 0)));
         arrive(1, 4);
