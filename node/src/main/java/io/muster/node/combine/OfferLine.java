@@ -25,17 +25,20 @@ final class OfferLine {
     private final OfferBatch.Owner owner;
     private final NodeSettings settings;
     private final boolean isBulk;
+    private final PullTurns turns;
 
     /** By their target's hash. One that goes apart is its own key. */
     private final SequencedMap<Object, List<OfferedPile>> waiting = new LinkedHashMap<>();
 
     private final List<OfferBatch> underWay = new ArrayList<>();
     private long waitingBytes;
+    private boolean awaitsTurn;
 
     OfferLine(OfferBatch.Owner owner, NodeSettings settings, boolean isBulk) {
         this.owner = owner;
         this.settings = settings;
         this.isBulk = isBulk;
+        turns = owner.group().pullTurns();
     }
 
     boolean isIdle() {
@@ -50,6 +53,7 @@ final class OfferLine {
     }
 
     void close() {
+        turns.leave(this);
         List.copyOf(underWay).forEach(OfferBatch::end);
     }
 
@@ -57,10 +61,14 @@ final class OfferLine {
         for (int i = underWay.size() - 1; i >= 0; i--) {
             underWay.get(i).logAgainIfDue(now);
         }
+        awaitsTurn = false;
         for (OfferBatch batch; !waiting.isEmpty() && (batch = takeBatch(now)) != null; ) {
             underWay.add(batch);
             waitingBytes -= batch.bytes;
             batch.gather();
+        }
+        if (isBulk && !awaitsTurn) {
+            turns.leave(this);
         }
     }
 
@@ -78,7 +86,15 @@ final class OfferLine {
             } else if (isBulk && !endsRound && piles.stream().allMatch(this::followsAnother)) {
                 continue;
             } else if (batch == null) {
-                batch = new OfferBatch(owner, underWay::remove, now);
+                boolean takesTurn = isBulk && !endsRound && first.notice.parties() == null;
+                if (takesTurn && (awaitsTurn || !turns.mayBegin(this, now))) {
+                    awaitsTurn = true;
+                    continue;
+                }
+                batch = new OfferBatch(owner, this::onEnded, now);
+                if (takesTurn) {
+                    turns.onBegun(this, batch);
+                }
                 long few = Math.max(waitingBytes / 4, OPEN_BATCH_BULKS * settings.bulkTotalBytes());
                 most = first.goesApart ? 0 : Math.min(settings.heavyBytes() / 2, endsRound ? waitingBytes : few);
             }
@@ -86,6 +102,11 @@ final class OfferLine {
             targets.remove();
         }
         return batch;
+    }
+
+    private void onEnded(OfferBatch batch) {
+        underWay.remove(batch);
+        turns.onEnded(batch);
     }
 
     /** It grows for as long as its home's last pile of that target takes. */

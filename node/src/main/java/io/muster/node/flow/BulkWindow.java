@@ -50,10 +50,14 @@ public final class BulkWindow {
         narrowUntil = now + NARROW_MILLIS;
     }
 
+    public long widthBytes(long now) {
+        return now < narrowUntil ? limitBytes / NARROWING : limitBytes;
+    }
+
     /** Lets in what fits. The sources are all that have bulk waiting or uncommitted. */
     public void fill(Collection<? extends Source> sources, long now) {
         countedUntil.keySet().retainAll(sources);
-        roomBytes = now < narrowUntil ? limitBytes / NARROWING : limitBytes;
+        roomBytes = widthBytes(now);
         for (Source source : sources) {
             roomBytes -= now < countedUntil.computeIfAbsent(source, _ -> now) ? source.uncommittedBytes() : 0;
         }

@@ -182,6 +182,10 @@ public final class Replicas implements ReplicaKeeper {
         activate(group);
     }
 
+    public long bulkWindowBytes() {
+        return bulkWindow.widthBytes(view.now());
+    }
+
     /** Arrivals wait for the round's totals, so slowing those for their sake would only delay them. */
     private boolean areSmallAndPrompt(CallSection calls) {
         if (calls.kind() == Envelopes.Kind.COMBINED || view.settings().isBulk(calls.length())) {

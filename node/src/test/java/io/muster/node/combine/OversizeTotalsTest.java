@@ -149,6 +149,11 @@ class OversizeTotalsTest {
         }
 
         @Override
+        public PullTurns pullTurns() {
+            return new PullTurns(2, () -> 2);
+        }
+
+        @Override
         public long appliedIndex() {
             return 0;
         }
