@@ -54,6 +54,7 @@ burst, which took 12.6 s. Large piles are now offered at once, and a probe follo
 That is not settled. In a later sitting bare TCP took 4.5 s, six bursts took 6.9 to 10.9, and one other took 43 s and carried nine times its
 bytes. One suspect was that a pull changed its way after a single late check, and so fetched its answer again. It now bears a second of silence.
 Four bursts then took 6.6 to 9.0 s, which is too few to show that the collapse has gone. An original can still arrive after its copy, and spoil a pile.
+The cause turned out to be [too many senders at once](turns-on-link-and-log.md).
 
 ## The large allreduce, step by step
 
@@ -85,4 +86,4 @@ Each hop still stores a whole part before it forwards it. Pulling in slices migh
 | A closed pile takes a member | At first nothing; `mergesThatComeWhileATotalIsOnItsWayShareTheNext` |
 | The data lane's word alone proves a loss | At first nothing; `aTotalThatTakesManySecondsOnItsLinkIsSentOnce`, once its total took the bulk lane |
 | A paused group's "later" settles a pile | At first nothing; `aGroupThatCannotLookForRecordsDoesNotSettleAPile` |
-| A takeover passes held piles | Nothing: in the story, the rerun first asks for its record, which has the piles logged |
+| A takeover passes held piles | At first nothing; `aRerunThatLeavesOutItsHeldContributionIsToldSoAndSpoilsNoPile` |

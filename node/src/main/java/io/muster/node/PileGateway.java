@@ -18,11 +18,25 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The node's routes and groups, as the sender and the receiver of piles see them. */
-record PileGateway(int self, Router router, Junctions junctions, Replicas groups, Relays relays, NodeSettings settings, PullTurns pullTurns)
+record PileGateway(
+        int self,
+        Router router,
+        Junctions junctions,
+        Replicas groups,
+        Relays relays,
+        NodeSettings settings,
+        PullTurns pullTurns)
         implements PileSender.Routes, PileReceiver.Surroundings {
 
     PileGateway(int self, Router router, Junctions junctions, Replicas groups, Relays relays, NodeSettings settings) {
-        this(self, router, junctions, groups, relays, settings, new PullTurns(settings.bulkWindowBytes(), groups::bulkWindowBytes));
+        this(
+                self,
+                router,
+                junctions,
+                groups,
+                relays,
+                settings,
+                new PullTurns(settings.bulkWindowBytes(), groups::bulkWindowBytes));
     }
 
     private record Term(GroupReplica group, long term, PullTurns pullTurns) implements LedGroup {

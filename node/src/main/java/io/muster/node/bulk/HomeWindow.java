@@ -15,6 +15,8 @@ public final class HomeWindow {
     /** For what has come from those who fell behind while there was no room among the slow. */
     final Credits setAside;
 
+    final LinkTurns link = new LinkTurns();
+
     public HomeWindow(long unitBytes) {
         prompt = new Credits(unitBytes);
         slow = new Credits(SLOW_UNITS * unitBytes);

@@ -30,6 +30,9 @@ public final class Inlet {
 
     private final Inlets inlets;
 
+    /** Needed for a promised frame, and kept only while its sender keeps pace. */
+    private final LinkTurn linkTurn;
+
     /** Only the first has its turn, as the connection carries one part at a time anyway. */
     private final SequencedMap<Object, HeldParts> attempts = new LinkedHashMap<>();
 
@@ -57,6 +60,7 @@ public final class Inlet {
     public Inlet(Inlets inlets, BulkSender sender) {
         this.inlets = inlets;
         this.sender = sender;
+        linkTurn = new LinkTurn(inlets.window.link, inlets.thread, this::advance);
     }
 
     public BulkLimits limits() {
@@ -110,6 +114,7 @@ public final class Inlet {
     /** That array now has the whole frame. */
     public void onFilled() {
         WindowPlace place = requireNonNull(filling);
+        linkTurn.count(frameBytes, true);
         var frame = new WholeFrame(array, frameBytes, FrameArrays.areReusedFor(frameBytes) ? inlets.arrays : null);
         HeldParts first = attempt();
         if (first != null && first.place == place) {
@@ -188,6 +193,7 @@ public final class Inlet {
 
     public void close() {
         closed = true;
+        linkTurn.release();
         dropPromise();
         if (filling != null) {
             filling.release();
@@ -222,10 +228,13 @@ public final class Inlet {
             askedBytes = 0;
             sender.sendRoom(); // If it wakes, its frame will wait in its socket.
         }
-        if (promised != null) {
+        if (promised != null && askedBytes == 0) {
             promised.checkPace(millis, 0);
         }
         int arrived = filling == null ? 0 : Math.max(1, sender.unfinishedFrameBytes());
+        if (arrived > 0) {
+            linkTurn.count(arrived, false);
+        }
         HeldParts attempt = attempt();
         if (attempt != null) {
             reviewAttempt(attempt, millis, attempt.place == filling ? arrived : 0);
@@ -274,6 +283,10 @@ public final class Inlet {
         if (closed) {
             return;
         }
+        WindowPlace invited = promised != null ? promised : filling;
+        if (invited == null || !invited.isPrompt()) {
+            linkTurn.release();
+        }
         inviteIfRoom();
         while (!unplaced.isEmpty() && unplaced.element().tryPlace()) {
             inlets.onReady(this, unplaced.remove());
@@ -294,7 +307,7 @@ public final class Inlet {
         if (first != null && first.isWaiting() && first.place.tryOpen()) {
             first.tell(true);
         }
-        if (askedBytes > 0 && placeAskedFor().tryOpen()) {
+        if (askedBytes > 0 && placeAskedFor().tryOpen() && (promised == null || linkTurn.tryTake())) {
             askedBytes = 0;
             sender.sendRoom();
         }

@@ -62,6 +62,7 @@ public final class Inlets {
         bytesInTurn = 0;
         if (!busy.isEmpty() && now - reviewedAt >= REVIEW_MILLIS) {
             review(now - reviewedAt > LONGEST_GAP_MILLIS ? REVIEW_MILLIS : now - reviewedAt);
+            window.link.review(now);
             reviewedAt = now;
         }
     }

@@ -30,7 +30,9 @@ public final class PullTurns {
     boolean mayBegin(Object line, long now) {
         waiting.add(line);
         underWay.removeIf(batch -> now - batch.beganAt >= PATIENCE_MILLIS);
-        long bytes = underWay.stream().mapToLong(batch -> Math.min(batch.bytes, mostCountedBytes)).sum();
+        long bytes = underWay.stream()
+                .mapToLong(batch -> Math.min(batch.bytes, mostCountedBytes))
+                .sum();
         return waiting.getFirst().equals(line) && bytes < logWindowBytes.getAsLong();
     }
 
