@@ -1,5 +1,7 @@
 package io.muster.node.tasks;
 
+import io.muster.node.flow.Credits;
+import io.muster.node.flow.Credits.Fill;
 import io.muster.node.pile.Gatherings;
 import io.muster.node.pile.Gatherings.Source;
 import io.muster.node.pile.PileMemory;
@@ -30,6 +32,13 @@ public final class SlotGatherer {
     private final Gatherings gatherings;
     private final PileMemory memory;
     private final BatcherPort port;
+
+    /** An order has room until its sums are staged, since they are pulled much faster than they are logged. */
+    private final Credits roomForLarge;
+
+    private final Credits roomForSmall;
+
+    private long lastStuckBatch;
 
     /** What a driver asks for: a stretch of the slot's writes from each of some homes. */
     record Order(SetAddress set, long batch, int slot, Map<ReservedSums, Stretch> parts) {
@@ -68,6 +77,8 @@ public final class SlotGatherer {
         this.gatherings = gatherings;
         this.memory = memory;
         this.port = port;
+        roomForLarge = new Credits(memory.limitBytes() / 3);
+        roomForSmall = new Credits(memory.limitBytes() / 8);
     }
 
     /** The port must be on the node thread. */
@@ -77,7 +88,7 @@ public final class SlotGatherer {
         pulls.serve(
                 Service.WAVE_GATHERING,
                 (_, request, answer) ->
-                        gatherer.new Job(Order.read(new ByteReader(request)), answer).goOn(Payload.EMPTY));
+                        gatherer.new Job(Order.read(new ByteReader(request)), answer).lineUp());
     }
 
     /**
@@ -85,23 +96,52 @@ public final class SlotGatherer {
      * as many at a time as it could hold side by side, and stages a sum that has grown before it goes on.
      */
     private final class Job {
+        private final long batch;
         private final int slot;
         private final Stager stager;
         private final Map<Source, Long> numbers = new LinkedHashMap<>();
         private final Deque<Source> unasked;
+        private final Credits room;
         private @Nullable Consumer<@Nullable Payload> asker;
+        private long roomBytes;
 
         Job(Order order, Consumer<@Nullable Payload> asker) {
             this.asker = asker;
+            batch = order.batch;
             slot = order.slot;
-            stager = new Stager(port, order.set, order.batch, order.batch, () -> answer(null));
+            stager = new Stager(port, order.set, batch, batch, this::onStuck);
             order.parts.forEach((home, part) -> numbers.put(
                     new Source(home.node(), WaveExchange.requestForPart(home, part), part.mostEncodedBytes()),
                     home.number()));
             unasked = new ArrayDeque<>(numbers.keySet());
+            var sizes = unasked.stream().mapToLong(Source::bytes).summaryStatistics();
+            roomBytes = Math.max(sizes.getMax(), Math.min(sizes.getSum(), PiledWrites.mostSumBytes(memory)));
+            room = roomBytes < memory.limitBytes() / 128 ? roomForSmall : roomForLarge;
         }
 
-        void goOn(Payload sum) {
+        void lineUp() {
+            if (room.tryGrant(roomBytes, Fill.ALL)) {
+                begin();
+            } else {
+                room.request(roomBytes, Fill.ALL, () -> port.execute(this::begin));
+            }
+        }
+
+        private void begin() {
+            if (batch == lastStuckBatch) {
+                answer(null);
+            } else {
+                goOn(Payload.EMPTY);
+            }
+        }
+
+        /** Its room passes to other waves, so that one group cannot hold them all up, but not to more of its own. */
+        private void onStuck() {
+            lastStuckBatch = batch;
+            answer(null);
+        }
+
+        private void goOn(Payload sum) {
             List<Source> next = takeThoseThatFitBeside(sum.length());
             if (!next.isEmpty()) {
                 add(next, sum);
@@ -144,6 +184,7 @@ public final class SlotGatherer {
         private void stage(Payload sum) {
             int bytes = sum.length();
             memory.hold(bytes);
+            keepRoom(unasked.isEmpty() ? bytes : roomBytes);
             stager.stage(slot, sum, _ -> StagedPiece.unorderedTurn(port.random()), () -> {
                 memory.hold(-bytes);
                 byte[] failure = stager.failure();
@@ -162,7 +203,14 @@ public final class SlotGatherer {
             answer(new Report(status, stager.receipts(), lost).encode());
         }
 
+        private void keepRoom(long bytes) {
+            long spare = Math.max(0, roomBytes - bytes);
+            roomBytes -= spare;
+            room.giveBack(spare);
+        }
+
         private void answer(@Nullable Payload report) {
+            keepRoom(0);
             Consumer<@Nullable Payload> told = asker;
             asker = null;
             if (told != null) {

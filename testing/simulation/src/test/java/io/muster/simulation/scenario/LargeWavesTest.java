@@ -72,6 +72,16 @@ class LargeWavesTest extends WaveStory {
     }
 
     @Test
+    void theSlotsOfOneGroupArePulledNoFasterThanTheyAreStaged() {
+        List<String> maps = IntStream.range(0, 24).mapToObj(i -> tagIn(1000 * i, 1000 * i + 1000)).toList();
+        totalsAfter(task -> maps.forEach(map -> task.map(map).merge("k" + task.index(), wide(1, 2 * LENGTH))));
+        assertThat(mostHeld).isLessThan(PILE_BYTES);
+        for (String map : maps) {
+            assertThat(read("map", map, "size").number()).isEqualTo(HOMES);
+        }
+    }
+
+    @Test
     void partsWithTheSameKeysAreStillLoggedOnceByEachReplica() {
         int keys = 15;
         var totals = totalsAfter(task ->
