@@ -87,8 +87,7 @@ public final class SlotGatherer {
         gatherings.addWith(Service.WAVE_PARTS, () -> new SumOfParts(new PiledWrites(memory, new AtomicLong())));
         pulls.serve(
                 Service.WAVE_GATHERING,
-                (_, request, answer) ->
-                        gatherer.new Job(Order.read(new ByteReader(request)), answer).lineUp());
+                (_, request, answer) -> gatherer.new Job(Order.read(new ByteReader(request)), answer).lineUp());
     }
 
     /**

@@ -73,7 +73,9 @@ class LargeWavesTest extends WaveStory {
 
     @Test
     void theSlotsOfOneGroupArePulledNoFasterThanTheyAreStaged() {
-        List<String> maps = IntStream.range(0, 24).mapToObj(i -> tagIn(1000 * i, 1000 * i + 1000)).toList();
+        List<String> maps = IntStream.range(0, 24)
+                .mapToObj(i -> tagIn(1000 * i, 1000 * i + 1000))
+                .toList();
         totalsAfter(task -> maps.forEach(map -> task.map(map).merge("k" + task.index(), wide(1, 2 * LENGTH))));
         assertThat(mostHeld).isLessThan(PILE_BYTES);
         for (String map : maps) {
