@@ -17,6 +17,15 @@ Three still pass, but only because they are refused before they reach their trig
 `record/rerun-told-its-acquire-never-happened` acquire under a name, and `siblings/awaited-values-exhaust-heaps` queues calls behind a wait.
 That one passes with steps too.
 
+## Cases that the data path keeps from their trigger
+
+| Script | Why | The project's test |
+|---|---|---|
+| `sets/full-node-aborts-set` | Its sparse `merge-all` now fits. Its other two writes get `FULL`, and later succeed. | `StagingTest`'s `writesThatOutgrowTheirBytes` |
+| `replicas/full-map-splits-replicas` | It fills a map by setting arrays of zeros, which now count as packed, so it never ends. It passes when it merges arrays of ones. | The nearest is `MapTest`'s limit of 2 GiB. |
+
+Given the cluster's id, five of the six cases of tasks that use a proxy pass. `sets/resent-part-counts-wrongly` can no longer make a part be sent again.
+
 ## A new rule can empty a check that nobody touched
 
 `salvage` now needs marks before most of a group's folders vouch for it. `RandomSalvageTest` gave it none, so it went on passing and never met
