@@ -344,6 +344,18 @@ def test_a_rerun_gets_an_item_that_its_first_run_released(run, client):
             assert each.counter("failures").add() == 1
 
 
+@pytest.mark.xfail(strict=True, raises=muster.DidNotHappenError, reason="a refused take is not recorded")
+def test_a_rerun_gets_the_refusal_of_a_take_with_surplus_arguments(run):
+    for _ in range(2):
+        with worker(run) as each:
+            try:
+                each.object("queue", "jobs").call("take", 1, 2)
+            except muster.DidNotHappenError as error:
+                if error.status is not Status.BAD_ARGUMENT:
+                    raise
+            assert each.counter("after").add() == 1
+
+
 @pytest.mark.xfail(strict=True, reason="a loop's end is not recorded")
 def test_a_rerun_passes_a_set_that_its_first_run_deleted(run):
     for _ in range(2):
