@@ -12,3 +12,9 @@ One bad task aborted a set with 399 of 400 done, and nothing could finish it. Wo
 
 Two different jobs pass for one with a chance of one in four billion. In two ninths of the simulator's runs of tasks, one failed attempt halts a set,
 and every worker that hears of it reopens it.
+
+## A wrong guess
+
+Keeping the schedule looked safe, but its code had relied on being thrown away. A claim that met the hopeless task halfway left its unfinished lease on
+the tasks that it had already taken. No snapshot held that lease, so a replica that was refilled later closed a wave at another time than its
+primary. One seed in 1,500 found that the replicas differed (720000596). The claim now takes its lease back first.

@@ -265,6 +265,21 @@ class TaskSetTest {
     }
 
     @Test
+    void aClaimThatHaltsTheSetHalfwayLeavesNothingThatASnapshotLacks() {
+        count = batchSize = 2;
+        maxAttempts = 1;
+        claim("ada");
+        pass(LEASE_MILLIS);
+        assertThat(claim("bob")).isEmpty();
+
+        Object outstanding = status("outstanding");
+        tasks.reload();
+        assertThat(outstanding).isEqualTo(status("outstanding"));
+        assertThat(tasks.call("reopen")).isEqualTo(true);
+        assertThat(claim("bob")).containsExactlyInAnyOrder(0, 1);
+    }
+
+    @Test
     void aFailedTaskIsRetriedElsewhereAfterAPauseUntilTheLimit() {
         maxAttempts = 2;
         Reply driver = tasks.send("await", 1);

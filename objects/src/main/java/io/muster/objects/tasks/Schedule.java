@@ -193,6 +193,7 @@ final class Schedule {
                 continue;
             }
             if (task.failures() >= maxAttempts) {
+                lease.tasks.forEach(taken -> taken.leases.remove(lease)); // The schedule outlasts a halt.
                 throw new Hopeless(task);
             }
             boolean alone = task.failures() > 0 || !task.leases.isEmpty();
