@@ -80,7 +80,7 @@ final class OfferLine {
             OfferedPile first = piles.getFirst();
             boolean endsRound = first.notice.share().endsRound();
             if (batch == null
-                    ? !hasRoom(endsRound, now)
+                    ? !hasRoom(endsRound, now) || wouldWaitClosed(piles)
                     : first.goesApart || batch.bytes + OfferedPile.bytesOf(piles) > most) {
                 break;
             } else if (isBulk && !endsRound && piles.stream().allMatch(this::followsAnother)) {
@@ -112,6 +112,17 @@ final class OfferLine {
     /** It grows for as long as its home's last pile of that target takes. */
     private boolean followsAnother(OfferedPile pile) {
         return underWay.stream().anyMatch(batch -> batch.homesAndTargets.contains(pile.homeAndTarget()));
+    }
+
+    /**
+     * A batch that waits for room to be gathered takes no more piles, so each home's would be logged by itself. An idle line
+     * begins one all the same, to have a place among the node's other gatherings.
+     */
+    private boolean wouldWaitClosed(List<OfferedPile> piles) {
+        return isBulk
+                && !underWay.isEmpty()
+                && piles.getFirst().notice.parties() == null
+                && owner.gatherings().wouldWait(OfferedPile.bytesOf(piles));
     }
 
     private boolean hasRoom(boolean endsRound, long now) {

@@ -87,6 +87,12 @@ public final class Gatherings {
         return gathering::letGo;
     }
 
+    /** Whether a gathering of so many bytes would have to wait for room. */
+    public boolean wouldWait(long bytes) {
+        long room = Math.min(bytes, roomBytes);
+        return room >= adders.bulkBytes() && !(own.waiting.isEmpty() && own.fits(room));
+    }
+
     private void addUpRow(ByteReader request, Consumer<@Nullable Payload> answer) {
         Service service = SERVICES.get(request.upTo(SERVICES.size() - 1));
         List<Source> row = new ArrayList<>();
@@ -118,9 +124,13 @@ public final class Gatherings {
             }
         }
 
+        boolean fits(long bytes) {
+            return heldBytes + bytes <= roomBytes + roomBytes / 4;
+        }
+
         void giveBack(long bytes) {
             heldBytes -= bytes;
-            while (!waiting.isEmpty() && heldBytes + waiting.element().room <= roomBytes + roomBytes / 4) {
+            while (!waiting.isEmpty() && fits(waiting.element().room)) {
                 Gathering next = waiting.remove();
                 heldBytes += next.room;
                 next.goOn();

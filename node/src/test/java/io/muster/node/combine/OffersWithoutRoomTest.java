@@ -1,0 +1,79 @@
+package io.muster.node.combine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.node.env.NodeSettings;
+import io.muster.node.pile.Adders;
+import io.muster.node.pile.Gatherings;
+import io.muster.node.pile.Pulls;
+import io.muster.node.pile.Rows;
+import io.muster.node.status.PathCounters;
+import io.muster.node.wire.FleetShare;
+import io.muster.node.wire.PileNotice;
+import io.muster.node.wire.PileNotice.Form;
+import io.muster.protocol.Payload;
+import io.muster.state.api.StateView;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A primary has room for only one sum, and its log is slow. */
+class OffersWithoutRoomTest {
+    private static final int BYTES = Payload.BULK_BYTES;
+
+    private final List<Runnable> unapplied = new ArrayList<>();
+
+    @Test
+    void pilesThatComeWhileASumIsLoggedArePulledTogether() {
+        List<Integer> pilesInPulls = new ArrayList<>();
+        Pulls pulls = new Pulls(0, null, Runnable::run, null, null, null, 0, 0);
+        pulls.serve(Pulls.Service.TOTALS, (_, ids, answer) -> {
+            pilesInPulls.add(ids.length / Long.BYTES);
+            answer.accept(Payload.of(new byte[BYTES]));
+        });
+        var adders = new Adders(Runnable::run, Runnable::run, BYTES);
+        var gatherings = new Gatherings(pulls, adders, new Rows(0, null, 0), new PathCounters(), BYTES);
+        var offers = new GroupOffers(
+                new SlowLog(), gatherings, NodeSettings.defaults(1 << 30), new PathCounters(), (_, _) -> {});
+
+        for (int id = 1; id <= 4; id++) {
+            var share = new FleetShare(1, 1, 4, false);
+            offers.take(0, new PileNotice(Form.OFFER, id, 7, false, BYTES, Payload.EMPTY, share, null), id, null);
+            offers.turn(id, false);
+        }
+        while (!unapplied.isEmpty()) {
+            unapplied.removeFirst().run();
+            offers.turn(5, false);
+        }
+
+        assertThat(pilesInPulls).containsExactly(1, 3);
+        assertThat(offers.isIdle()).isTrue();
+    }
+
+    private final class SlowLog implements LedGroup {
+        @Override
+        public boolean isStillLed() {
+            return true;
+        }
+
+        @Override
+        public boolean log(Payload run, Runnable applied) {
+            return unapplied.add(applied);
+        }
+
+        @Override
+        public PullTurns pullTurns() {
+            return new PullTurns(2, () -> 2);
+        }
+
+        @Override
+        public long appliedIndex() {
+            return 0;
+        }
+
+        @Override
+        public StateView view() {
+            return null;
+        }
+    }
+}
