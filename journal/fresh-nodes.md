@@ -39,7 +39,7 @@ The next thing to try is to touch the heap from a background thread as it grows.
 
 ## Less inlining
 
-These are from a quiet machine, at a509eac5. Each forest cell has two clusters, and each round cell one. The round has 4 KiB and nodes of four cores.
+These are from a quiet machine, at 2f29d9a5. Each forest cell has two clusters, and each round cell one. The round has 4 KiB and nodes of four cores.
 
 | Flags | First forest, s | Second forest, s | Round 8 s after the start, ms | After 30 s, ms |
 |---|---|---|---|---|

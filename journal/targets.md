@@ -1,0 +1,34 @@
+# The targets of 0.5.0
+
+These are three alternating runs of d6b87fd2 and of 63ffb240 with the peers, on a machine that ran nothing else. Its host withheld CPU in the first two
+pairs: 223 and 91 s from the old side, and 64 and 38 from the new. The third pair was quiet. Floors are from an earlier sitting.
+
+| Target | Now | 63ffb240 | Peer | Verdict |
+|---|---|---|---|---|
+| F1, first forest, s | 11.0, 9.6, 9.0 | 30.8, 26.3, 21.4 | Ray 10.9, 8.9, 7.6; Dask 26.1, 23.0, 20.4 | Within 1.3 times the second: met |
+| F1, second forest | 9.6, 9.1, 7.6 | | The same | Level with Ray, within noise |
+| F2, first; second | 8.4, 7.7, 7.5; 6.5, 5.8, 5.3 | | Ray 8.7, 7.7, 5.9 | Missed: 1.1 times as fast in the quiet pair |
+| F3, warm nodes | 7.7 (it compiled), 4.2, 4.2 | | XGBoost 13.7, 10.2, 9.6 | Met |
+| F4, s | 2.0, 2.5, 2.7, with 250 MB of log | | | Missed in time |
+| R1, ms | 78, 133, 77 | 228, 100, 72 | Floor 21 | Missed, and no gain |
+| R2 | 265, 207, 175 | 587, 253, 152 | Floor 48 | Missed, and 15% slower in the quiet pair |
+| R3 | 969, 798, 930 | 2,150, 1,809, 1,480 | Floor 338 | Missed |
+
+The other figures are single runs or from a busy machine, and stand in the files on [waves](waves.md), [piles](piles-and-pulls.md),
+[links](turns-on-link-and-log.md), [large rounds](large-rounds.md), [small rounds](pace-of-a-small-round.md) and [slow nodes](slow-nodes.md).
+
+The product's Java without `compat` has 114,500 lines, where the aim is under 99,800. Twelve of the seventeen classes that the data path was to replace are
+gone. `FleetProgress`, `FleetShare`, `CombiningBackoff`, `LongCalls` and `Inflow` remain.
+
+## Open failures
+
+Of 4,000 fresh seeds, four failed. One is [fixed](repairing-sets.md#a-wrong-guess). The others replay at bc0e6da9, and are in `OpenSeedsTest`.
+
+| Seed | What is known |
+|---|---|
+| 730000536 | A crowd does not finish, while entries are still being logged. |
+| 730002427 | A training run does not finish. Four calls wait in one group, and a retry keeps meeting its record. |
+| 730000563 | The checker saw a chain's `size` begin, and never the call before it. A chain had just broken, and the next had two equal `size` calls, so the checker may have confused their numbers. That is not shown. |
+
+Seed 51391 showed that pulled totals bypass `Primary.isOverloaded`, so a steady stream of them can starve tasks' staging in that group. Piles that wait
+for room now combine, which lets that seed finish, but the bypass remains.
