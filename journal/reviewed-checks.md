@@ -51,3 +51,12 @@ Every check that was put back passes, so none of these gaps hid a bug that its t
 | `HomePilesTest`, `BulkWindowTest`, `PacedLineTest`, `WaveFaultsTest`, `PiledWritesTest` | They carry on their predecessors' checks. |
 | `RandomArrays`, `TaskProgram`, `WatchedStates`, `ReplicaAudit`, `ClientSocket`, `ScriptedCluster` | They draw or check more. |
 | Python's refused types, `ValueTextTest`, the malformed vectors | Types that became legal gave way to others that are not. |
+
+## The checks that the strict rules replaced
+
+A reader who wrote none of them compared ten of the simulator's checks with 0.4.0's. Two gaps are closed: a lease's user that gets `SUPERSEDED` fails the
+run again, and `LessorTest` checks the order of several waiting receivers. These checks are still weaker:
+
+- `LeaseLedger` lets a client that closed cleanly leave a long lease behind, if it had given up that `acquire`.
+- `QueueModel` does not check the order of parked takers, or a parked take that misses a put. Its allowance for unseen grants never expires.
+- `SeededRun` bounds a restore's whole time, but no longer a minute without progress.

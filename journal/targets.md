@@ -28,7 +28,7 @@ Of 4,000 fresh seeds, four failed. One is [fixed](repairing-sets.md#a-wrong-gues
 |---|---|
 | 730000536 | A crowd does not finish, while entries are still being logged. |
 | 730002427 | A training run does not finish. Four calls wait in one group, and a retry keeps meeting its record. |
-| 730000563 | The checker saw a chain's `size` begin, and never the call before it. A chain had just broken, and the next had two equal `size` calls, so the checker may have confused their numbers. That is not shown. |
+| 730000563 | The checker saw a chain's `size` begin, and never the call before it. A trace shows that the calls ran in order. `ChainedCalls` gave call 113 the label of an equal call in the chain that had just broken. |
 
 Seed 51391 showed that pulled totals bypass `Primary.isOverloaded`, so a steady stream of them can starve tasks' staging in that group. Piles that wait
 for room now combine, which lets that seed finish, but the bypass remains.

@@ -38,6 +38,15 @@ class LessorTest {
     }
 
     @Test
+    void waitingReceiversGetItemsInTheOrderOfTheirComing() {
+        List<Reply> receivers =
+                List.of(queue.send("receive", key(3)), queue.send("receive", key(1)), queue.send("receive", key(2)));
+        queue.reload();
+        List.of("a", "b", "c").forEach(item -> queue.call("put", item));
+        assertThat(receivers).map(Reply::value).containsExactly(List.of(1L, "a"), List.of(2L, "b"), List.of(3L, "c"));
+    }
+
+    @Test
     void itemsReturnToTheirPlacesAndGetNewNumbers() {
         List.of("a", "b", "c").forEach(item -> queue.call("put", item));
         queue.call("receive", key(1));

@@ -289,7 +289,8 @@ public final class LeaseContest {
             client.follow(call, result -> {
                 Status status = result.status();
                 host.count(type + "'s " + verb + " " + status + (ended ? " at close" : ""));
-                if (status.outcome() == Status.Outcome.DID_NOT_HAPPEN && !DESERVED_REFUSALS.contains(status)) {
+                if (status == Status.SUPERSEDED
+                        || (status.outcome() == Status.Outcome.DID_NOT_HAPPEN && !DESERVED_REFUSALS.contains(status))) {
                     found.add(label + " was refused with " + status);
                 } else if (status == Status.FULL && verb == Verb.RELEASE) {
                     found.add(label + " needed room to release");
