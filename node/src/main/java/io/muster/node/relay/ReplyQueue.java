@@ -1,12 +1,15 @@
 package io.muster.node.relay;
 
 import io.muster.node.wire.ReplyBatch;
+import io.muster.node.wire.TagRanges;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.eras.EraRange;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +74,12 @@ final class ReplyQueue {
         }
 
         @Override
+        public void onReplies(long firstTag, int inRange, byte[] bytes, int offset, int length) {}
+
+        @Override
+        public void onNumbers(long firstTag, int inRange, long first, long step) {}
+
+        @Override
         public void onSource(ByteReader range, long index) {
             EraRange.read(range);
         }
@@ -105,7 +114,11 @@ final class ReplyQueue {
         batches.add(new Batch(in, null, taken));
     }
 
-    void addShared(ByteReader tags, ByteReader result, @Nullable EraRange range, long index, Runnable taken) {
+    void addShared(ByteReader ranges, ByteReader result, @Nullable EraRange range, long index, Runnable taken) {
+        ByteWriter each = new ByteWriter();
+        TagRanges.forEach(
+                ranges, (first, count) -> LongStream.range(first, first + count).forEach(each::i64));
+        ByteReader tags = new ByteReader(each.array(), 0, each.size());
         Batch batch = new Batch(tags, result, taken);
         batch.range = range == null ? null : eras.intern(range);
         batch.index = index;

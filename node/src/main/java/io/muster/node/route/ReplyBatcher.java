@@ -124,6 +124,7 @@ public final class ReplyBatcher implements Replies {
                     hasRoom,
                     origin,
                     tag,
+                    1,
                     range,
                     index);
         }

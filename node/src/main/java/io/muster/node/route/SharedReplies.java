@@ -1,14 +1,14 @@
 package io.muster.node.route;
 
 import io.muster.node.link.Junctions;
+import io.muster.node.wire.TagRanges;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.MalformedException;
 import io.muster.protocol.Payload;
 import io.muster.protocol.eras.EraRange;
 import org.jspecify.annotations.Nullable;
 
-/** The message that answers some calls of one relay with one of the {@link SharedResults}. */
+/** The message that answers some calls of one relay with one of the {@link SharedResults}. Its tags are in ranges. */
 record SharedReplies(int relay, long id, @Nullable EraRange range, long index, Delivery delivery, ByteReader tags) {
     static final ByteReader NOTHING = new ByteReader(new byte[0]);
 
@@ -28,9 +28,8 @@ record SharedReplies(int relay, long id, @Nullable EraRange range, long index, D
                 in.varint(),
                 new Delivery(slice(in), in.natural(), in.natural()),
                 slice(in));
-        if (replies.tags.remaining() % Long.BYTES != 0) {
-            throw new MalformedException("the tags of a shared result are cut short");
-        }
+        TagRanges.forEach(
+                replies.tags, (_, _) -> {}); // So that malformed ones are found here, and not on a relay's thread.
         return replies;
     }
 

@@ -5,8 +5,8 @@ import io.muster.node.link.Junctions;
 import io.muster.node.pile.Pulls;
 import io.muster.node.route.SharedReplies.Delivery;
 import io.muster.node.wire.Envelopes;
+import io.muster.node.wire.TagRanges;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.eras.EraRange;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -62,7 +62,7 @@ public final class SharedResults {
         /** Those that get it from this node. */
         private final IntList nearest = new IntArrayList(0);
 
-        private final Int2ObjectMap<ByteWriter> tags = new Int2ObjectLinkedOpenHashMap<>(1);
+        private final Int2ObjectMap<TagRanges> tags = new Int2ObjectLinkedOpenHashMap<>(1);
         private @Nullable EraRange range;
         private long index;
 
@@ -124,7 +124,14 @@ public final class SharedResults {
     }
 
     /** Unless there is room, the result is only named. */
-    void reply(Shared shared, boolean hasRoom, int origin, long tag, @Nullable EraRange range, long index) {
+    void reply(
+            Shared shared,
+            boolean hasRoom,
+            int origin,
+            long firstTag,
+            int count,
+            @Nullable EraRange range,
+            long index) {
         if (!shared.tags.isEmpty() && !Objects.equals(range, shared.range)) {
             flush();
         }
@@ -137,7 +144,7 @@ public final class SharedResults {
         if (hasRoom) {
             shared.promised.add(hopTo(origin));
         }
-        shared.tags.computeIfAbsent(origin, _ -> new ByteWriter()).i64(tag);
+        shared.tags.computeIfAbsent(origin, _ -> new TagRanges()).add(firstTag, count);
     }
 
     /** How many relays the latest result has yet to go to. */
@@ -174,13 +181,13 @@ public final class SharedResults {
         }
     }
 
-    private void send(Shared shared, int origin, ByteWriter tags, List<SharedReplies> own) {
+    private void send(Shared shared, int origin, TagRanges tags, List<SharedReplies> own) {
         int node = Envelopes.nodeOf(origin);
         int relay = Envelopes.relayOf(origin);
         ByteReader result = new ByteReader(shared.result);
-        ByteReader answered = new ByteReader(tags.array(), 0, tags.size());
+
         SharedReplies replies = new SharedReplies(
-                relay, shared.id, shared.range, shared.index, deliveryTo(hopTo(origin), shared), answered);
+                relay, shared.id, shared.range, shared.index, deliveryTo(hopTo(origin), shared), tags.bytes());
         if (node == self) {
             own.add(replies);
         } else {

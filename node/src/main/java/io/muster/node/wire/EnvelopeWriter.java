@@ -24,6 +24,7 @@ public final class EnvelopeWriter {
     private int operationStart;
     private int operationEnd;
     private int rowCount;
+    private int origin;
 
     /** A call's bytes, whose header ends where its operation begins. They may be cut before its arguments. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -38,12 +39,25 @@ public final class EnvelopeWriter {
     }
 
     public void add(Call call) {
-        if (envelopeStart == NONE
-                || rowCount == MOST_ROWS
-                || !mayBeListed(call)
-                || !Arrays.equals(
+        if (envelopeStart != NONE
+                && Arrays.equals(
                         out.array(), operationStart, operationEnd, call.bytes, call.operationStart, call.end)) {
+            origin = call.origin;
+            addMember(call.tag, call.fingerprint, call.bytes, call.start, call.operationStart);
+        } else {
             addWhole(call);
+        }
+    }
+
+    /** Adds a caller with the origin and operation of the last call that was added. Only its header is given. */
+    public void addMember(long tag, long fingerprint, byte[] bytes, int headerStart, int headerEnd) {
+        int length = headerEnd - headerStart;
+        if (envelopeStart == NONE || rowCount == MOST_ROWS || length > MemberRows.MOST_HEADER_BYTES) {
+            byte[] call = new ByteWriter()
+                    .raw(bytes, headerStart, length)
+                    .raw(out.array(), operationStart, operationEnd - operationStart)
+                    .toArray();
+            addWhole(new Call(origin, tag, fingerprint, call, 0, length, call.length));
             return;
         }
         if (rows == null) {
@@ -55,7 +69,7 @@ public final class EnvelopeWriter {
             rows.startFrom(first.i32(), first.i64(), first.i64(), first.array(), first.position(), first.remaining());
             out.i32(0).u8(first.remaining());
         }
-        rows.write(call, out);
+        rows.write(new Call(origin, tag, fingerprint, bytes, headerStart, headerEnd, headerEnd), out);
         LittleEndian.putInt(out.array(), operationEnd, Envelopes.ROWS | (out.size() - operationEnd - Integer.BYTES));
     }
 
@@ -67,6 +81,7 @@ public final class EnvelopeWriter {
         operationEnd = out.size();
         operationStart = operationEnd - (call.end - call.operationStart);
         rowCount = 0;
+        origin = call.origin;
     }
 
     /** Copies another run, whose reader is left as it is. */

@@ -3,6 +3,7 @@ package io.muster.node.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.flow.Credits.Fill;
+import io.muster.node.wire.TagRanges;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -151,11 +152,10 @@ class RelayOverloadTest {
         readers.forEach(reader -> reader.call("value", "get", 0));
         readers.forEach(reader -> reader.behind = true);
         run(1);
-        ByteWriter tags = new ByteWriter();
-        home.forwarded.forEach(tags::i64);
+        TagRanges tags = new TagRanges();
+        home.forwarded.forEach(tag -> tags.add(tag, 1));
         home.forwarded.clear();
-        home.relay.onSharedReplies(
-                new ByteReader(tags.toArray()), new ByteReader(Values.result(new byte[1 << 20])), null, 0, () -> {});
+        home.relay.onSharedReplies(tags.bytes(), new ByteReader(Values.result(new byte[1 << 20])), null, 0, () -> {});
         Client small = new Client();
         small.call("counter", "get", 0);
         answerUntilQuiet();
