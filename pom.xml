@@ -114,6 +114,7 @@
           <version>3.10.4</version>
           <configuration>
             <java>
+              <includes><include>src/*/java/**/*.java</include></includes>
               <palantirJavaFormat><version>2.102.0</version></palantirJavaFormat>
             </java>
           </configuration>

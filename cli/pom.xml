@@ -39,11 +39,6 @@
                     <exclude>META-INF/io.netty.versions.properties</exclude>
                   </excludes>
                 </filter>
-                <filter>
-                  <!-- The simulated disk lives beside the storage tests that crash it, and ships in the tools' jar. -->
-                  <artifact>io.muster:muster-storage</artifact>
-                  <excludes><exclude>io/muster/storage/memory/**</exclude></excludes>
-                </filter>
               </filters>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>

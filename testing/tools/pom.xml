@@ -31,7 +31,6 @@
                   <include>io.muster:muster-simulation</include>
                   <include>io.muster:muster-faults</include>
                   <include>io.muster:muster-bench</include>
-                  <include>io.muster:muster-storage</include>
                   <include>org.hdrhistogram:*</include>
                   <include>org.apache.commons:commons-rng-*</include>
                 </includes>
@@ -40,10 +39,6 @@
                 <filter>
                   <artifact>*:*</artifact>
                   <excludes><exclude>**/module-info.class</exclude><exclude>META-INF/MANIFEST.MF</exclude></excludes>
-                </filter>
-                <filter>
-                  <artifact>io.muster:muster-storage</artifact>
-                  <includes><include>io/muster/storage/memory/**</include></includes>
                 </filter>
               </filters>
             </configuration>
