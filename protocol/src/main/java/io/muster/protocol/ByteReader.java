@@ -1,7 +1,12 @@
 package io.muster.protocol;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Reads what {@link ByteWriter} writes. Reading past the end throws {@link MalformedException}. Not thread-safe. */
 public final class ByteReader {
@@ -135,5 +140,23 @@ public final class ByteReader {
     public String text() {
         int length = count();
         return new String(bytes, skip(length), length, StandardCharsets.UTF_8);
+    }
+
+    /** A count, and so many items. */
+    public <T> List<T> list(Function<ByteReader, T> item) {
+        List<T> items = new ArrayList<>();
+        for (int left = count(); left > 0; left--) {
+            items.add(item.apply(this));
+        }
+        return List.copyOf(items);
+    }
+
+    /** A count, and so many keys, each with its value. */
+    public <K, V> Map<K, V> map(Function<ByteReader, K> key, Function<ByteReader, V> value) {
+        Map<K, V> entries = new TreeMap<>();
+        for (int left = count(); left > 0; left--) {
+            entries.put(key.apply(this), value.apply(this));
+        }
+        return entries;
     }
 }

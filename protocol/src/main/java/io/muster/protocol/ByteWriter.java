@@ -2,12 +2,13 @@ package io.muster.protocol;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.Consumer;
 
 /** A growing byte array with the encodings that every format here shares. Not thread-safe. */
 public final class ByteWriter {
     private static final int KEPT_CAPACITY = 1 << 20;
     private static final int RELEASED_CAPACITY = 1 << 10;
-    private static final int MOST_REFILLED_CAPACITY = 10 << 20;
     /** Spare room after a large value, so that the few fields behind it do not double the array. */
     private static final int TRAILER_BYTES = 128;
 
@@ -49,14 +50,6 @@ public final class ByteWriter {
         if (bytes.length > RELEASED_CAPACITY) {
             bytes = new byte[64];
         }
-    }
-
-    /** Empties the writer, and keeps an array of several megabytes for as long as it is well used. */
-    public void refill() {
-        if (size < bytes.length / 8 || bytes.length > MOST_REFILLED_CAPACITY) {
-            clear();
-        }
-        size = 0;
     }
 
     /** Grows the array now, so that about so many more bytes are not copied again as they are written. */
@@ -156,6 +149,13 @@ public final class ByteWriter {
 
     public ByteWriter text(String text) {
         return blob(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** A varint count, then what the action writes for each item. */
+    public <T> ByteWriter list(Collection<T> items, Consumer<T> write) {
+        varint(items.size());
+        items.forEach(write);
+        return this;
     }
 
     /** Starts a section that is preceded by its 32-bit length; pass the result to {@link #endSection}. */

@@ -49,9 +49,6 @@ public final class CallHeader {
     /** From a relay whose client has gone: if the call is waiting, it lapses now. This copy never runs. */
     public static final int LAPSE = WITHDRAW | LOGGED;
 
-    /** From a relay whose client may have gone: the primary lets nothing be handed to the call until it comes again. */
-    public static final int DOUBT = LAPSE | 128;
-
     /**
      * The identity ends with four bytes. In a generated one they tell apart the calls of clones that share its id. In a named
      * one they number the client's attempts, so that a withdrawal binds the late copies of its own and no rerun's.

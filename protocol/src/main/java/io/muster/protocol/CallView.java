@@ -223,11 +223,6 @@ public final class CallView {
         return kind == CallHeader.GENERATED && (flags & CallHeader.LAPSE) == CallHeader.LAPSE;
     }
 
-    /** Such a copy also {@link #asksToLapse}, which is what it does if it reaches the log. */
-    public boolean castsDoubt() {
-        return kind == CallHeader.GENERATED && (flags & CallHeader.DOUBT) == CallHeader.DOUBT;
-    }
-
     /** Whether the call skips the log. */
     public boolean isRead() {
         return kind == CallHeader.UNRECORDED && (flags & CallHeader.LOGGED) == 0;
@@ -332,6 +327,11 @@ public final class CallView {
 
     public int operationOffset() {
         return operationOffset;
+    }
+
+    /** A reader of its own. */
+    public ByteReader arguments() {
+        return new ByteReader(bytes(), argumentsOffset(), argumentsLength());
     }
 
     public int argumentsOffset() {

@@ -43,6 +43,6 @@ record DiskHistory(List<Watermark> past, Epoch current) {
     }
 
     static DiskHistory read(ByteReader in) {
-        return new DiskHistory(Watermark.readAll(in), Epoch.read(in));
+        return new DiskHistory(in.list(Watermark::read), Epoch.read(in));
     }
 }

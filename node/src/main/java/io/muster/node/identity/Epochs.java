@@ -174,7 +174,7 @@ public final class Epochs implements Peers.Header {
     public void onHandshake(Origin origin, ByteReader in, Consumer<byte[]> onMapChanges) {
         KnownPeer peer = contacts.of(origin.peer);
         long nonce = own.epoch().nonce();
-        switch (Handshake.read(in)) {
+        switch (Handshake.CODEC.read(in)) {
             case Query query -> answer(peer, origin, query);
             case Claim claim
             when claim.query().asker() == nonce -> {
@@ -217,7 +217,7 @@ public final class Epochs implements Peers.Header {
     public void onWatermarks(Origin origin, ByteReader in) {
         for (int left = in.count(); left > 0; left--) {
             int node = in.natural();
-            List<Watermark> told = Watermark.readAll(in);
+            List<Watermark> told = in.list(Watermark::read);
             long trustedIn = in.varint();
             if (node != self && admits(origin)) {
                 verifier.learn(contacts.of(node), told, trustedIn);

@@ -4,7 +4,6 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** What a node tells a founder that asks how things stand. */
 sealed interface FoundingStatement {
@@ -24,10 +23,7 @@ sealed interface FoundingStatement {
         switch (this) {
             case Waiting waiting ->
                 out.u8(0).i64(waiting.plan).varint(waiting.node).i64(waiting.token);
-            case Founded founded -> {
-                out.u8(1).text(founded.clusterId).varint(founded.tokens.size());
-                founded.tokens.forEach(out::i64);
-            }
+            case Founded founded -> out.u8(1).text(founded.clusterId).list(founded.tokens, out::i64);
         }
         return out.toArray();
     }
@@ -37,9 +33,7 @@ sealed interface FoundingStatement {
         int kind = in.u8();
         return switch (kind) {
             case 0 -> new Waiting(in.i64(), in.natural(), in.i64());
-            case 1 ->
-                new Founded(
-                        in.text(), Stream.generate(in::i64).limit(in.count()).toList());
+            case 1 -> new Founded(in.text(), in.list(ByteReader::i64));
             default -> throw new MalformedException("unknown statement about a founding: " + kind);
         };
     }

@@ -1,14 +1,13 @@
 package io.muster.node.identity;
 
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.MalformedException;
-import io.muster.replication.Membership;
+import io.muster.protocol.RecordCodec;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** How one node finds out which process and which folder speak for another. Any message may be lost, late or repeated. */
 sealed interface Handshake {
+    RecordCodec<Handshake> CODEC = new RecordCodec<>(Handshake.class);
+
     /** Asks for a {@link Claim}. The time is by the asker's clock. */
     record Query(long asker, long askedAt) implements Handshake {}
 
@@ -67,76 +66,6 @@ sealed interface Handshake {
     record TicketHonoured(long owner) implements Handshake {}
 
     default void write(ByteWriter out) {
-        switch (this) {
-            case Query query -> writeQuery(query, out.u8(0));
-            case Claim claim -> {
-                claim.history.write(writeQuery(claim.query, out.u8(1))).bool(claim.holdsNothing);
-                claim.rank.write(out).bool(claim.isServing).varint(claim.trustedIn);
-                Watermark.writeAll(claim.upgrade.write(out), claim.ofAsker);
-            }
-            case Refusal refusal ->
-                out.u8(2).i64(refusal.claimant).bool(refusal.hasSuccessor).bool(refusal.isByTrusted);
-            case InUse inUse ->
-                inUse.incumbent.write(out.u8(3).i64(inUse.claimant)).text(inUse.address);
-            case Search search -> out.u8(4).varint(search.node);
-            case Sighting sighting -> out.u8(5).varint(sighting.node).text(sighting.address);
-            case Ticket ticket -> ticket.last.write(out.u8(6));
-            case TicketHeld held -> out.u8(7).i64(held.owner);
-            case TicketHonoured honoured -> out.u8(8).i64(honoured.owner);
-            case RejoinRequest request ->
-                Membership.writeNodes(out.u8(9).varint(request.askedAt).varint(request.mapVersion), request.groups);
-            case RejoinVote vote -> {
-                out.u8(10)
-                        .i64(vote.claimant)
-                        .varint(vote.askedAt)
-                        .varint(vote.highestEpoch)
-                        .varint(vote.groups.size());
-                vote.groups.forEach(group -> group.write(out));
-            }
-            case MapChanges map -> out.u8(11).blob(map.changes);
-        }
-    }
-
-    private static ByteWriter writeQuery(Query query, ByteWriter out) {
-        return out.i64(query.asker).varint(query.askedAt);
-    }
-
-    private static Query readQuery(ByteReader in) {
-        return new Query(in.i64(), in.varint());
-    }
-
-    static Handshake read(ByteReader in) {
-        int kind = in.u8();
-        return switch (kind) {
-            case 0 -> readQuery(in);
-            case 1 ->
-                new Claim(
-                        readQuery(in),
-                        DiskHistory.read(in),
-                        in.bool(),
-                        Rank.read(in),
-                        in.bool(),
-                        in.varint(),
-                        Upgrade.read(in),
-                        Watermark.readAll(in));
-            case 2 -> new Refusal(in.i64(), in.bool(), in.bool());
-            case 3 -> new InUse(in.i64(), Rank.read(in), in.text());
-            case 4 -> new Search(in.natural());
-            case 5 -> new Sighting(in.natural(), in.text());
-            case 6 -> new Ticket(Watermark.read(in));
-            case 7 -> new TicketHeld(in.i64());
-            case 8 -> new TicketHonoured(in.i64());
-            case 9 -> new RejoinRequest(in.varint(), in.varint(), Membership.readNodes(in));
-            case 10 ->
-                new RejoinVote(
-                        in.i64(),
-                        in.varint(),
-                        in.varint(),
-                        Stream.generate(() -> GroupVote.read(in))
-                                .limit(in.count())
-                                .toList());
-            case 11 -> new MapChanges(in.blob());
-            default -> throw new MalformedException("unknown handshake message " + kind);
-        };
+        CODEC.write(out, this);
     }
 }

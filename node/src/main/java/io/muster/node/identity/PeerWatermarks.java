@@ -41,7 +41,7 @@ final class PeerWatermarks {
     static Map<Integer, List<Watermark>> savedIn(Map<Integer, byte[]> records) {
         Map<Integer, List<Watermark>> saved = new TreeMap<>();
         for (var in = new ByteReader(records.getOrDefault(KEY, new byte[0])); in.hasMore(); ) {
-            saved.put(in.natural(), Watermark.readAll(in));
+            saved.put(in.natural(), in.list(Watermark::read));
         }
         return saved;
     }

@@ -1,7 +1,5 @@
 package io.muster.node.identity;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
 import java.util.Comparator;
 
 /**
@@ -25,14 +23,5 @@ record Rank(long firstEpoch, int supporters, boolean isEstablished, boolean isRe
     /** A later start-over is not enough: the peers of a process that has run past it refuse that one for good. */
     private boolean supersedes(Rank other) {
         return firstEpoch > other.epoch.number();
-    }
-
-    ByteWriter write(ByteWriter out) {
-        return epoch.write(
-                out.varint(firstEpoch).varint(supporters).bool(isEstablished).bool(isRecognised));
-    }
-
-    static Rank read(ByteReader in) {
-        return new Rank(in.varint(), in.natural(), in.bool(), in.bool(), Epoch.read(in));
     }
 }

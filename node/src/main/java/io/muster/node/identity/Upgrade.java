@@ -58,7 +58,7 @@ public record Upgrade(Map<Integer, Long> own, Map<Integer, Long> highest) {
         }
     }
 
-    ByteWriter write(ByteWriter out) {
+    private ByteWriter write(ByteWriter out) {
         for (Map<Integer, Long> terms : List.of(own, highest)) {
             out.varint(terms.size());
             terms.forEach((group, term) -> out.varint(group).varint(term));
@@ -66,15 +66,8 @@ public record Upgrade(Map<Integer, Long> own, Map<Integer, Long> highest) {
         return out;
     }
 
-    static Upgrade read(ByteReader in) {
-        return new Upgrade(readTerms(in), readTerms(in));
-    }
-
-    private static Map<Integer, Long> readTerms(ByteReader in) {
-        Map<Integer, Long> terms = new TreeMap<>();
-        for (int left = in.count(); left > 0; left--) {
-            terms.put(in.natural(), in.varint());
-        }
-        return terms;
+    private static Upgrade read(ByteReader in) {
+        return new Upgrade(
+                in.map(ByteReader::natural, ByteReader::varint), in.map(ByteReader::natural, ByteReader::varint));
     }
 }

@@ -3,7 +3,6 @@ package io.muster.node.identity;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A point that a node's disk has durably reached: so many writes into an epoch. */
 record Watermark(Epoch epoch, long writes) {
@@ -24,12 +23,6 @@ record Watermark(Epoch epoch, long writes) {
     }
 
     static ByteWriter writeAll(ByteWriter out, List<Watermark> watermarks) {
-        out.varint(watermarks.size());
-        watermarks.forEach(watermark -> watermark.write(out));
-        return out;
-    }
-
-    static List<Watermark> readAll(ByteReader in) {
-        return Stream.generate(() -> read(in)).limit(in.count()).toList();
+        return out.list(watermarks, watermark -> watermark.write(out));
     }
 }
