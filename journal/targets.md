@@ -22,13 +22,13 @@ gone. `FleetProgress`, `FleetShare`, `CombiningBackoff`, `LongCalls` and `Inflow
 
 ## Open failures
 
-Of 4,000 fresh seeds, four failed. One is [fixed](repairing-sets.md#a-wrong-guess). The others replay at bc0e6da9, and are in `OpenSeedsTest`.
+Of 4,000 fresh seeds, four failed. One is [fixed](repairing-sets.md#a-wrong-guess). The others replay at 353282d7.
 
-| Seed | What is known |
+| Seed | Cause |
 |---|---|
-| 730000536 | A crowd does not finish, while entries are still being logged. |
-| 730002427 | A training run does not finish. Four calls wait in one group, and a retry keeps meeting its record. |
-| 730000563 | The checker saw a chain's `size` begin, and never the call before it. A trace shows that the calls ran in order. `ChainedCalls` gave call 113 the label of an equal call in the chain that had just broken. |
+| 730000536 | It was slow, not stuck. The log was paced to about 40 KB a second, and a crowd's merges of 196 KB were refused, handed back and sent again while their copies were being logged. |
+| 730002427 | The allreduce was not at fault. A worker repeated a checkpoint that it had given up, each time with a higher serial number. It then resumed, and its own late copy superseded it. |
+| 730000563 | The checker was wrong. It ordered the calls of two namespaces' namesakes in one list. |
 
 Seed 51391 showed that pulled totals bypass `Primary.isOverloaded`, so a steady stream of them can starve tasks' staging in that group. Piles that wait
 for room now combine, which lets that seed finish, but the bypass remains.

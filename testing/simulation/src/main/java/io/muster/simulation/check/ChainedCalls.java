@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +18,14 @@ public final class ChainedCalls {
     private final Map<String, List<String>> latestByCaller = new HashMap<>();
     private final Map<Object, String> identities = new HashMap<>();
 
-    private final Map<String, Integer> programOrder = new HashMap<>();
+    /** By namespace, since callers in two of them can have one name. */
+    private final Map<Long, Map<String, Integer>> programOrders = new HashMap<>();
 
     /** A caller makes one chain at a time. */
-    public void made(String caller, List<String> chain) {
+    public void made(String caller, long namespace, List<String> chain) {
         latestByCaller.put(caller, chain);
-        chain.forEach(identity -> programOrder.putIfAbsent(identity, programOrder.size()));
+        Map<String, Integer> order = programOrders.computeIfAbsent(namespace, _ -> new HashMap<>());
+        chain.forEach(identity -> order.putIfAbsent(identity, order.size()));
     }
 
     public void sent(String caller, byte[] frame) {
@@ -40,8 +43,7 @@ public final class ChainedCalls {
         }
         if (calls.size() == chain.size()) {
             for (int i = 0; i < calls.size(); i++) {
-                assign(keyOf(calls.get(i)), chain.get(i));
-                assign(keyWithoutArguments(calls.get(i)), chain.get(i));
+                assign(calls.get(i), chain.get(i));
             }
         }
     }
@@ -50,8 +52,11 @@ public final class ChainedCalls {
      * A broken chain gives numbers back, so a later call can equal one that never began. No replica could tell them apart,
      * and the later one has been sent, so the key stays with that when a rerun sends the broken chain again.
      */
-    private void assign(Object key, String identity) {
-        identities.merge(key, identity, BinaryOperator.maxBy(Comparator.comparing(programOrder::get)));
+    private void assign(CallView call, String identity) {
+        Map<String, Integer> order = Objects.requireNonNull(programOrders.get(call.namespace()));
+        for (Object key : List.of(keyOf(call), keyWithoutArguments(call))) {
+            identities.merge(key, identity, BinaryOperator.maxBy(Comparator.comparing(order::get)));
+        }
     }
 
     /** Null for a call of no chain. */

@@ -131,7 +131,7 @@ public final class SimulatedClient {
         world.count(process, "chain sent");
         world.note(process, requests);
         History history = cluster.history();
-        history.chainedCalls.made(process.toString(), identities);
+        history.chainedCalls.made(process.toString(), namespace, identities);
         List<Exchange> attempts = IntStream.range(0, requests.size())
                 .mapToObj(i -> history.sent(process.toString(), namespace, identities.get(i), requests.get(i)))
                 .toList();

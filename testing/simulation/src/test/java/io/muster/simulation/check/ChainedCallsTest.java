@@ -34,6 +34,15 @@ class ChainedCallsTest {
         assertThat(chained.identityOf(later)).isEqualTo("ada#2");
     }
 
+    @Test
+    void aNamesakeInAnotherNamespaceDoesNotChangeWhichCallIsTheLater() {
+        chained.made("namesake", 7, List.of("ada#2"));
+        send("ada#1", 5);
+        CallView later = send("ada#2", 5);
+
+        assertThat(chained.identityOf(later)).isEqualTo("ada#2");
+    }
+
     private CallView send(String identity, long amount) {
         ByteWriter call = new ByteWriter();
         CallHeader.numbered(
@@ -45,7 +54,7 @@ class ChainedCallsTest {
                 new CallNumber(1, 1, 1, false, 0));
         Operation.begin(call, "counter", "trees", "add");
         Values.write(call, amount);
-        chained.made("ada", List.of(identity));
+        chained.made("ada", CallHeader.DEFAULT_NAMESPACE, List.of(identity));
         chained.sent(
                 "ada",
                 new ByteWriter()
