@@ -21,12 +21,23 @@ import java.util.stream.Stream;
  * encoding, and reflection takes some microseconds, so this is for rare messages within one version of the protocol, and never for a disk.
  */
 public final class RecordCodec<T> {
+    private static final Form INT = new Form((out, value) -> out.signed((Integer) value), in -> (int) in.signed());
+    private static final Form LONG = new Form((out, value) -> out.signed((Long) value), ByteReader::signed);
     private static final Map<Type, Form> PLAIN = Map.of(
-            boolean.class, new Form((out, value) -> out.bool((Boolean) value), ByteReader::bool),
-            int.class, new Form((out, value) -> out.signed((Integer) value), in -> (int) in.signed()),
-            long.class, new Form((out, value) -> out.signed((Long) value), ByteReader::signed),
-            String.class, new Form((out, value) -> out.text((String) value), ByteReader::text),
-            byte[].class, new Form((out, value) -> out.blob((byte[]) value), ByteReader::blob));
+            boolean.class,
+            new Form((out, value) -> out.bool((Boolean) value), ByteReader::bool),
+            int.class,
+            INT,
+            Integer.class,
+            INT,
+            long.class,
+            LONG,
+            Long.class,
+            LONG,
+            String.class,
+            new Form((out, value) -> out.text((String) value), ByteReader::text),
+            byte[].class,
+            new Form((out, value) -> out.blob((byte[]) value), ByteReader::blob));
 
     private record Form(BiConsumer<ByteWriter, Object> writer, Function<ByteReader, Object> reader) {}
 
