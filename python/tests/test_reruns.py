@@ -297,32 +297,50 @@ def test_a_chain_is_not_answered_from_before_its_callers_step(run):
             chain.counter("c").get()
 
 
-def inherit_first_turn(clone):
-    program = clone._session.driver().engine.tracker.program
-    program.turn = program.drawn = 1
+def program_of(client):
+    return client._session.driver().engine.tracker.program
 
 
-def test_clones_whose_clocks_show_no_gap_are_told_apart_by_their_new_connections(run, proxy):
-    settings = {"nodes": "only-given", "namespace": run, "name": "worker"}
-    with muster.Client(proxy.address, **settings) as one, muster.Client(proxy.address, **settings) as other:
-        assert one.counter("c").add() == other.counter("c").add() == 1
-        inherit_first_turn(other)
-        proxy.cut()
-        assert one.counter("one way").add() == 1
-        for way in range(8):  # So that some are in other groups.
-            with diverges():
-                other.counter(f"another way {way}").add()
-
-
-def test_a_clone_of_a_snapshot_does_not_use_the_turn_that_it_inherited(run, monkeypatch):
-    with worker(run) as original, worker(run) as clone:
+@pytest.fixture
+def original_and_clone(run, proxy):
+    """Both have the first turn and the same clocks. The original keeps its connection, and the clone's is dead."""
+    with (
+        worker(run) as original,
+        muster.Client(proxy.address, nodes="only-given", namespace=run, name="worker") as clone,
+    ):
         assert original.counter("c").add() == clone.counter("c").add() == 1
-        inherit_first_turn(clone)
-        original.counter("one way").add()
-        monkeypatch.setattr(time, "time", lambda now=time.time: now() + 60)
-        for other in range(8):  # So that some are in other groups.
-            with diverges():
-                clone.counter(f"another way {other}").add()
+        program_of(clone).turn = 1
+        proxy.cut()
+        yield original, clone
+
+
+def test_a_clone_that_differs_from_an_original_that_ran_on_is_refused(original_and_clone):
+    original, clone = original_and_clone
+    assert original.counter("one way").add() == 1
+    for way in range(8):  # So that some are in other groups.
+        with diverges():
+            clone.counter(f"another way {way}").add()
+    assert clone.counter("one way").add() == 1
+
+
+def test_an_original_that_differs_from_a_clone_that_overtook_it_is_refused(original_and_clone):
+    original, clone = original_and_clone
+    assert clone.counter("one way").add() == 1
+    for way in range(8):
+        with diverges():
+            original.counter(f"another way {way}").add()
+    assert original.counter("one way").add() == 1
+
+
+def test_a_worker_that_moves_while_its_connection_works_keeps_its_turn(run):
+    with worker(run) as mover:
+        mover.counter("c").add()
+        home = mover._session.driver().engine.home
+        first = home.current
+        home.renew(first, time.monotonic() + 1)
+        eventually(lambda: mover.counter("c").add() and home.current is not first)
+        mover.counter("c").add()
+        assert program_of(mover).turn == 1
 
 
 def test_a_rerun_is_refused_at_a_receive_whose_item_was_released_before_another_call(run, client):

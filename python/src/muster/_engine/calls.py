@@ -19,7 +19,7 @@ ResultUse = Literal["own", "shared", "not kept"]
 
 #: What a call is left with when the client stops waiting for its answer.
 UNANSWERED = Result(Status.NO_ANSWER, "no answer came")
-#: Ends a call whose turn may not be used on the next connection without a draw.
+#: Ends a call whose turn ended with its connection.
 CUT_OFF = Result(Status.NO_ANSWER, "its connection ended")
 UNSENT = Result(Status.NOT_SENT, "it was not sent")
 
@@ -176,8 +176,8 @@ class Calls:
         self.queued_bulk: OrderedDict[Call, None] = OrderedDict()
         #: No resend is due before this. One bound for all calls saves each a timer.
         self.due = NEVER
-        #: Changes whenever the connection does.
-        self.connection = 0
+        #: Changes whenever the connection ends with no heir.
+        self.breaks = 0
         self._last_request_id = 0
 
     def clear(self) -> None:
@@ -227,16 +227,16 @@ class Calls:
             call.resend_at = time
             self.due = min(self.due, time)
 
-    def send_all_again(self) -> list[Call]:
+    def send_all_again(self, to_heir: bool) -> list[Call]:
         """The connection is gone, and with it any news of the copies sent on it. Returns the calls that this ends."""
-        self.connection += 1
+        self.breaks += not to_heir
         self.queued.clear()
         self.queued_bulk.clear()
         for call in self.by_request_id.values():
             call.connections_left += call.stage == "sent"
             call.retry = call.may_have_happened()
             self._enqueue(call)
-        cut_off = [call for call in self.by_request_id.values() if call.uses_turn]
+        cut_off = [call for call in self.by_request_id.values() if call.uses_turn and not to_heir]
         for call in cut_off:
             self.end(call, CUT_OFF)
         return cut_off

@@ -31,6 +31,7 @@ class Keeper(Protocol):
     def invited(self, address: str, now: float) -> None: ...
 
     def told_to_move(self, channel: Channel, nodes: list[str], now: float) -> None: ...
+    def echoed(self, client_id: bytes) -> None: ...
     def told_of_strangers(self, strangers: list[str]) -> None: ...
     def refused(self, channel: Channel, status: Status, message: str, now: float) -> None: ...
     def failed(self, channel: Channel, reason: str, now: float) -> None: ...
@@ -63,6 +64,8 @@ class Channel:
         self.reached_address = address
         #: If the welcome names another address, this may be a load balancer's, and lead elsewhere next time.
         self.is_indirect = False
+        #: Whether the connection before it has echoed its id. A snapshot's clones share that, so just one can hear it.
+        self.is_heir = False
         self.welcomed_at = 0.0
         self.cluster_time = 0
         self.cluster_time_at = 0.0
@@ -181,6 +184,8 @@ class Channel:
                 self.cluster_time, self.cluster_time_at, self._is_doubted = reader.varint(), now, False
                 if reader.byte():
                     sender.held_in_line(now)
+            elif frame_type == frames.ECHO:
+                keeper.echoed(bytes(reader.raw(16)))
             elif frame_type == frames.ROOM:
                 self.has_room_for_bulk = True
             elif frame_type == frames.WELCOME:

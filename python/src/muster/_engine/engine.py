@@ -219,7 +219,7 @@ class Engine:
         channel = home.current
         if channel is not self._sending_on:
             self._sending_on = channel
-            for call in calls.send_all_again():
+            for call in calls.send_all_again(to_heir=channel is not None and channel.is_heir):
                 procedures.answered(call)
         self.held_back = False
         if channel is not None and channel.id is not None:

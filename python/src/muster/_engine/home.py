@@ -42,6 +42,8 @@ class Home:
         #: Oldest first. One that has been welcomed stays here until it becomes the current channel.
         self._attempts: list[Channel] = []
         self._sender = sender
+        #: A named client keeps its turn only on an heir, so a move that can wait does.
+        self._wants_heir = sender.settings.client_name is not None
         self._addresses = Addresses(sender.settings)
         self._failback = Failback()
         self._foreign_welcome = ""
@@ -109,11 +111,17 @@ class Home:
         self._addresses.learn(channel.address, welcome.nodes)
         if self._needs_node():
             self._adopt(channel, now)
+        elif self._wants_heir and self.current is not None:
+            self.current.send(frames.frame(frames.ECHO, welcome.client_id))
         if not self._ever_welcomed:
             self._ever_welcomed = True
             fairer = self._addresses.spread(channel.address, welcome.nodes, now)
             if fairer is not None:
                 self._open(fairer, now)
+
+    def echoed(self, client_id: bytes) -> None:
+        for attempt in self._attempts:
+            attempt.is_heir |= attempt.id is not None and attempt.id.encoded == client_id
 
     def invited(self, address: str, now: float) -> None:
         if self._sender.settings.nodes == "any":
@@ -186,6 +194,8 @@ class Home:
         due = NEVER
         for attempt in list(self._attempts):
             if attempt.id is not None:
+                if self._wants_heir and not attempt.is_heir and not self._needs_node():
+                    continue
                 if not busy or self._needs_node() or now >= attempt.welcomed_at + _QUIET_MOVE_LIMIT:
                     self._adopt(attempt, now)
                     return NEVER

@@ -37,7 +37,7 @@ class Numbered(Recorded):
 
     def enter(self) -> Course[None]:
         yield from self.queue()
-        self.program.allow_for_cloning()
+        self.program.drop_turn_if_broken(self.procedures.calls.breaks)
         self._first = self._first or self.program.next
         if self.request.links:
             self.request.progress = ChainProgress([link.beside_next for link in self.request.links])
@@ -54,23 +54,22 @@ class Numbered(Recorded):
     def record(self, operation: bytes, wait_limit_at: float = NEVER) -> Course[Result]:
         program, progress = self.program, self.request.progress
         if program.turn is None:
-            program.turn = program.drawn = yield from self._ask_for_turn("begin")
+            program.turn = yield from self._ask_for_turn("begin")
         context = sum(self.keys) % (1 << 64) if self.keys else 0
         if self._resumes is None:
             self._become_the_doubt((self.operations(), context))
-        retry, connections_left = bool(self._resumes), 0
+        retry, connections_left, was_cut_off = bool(self._resumes), 0, False
         while True:
+            program.drop_turn_if_broken(self.procedures.calls.breaks)
             turn = 0 if program.unseen else program.turn
-            if turn and program.drawn_on != self.procedures.calls.connection:
-                yield from self._draw()
-                continue
-            call = self._call(operation, turn, context)
+            # After a cut, a wait that it finds parked is its own, whose limit must not begin again.
+            call = self._call(operation, turn, context, extends=self._resumes or not (turn or was_cut_off))
             call.wait_limit_at, call.uses_turn = wait_limit_at, bool(turn)
             call.retry, call.connections_left = retry, connections_left
             known = 0 if progress is None else len(progress.answers)
             result = yield from self.make(call)
             if result is CUT_OFF:
-                retry, connections_left = call.retry, call.connections_left
+                retry, connections_left, was_cut_off = call.retry, call.connections_left, True
                 continue
             if program.unseen:
                 found = result.status <= LAST_RECORDED if progress is None else len(progress.answers) - known
@@ -127,9 +126,9 @@ class Numbered(Recorded):
         program.doubt = fingerprint
         self._resumes = resumes
 
-    def _call(self, operation: bytes, turn: int, context: int) -> Call:
+    def _call(self, operation: bytes, turn: int, context: int, extends: bool) -> Call:
         name, floor, request = self.program.encoded_name, self.program.floor, self.request
-        flags = frames.NUMBERED | frames.EXTEND if self._resumes or not turn else frames.NUMBERED
+        flags = frames.NUMBERED | frames.EXTEND if extends else frames.NUMBERED
         if request.progress is None:
             return Call(operation, flags, frames.numbered(name, self._first, floor, turn, False, context))
         first_stage = [link.beside_next for link in request.links].index(False) + 1
@@ -138,17 +137,6 @@ class Numbered(Recorded):
             for place, link in enumerate(request.links)
         ]
         return ChainCall([link.operation for link in request.links], flags, identities, request.progress)
-
-    def _draw(self) -> Course[None]:
-        """Clones of a snapshot would share its turn, but each needs a new connection. The first to draw keeps it."""
-        program = self.program
-        expected = program.drawn + 1
-        try:
-            program.drawn = yield from self._ask_for_turn("draw", self._first)
-        except RequestFailedError:
-            program.drawn = 0
-        if program.drawn != expected:
-            program.drop_turn()
 
     def _yield_to_twin(self) -> Course[None]:
         program = self.program
@@ -165,7 +153,6 @@ class Numbered(Recorded):
         known = 0 if progress is None else sum(place in progress.answers for place in progress.stage)
         turn, records = (yield from self._ask_for_turn("take-over", first)).tolist()
         self.program.turn, self.program.unseen = turn, max(0, records - known)
-        self.program.drawn = turn
 
     def _ask_for_turn(self, method: str, *arguments: int) -> Course[Any]:
         operation = frames.operation(frames.target("$turns", self.program.name), method, arguments)
@@ -174,7 +161,7 @@ class Numbered(Recorded):
             raise RequestFailedError(DidNotHappenError(*result))
         if result.status:
             raise RequestFailedError(outcomes.unknown(result))
-        self.program.drawn_on = self.procedures.calls.connection
+        self.program.breaks_at_turn = self.procedures.calls.breaks
         return result.value
 
     def _diverged(self) -> RequestFailedError:

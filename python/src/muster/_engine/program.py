@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import time
 from collections import OrderedDict
 from itertools import takewhile
 
@@ -17,7 +16,6 @@ from .timing import NEVER
 
 #: What a key stands for.
 STEP, TASKS_DONE, TASKS_FAILED = b"\0", b"\1", b"\2"
-_CLOCK_JUMP = 1.0
 
 
 def key_of(kind: bytes, name: str) -> int:
@@ -53,9 +51,8 @@ class Program:
         #: How many of earlier runs' records it must still be given before it may use its turn.
         self.unseen = 0
         self.turns_lost = 0
-        #: The latest of the name's turns that this run has drawn, and the connection on which it heard of it.
-        self.drawn = self.drawn_on = 0
-        self._clock_offset = 0.0
+        #: How often the connection had broken when the turn came.
+        self.breaks_at_turn = 0
         #: Of the steps and loops since the last numbered call. They enter the next one's fingerprint.
         self.keys: set[int] = set()
         #: The last request that was sent with the next number.
@@ -74,12 +71,10 @@ class Program:
         """The take-over before its next new call will fence its own late copies, and count the records afresh."""
         self.turn, self.unseen = None if self.turn is None else 0, 0
 
-    def allow_for_cloning(self) -> None:
-        """A draw does not show that the original ran on after its snapshot. The wall clock has jumped by that long."""
-        offset = time.time() - time.monotonic()
-        if abs(offset - self._clock_offset) > _CLOCK_JUMP:
+    def drop_turn_if_broken(self, breaks: int) -> None:
+        """A run whose connection broke may be a snapshot's clone, whose original has gone on with the same turn."""
+        if breaks != self.breaks_at_turn:
             self.drop_turn()
-        self._clock_offset = offset
 
     def holds_item(self) -> bool:
         return any(self.scopes.values())

@@ -16,7 +16,7 @@ NO_WAIT_LIMIT = -1
 
 HELLO, WELCOME, GOODBYE, CALL, REPLY, PING, PONG, MOVE_ON = range(1, 9)
 CHAIN, ROOM_WANTED, ROOM, PART = range(10, 14)
-ERAS_WANTED, REACHED, ERA_QUESTION, ERA_END, ADDRESSES = range(20, 25)
+ERAS_WANTED, REACHED, ERA_QUESTION, ERA_END, ADDRESSES, ECHO = range(20, 26)
 INVITATION = 30
 #: A frame of this length or more is sent only when the node has room for it.
 BULK_BYTES = 192 << 10

@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class NamedClientTest {
     private static final byte[] STATE = {20};
@@ -152,22 +151,21 @@ class NamedClientTest {
     }
 
     @Test
-    void aCloneOfASnapshotDoesNotUseTheTurnThatItWokeWith() {
+    void aTurnEndsWithAnIdleConnection() {
         trees.getAsync();
-        cluster.next().answer(0);
-        cluster.wallClockOffsetMillis = 60_000;
+        Received first = cluster.next();
+        first.answer(0);
+        first.connection().breakOff();
         trees.getAsync();
         assertThat(cluster.next().call().view().turn()).isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void onANewConnectionOnlyTheFirstCloneToDrawKeepsTheTurn(int clonesAhead) {
+    @Test
+    void aCallWhoseConnectionBreaksOnlyLooksForItsRecordOnTheNext() {
         trees.addAndGetAsync(1);
-        cluster.turnsDrawn += clonesAhead;
         cluster.next().connection().breakOff();
         Received copy = cluster.next();
-        assertThat(copy.call().view().turn()).isEqualTo(1 - clonesAhead);
+        assertThat(copy.call().view().turn()).isZero();
         assertThat(copy.call().view().isRetry()).isTrue();
     }
 

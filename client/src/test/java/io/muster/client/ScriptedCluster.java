@@ -54,8 +54,6 @@ final class ScriptedCluster implements Environment {
     /** Whether the nodes tell every named client by themselves that it is its name's first run. */
     boolean grantsFirstTurns = true;
 
-    long turnsDrawn = 1;
-
     private final Queue<Received> received = new ArrayDeque<>();
     private final Queue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
@@ -103,6 +101,7 @@ final class ScriptedCluster implements Environment {
             switch (in.u8()) {
                 case Frames.HELLO -> answerLater(greetings.getOrDefault(address, balanced()));
                 case Frames.ERAS_WANTED -> {}
+                case Frames.ECHO -> answerLater(frame);
                 case Frames.ERA_QUESTION -> {
                     in.varint();
                     eraQuestions.add(EraQuestion.read(in));
@@ -132,9 +131,8 @@ final class ScriptedCluster implements Environment {
         private void receive(Received next) {
             CallView call = next.call().view();
             String method = call.method().toString();
-            if (grantsFirstTurns && TurnCalls.include(call) && !method.equals(TurnCalls.TAKE_OVER)) {
-                long turn = method.equals(TurnCalls.BEGIN) ? 1 : ++turnsDrawn;
-                answerLater(NodeFrames.reply(next.call(), clusterTime(), Values.result(turn)));
+            if (grantsFirstTurns && TurnCalls.include(call) && method.equals(TurnCalls.BEGIN)) {
+                answerLater(NodeFrames.reply(next.call(), clusterTime(), Values.result(1)));
             } else {
                 received.add(next);
             }

@@ -97,6 +97,9 @@ public final class Frames {
     /** Client: varint count and that many addresses. The node answers alike, with those that were never a member's. */
     public static final int ADDRESSES = 24;
 
+    /** Client: the 16 bytes of the id that its next connection's welcome gave. The node sends the frame back. */
+    public static final int ECHO = 25;
+
     /** From a node: the address of another with fewer clients, as text. The client may move there when it suits. */
     public static final int INVITATION = 30;
 

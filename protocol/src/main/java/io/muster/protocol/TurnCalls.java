@@ -16,9 +16,6 @@ public final class TurnCalls {
     /** Given a call's number: a vector of a new turn, and of how many records there are from that number on. */
     public static final String TAKE_OVER = "take-over";
 
-    /** Given a call's number: the name's next turn, which no group is told of. A gap shows that another run has drawn. */
-    public static final String DRAW = "draw";
-
     public static final String CHECKPOINT_TYPE = "checkpoint";
 
     /** With a client's name after it, the object that holds its checkpoint. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * queued, perhaps after a pause, then out at home or on a shortcut, and then over or queued again.
  */
 final class Calls extends LinkedItems<Call> {
-    /** Answers a call whose turn may not be used on the next connection unless it is {@linkplain Series#drew kept}. */
+    /** Answers a call whose turn ended with its connection. */
     static final Result CUT_OFF = new Result(Status.NO_ANSWER, "its connection ended");
 
     private static final Result UNANSWERED = new Result(Status.NO_ANSWER, "no answer came in time");
@@ -33,7 +33,7 @@ final class Calls extends LinkedItems<Call> {
 
     private long lastRequestId;
     private long bytes;
-    private long connection;
+    private long breaks;
 
     /** No resend or expiry is due before this. One bound for all calls saves each a timer. */
     private long due = NEVER;
@@ -42,9 +42,9 @@ final class Calls extends LinkedItems<Call> {
         return bytes;
     }
 
-    /** Changes whenever the home connection does. */
-    long connection() {
-        return connection;
+    /** Changes whenever the home connection ends with no {@linkplain Channel#isHeir heir}. */
+    long breaks() {
+        return breaks;
     }
 
     long due() {
@@ -147,8 +147,8 @@ final class Calls extends LinkedItems<Call> {
     }
 
     /** The connection is gone, and with it any news of the copies sent on it. */
-    void sendAllAgain(long now) {
-        connection++;
+    void sendAllAgain(boolean toHeir, long now) {
+        breaks += toHeir ? 0 : 1;
         firstQueued = lastQueued = null;
         queuedBulk = null;
         Call withTurn = null;
@@ -159,7 +159,7 @@ final class Calls extends LinkedItems<Call> {
                 withTurn = call;
             }
         }
-        if (withTurn != null) {
+        if (withTurn != null && !toHeir) {
             remove(withTurn);
             withTurn.listener.answered(CUT_OFF, now);
         }

@@ -58,6 +58,8 @@ final class Channel implements Link.Listener {
         /** Those of the addresses that were asked about which were never a member's. */
         default void toldOfStrangers(List<String> strangers) {}
 
+        default void echoed(long idHigh, long idLow) {}
+
         default void onCallSent() {}
 
         /** False if the call's latest copy took another connection. */
@@ -94,6 +96,9 @@ final class Channel implements Link.Listener {
 
     /** Set by the welcome. If the node has another address, this may be a load balancer's, and lead elsewhere next time. */
     boolean isIndirect;
+
+    /** Whether the connection before it has echoed its id. A snapshot's clones share that one, so just one can hear this. */
+    boolean isHeir;
 
     int nodesListed;
     long welcomedAt;
@@ -166,6 +171,10 @@ final class Channel implements Link.Listener {
         ByteWriter out = note(Frames.ADDRESSES).varint(addresses.size());
         addresses.forEach(out::text);
         sendNote(out, true);
+    }
+
+    void echo(GeneratedId nextId) {
+        sendNote(note(Frames.ECHO).i64(nextId.high).i64(nextId.low), true);
     }
 
     void sendEmpty(int type) {
@@ -286,6 +295,7 @@ final class Channel implements Link.Listener {
                     client.heldInLine(now);
                 }
             }
+            case Frames.ECHO -> keeper.echoed(frame.i64(), frame.i64());
             case Frames.ROOM -> roomGranted = true;
             case Frames.ROUTES -> owner.routesReceived(Routes.read(frame));
             case Frames.OFFER -> keeper.offered(frame);

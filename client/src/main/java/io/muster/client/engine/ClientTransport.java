@@ -103,7 +103,7 @@ final class ClientTransport implements Channel.Owner {
         Channel channel = home.current();
         if (channel != sendingOn) {
             sendingOn = channel;
-            calls.sendAllAgain(now);
+            calls.sendAllAgain(channel != null && channel.isHeir, now);
         }
         if (channel != null && channel.id != null) {
             sendQueued(channel, channel.id, now);

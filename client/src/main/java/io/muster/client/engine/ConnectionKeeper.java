@@ -37,6 +37,9 @@ final class ConnectionKeeper implements Channel.Keeper {
     private final ClientEvents client;
     private final Environment environment;
 
+    /** A named client keeps its turn only on an {@linkplain Channel#isHeir heir}, so a move that can wait does. */
+    private final boolean wantsHeir;
+
     private final Addresses addresses;
     private final Failback failback;
     private final IdleTimer silence = new IdleTimer();
@@ -73,6 +76,7 @@ final class ConnectionKeeper implements Channel.Keeper {
         this.client = client;
         this.environment = environment;
 
+        wantsHeir = settings.clientName() != null;
         addresses = new Addresses(settings, suspects, environment.random());
         failback = new Failback(environment.random());
         proof = settings.clusterId() == null ? new AddressProof(settings.addresses()) : null;
@@ -193,6 +197,8 @@ final class ConnectionKeeper implements Channel.Keeper {
         addresses.learn(channel.address, welcome.nodes());
         if (needsNode()) {
             adopt(channel, now);
+        } else if (wantsHeir) {
+            Objects.requireNonNull(current).echo(welcome.id());
         }
         if (!everWelcomed) {
             everWelcomed = true;
@@ -200,6 +206,13 @@ final class ConnectionKeeper implements Channel.Keeper {
             if (fairer != null) {
                 open(fairer, now);
             }
+        }
+    }
+
+    @Override
+    public void echoed(long idHigh, long idLow) {
+        for (Channel attempt : attempts) {
+            attempt.isHeir |= attempt.id != null && attempt.id.high == idHigh && attempt.id.low == idLow;
         }
     }
 
@@ -314,6 +327,9 @@ final class ConnectionKeeper implements Channel.Keeper {
         long due = NEVER;
         for (Channel attempt : List.copyOf(attempts)) {
             if (attempt.id != null) {
+                if (wantsHeir && !attempt.isHeir && !needsNode()) {
+                    continue;
+                }
                 if (!busy || needsNode() || now >= attempt.welcomedAt + QUIET_MOVE_LIMIT) {
                     adopt(attempt, now);
                     return NEVER;

@@ -15,7 +15,7 @@ final class NamedClient {
 
     NamedClient(String name, OpenRequests open, Environment environment) {
         this.open = open;
-        series = new Series(name, environment);
+        series = new Series(name, open.calls, environment);
         line = new Line(open);
         steps = new Steps(series.nameBytes, line, open.calls);
     }

@@ -21,6 +21,10 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter, Cal
 
     private boolean resumes;
     private boolean mayHaveArrived;
+
+    /** If so, a wait that its copies find parked is its own, whose limit must not begin again. */
+    private boolean wasCutOff;
+
     private long context;
     private CallBody body;
     private Call.Listener listener = NOBODY;
@@ -46,7 +50,7 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter, Cal
         Line.Starter starter = Objects.requireNonNull(waiting);
         waiting = null;
         context = line.keys.sum();
-        resumes = series.start(asked, context, now);
+        resumes = series.start(asked, context);
         starter.start(now);
     }
 
@@ -62,29 +66,17 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter, Cal
         if (series.hasBegun()) {
             sendAfter(0, now);
         } else {
-            askAboutTurn(turn -> series.begun((Long) turn, calls.connection()), TurnCalls.BEGIN);
+            askAboutTurn(turn -> series.begun((Long) turn), TurnCalls.BEGIN);
         }
     }
 
     private void sendAfter(long pause, long now) {
+        series.dropTurnIfBroken();
         Identity.Numbered identity = series.identityOf(body, context);
-        if (identity.turn() > 0 && series.mustDraw(calls.connection())) {
-            draw();
-            return;
-        }
         call = request.call(identity, body, this);
         call.retry = resumes || mayHaveArrived;
-        call.replacesLimit = resumes || identity.turn() == 0;
+        call.replacesLimit = resumes || (identity.turn() == 0 && !wasCutOff);
         calls.addAfter(call, pause, now);
-    }
-
-    private void draw() {
-        CallBody question = Operations.of(TurnCalls.TYPE, series.name, TurnCalls.DRAW, series.next());
-        call = new Call(Identity.Unrecorded.LOGGED, question, (result, now) -> {
-            series.drew(result.value() instanceof Long turn ? turn : 0, calls.connection());
-            sendAfter(0, now);
-        });
-        calls.add(call);
     }
 
     @Override
@@ -92,6 +84,7 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter, Cal
         if (result.status().isRecorded() || result.status() == Status.LEASE_LOST) {
             listener.answered(result, now);
         } else if (result.equals(Calls.CUT_OFF)) {
+            wasCutOff = true;
             mayHaveArrived = Objects.requireNonNull(call).retry;
             sendAfter(0, now);
         } else if (result.status() == Status.NOT_YOURS) {
@@ -109,7 +102,7 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter, Cal
         } else if (!series.hasTurn()) {
             int earlier = body.stageStart();
             askAboutTurn(
-                    answer -> series.tookOver(((long[]) answer)[0], earlier + ((long[]) answer)[1], calls.connection()),
+                    answer -> series.tookOver(((long[]) answer)[0], earlier + ((long[]) answer)[1]),
                     TurnCalls.TAKE_OVER,
                     series.next() + earlier);
         } else if (series.hasUnseenRecords(body)) {

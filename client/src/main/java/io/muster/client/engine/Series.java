@@ -14,12 +14,12 @@ final class Series {
     /** Until the run has asked whether it is its name's first. */
     private static final long NO_TURN = -1;
 
-    private static final long CLOCK_JUMP_MILLIS = 1000;
     private static final long FIRST_PAUSE = 20 * MILLIS;
     private static final int MOST_DOUBLINGS = 6;
 
     final String name;
     final byte[] nameBytes;
+    private final Calls calls;
     private final Environment environment;
     private long next = 1;
     private long floor = 1;
@@ -34,21 +34,17 @@ final class Series {
 
     private int losses;
 
-    /** The latest of the name's turns that this run has drawn, and the connection on which it heard of it. */
-    private long drawn;
-
-    private long drawnOn;
-
-    /** The wall clock less the monotonic one, at the last request. */
-    private long clockOffsetMillis;
+    /** The count of {@linkplain Calls#breaks breaks} when the turn came. */
+    private long breaksAtTurn;
 
     /** The last request, if it may have a record although it was not settled. */
     private @Nullable Doubt doubt;
 
     private record Doubt(CallBody body, long context) {}
 
-    Series(String name, Environment environment) {
+    Series(String name, Calls calls, Environment environment) {
         this.name = name;
+        this.calls = calls;
         this.environment = environment;
         nameBytes = name.getBytes(UTF_8);
     }
@@ -74,28 +70,21 @@ final class Series {
         return unseen > 0 && unseen > underWay.recordedCount();
     }
 
-    void begun(long givenTurn, long connection) {
-        turn = drawn = givenTurn;
-        drawnOn = connection;
+    void begun(long givenTurn) {
+        turn = givenTurn;
+        breaksAtTurn = calls.breaks();
     }
 
-    /** Clones of a snapshot would share a turn, and could then differ unseen. But each needs a new connection. */
-    boolean mustDraw(long connection) {
-        return connection != drawnOn;
-    }
-
-    /** Only the clone that draws first keeps the turn. */
-    void drew(long drawnNow, long connection) {
-        if (drawnNow != drawn + 1) {
+    /** A run whose connection broke may be a snapshot's clone, whose original has gone on with the same turn. */
+    void dropTurnIfBroken() {
+        if (breaksAtTurn != calls.breaks()) {
             dropTurn();
         }
-        drawn = drawnNow;
-        drawnOn = connection;
     }
 
     /** Says whether the request resumes the one in doubt. Any other must take over, which stops that one's late copies. */
-    boolean start(CallBody body, long context, long now) {
-        dropTurnIfCloned(now);
+    boolean start(CallBody body, long context) {
+        dropTurnIfBroken();
         if (doubt == null) {
             return false;
         }
@@ -107,22 +96,13 @@ final class Series {
         return false;
     }
 
-    /** A draw does not show that the original ran on after its snapshot. The wall clock will have jumped by that long. */
-    private void dropTurnIfCloned(long now) {
-        long offset = environment.wallClockMillis() - now / MILLIS;
-        if (Math.abs(offset - clockOffsetMillis) > CLOCK_JUMP_MILLIS) {
-            dropTurn();
-        }
-        clockOffsetMillis = offset;
-    }
-
     Identity.Numbered identityOf(CallBody body, long context) {
         return new Identity.Numbered(nameBytes, next, floor, hasUnseenRecords(body) ? 0 : turn, context);
     }
 
     /** The records are counted from {@link #next} on. */
-    void tookOver(long newTurn, long records, long connection) {
-        begun(newTurn, connection);
+    void tookOver(long newTurn, long records) {
+        begun(newTurn);
         unseen = records;
     }
 

@@ -63,6 +63,11 @@ final class ClientFrames implements SessionHost {
                     relay.sessions.tellToMoveOn(session);
                 }
             }
+            case Frames.ECHO -> {
+                long high = in.i64();
+                long low = in.i64();
+                session.sendFrame(Frames.ECHO, out -> out.i64(high).i64(low));
+            }
             case Frames.ROUTES_WANTED -> session.sendFrame(Frames.ROUTES, out -> out.raw(home.routes()));
             case Frames.SHORTCUT -> {
                 relay.sessions.setInvitable(session, false);

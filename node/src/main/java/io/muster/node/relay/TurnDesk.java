@@ -75,10 +75,10 @@ final class TurnDesk {
                         callAtName(call.namespace(), Turns.BEGIN, name),
                         () -> port.moveOn(tag),
                         turn -> answer(tag, turn));
-            } else if (method.equals(TurnCalls.TAKE_OVER) || method.equals(TurnCalls.DRAW)) {
+            } else if (method.equals(TurnCalls.TAKE_OVER)) {
                 long number = arguments.integer("NUMBER", 1, CallNumber.LIMIT - 1);
                 arguments.end();
-                draw(call.namespace(), name, number, tag, method.equals(TurnCalls.TAKE_OVER));
+                draw(call.namespace(), name, number, tag);
             } else {
                 answer(
                         tag,
@@ -109,7 +109,7 @@ final class TurnDesk {
                 });
     }
 
-    private void draw(long namespace, byte[] name, long number, long tag, boolean takesOver) {
+    private void draw(long namespace, byte[] name, long number, long tag) {
         ByteWriter call = callAtName(namespace, Turns.DRAW, name);
         Values.write(call, number);
         port.call(call, () -> port.moveOn(tag), result -> {
@@ -118,10 +118,6 @@ final class TurnDesk {
                 return;
             }
             long[] drawn = TurnRound.vectorIn(result);
-            if (!takesOver) {
-                answer(tag, Values.result(drawn[0]));
-                return;
-            }
             if (!waiting.containsKey(namespace)) {
                 port.atEndOfTurn(() -> beginRound(namespace));
             }

@@ -1,6 +1,7 @@
 package io.muster.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.cli.local.LocalCluster;
 import io.muster.client.Muster;
@@ -65,6 +66,24 @@ class RerunsIT {
         finishAsTwins(fromBefore, false);
         for (int place = 0; place < early.size() - 1; place++) {
             assertThatRunsWhichDifferAreRefused(fromBefore, early, place);
+        }
+    }
+
+    @Test
+    void aCloneThatDiffersFromAnOriginalThatRanOnIsRefused() {
+        ClonedProcess snapshot = new ClonedProcess("worker");
+        try (Muster original = cluster.client().clientName("worker").connect();
+                Muster clone = cluster.client().clientName("worker").build(snapshot)) {
+            original.counter("start").incrementAndGet();
+            clone.counter("start").incrementAndGet();
+            original.counter("one way").incrementAndGet();
+            snapshot.wake();
+
+            for (int way = 0; way < 8; way++) { // So that some are in other groups.
+                assertThatThrownBy(clone.counter("another way " + way)::incrementAndGet)
+                        .hasMessageContaining("is not the call that an earlier run made");
+            }
+            assertThat(clone.counter("one way").incrementAndGet()).isOne();
         }
     }
 

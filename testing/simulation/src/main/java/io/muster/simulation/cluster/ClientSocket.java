@@ -11,6 +11,7 @@ import io.muster.simulation.kernel.World;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ public final class ClientSocket implements Link {
     private final SimulatedProcess client;
     private final Machine machine;
     private final Listener listener;
-    private final Runnable afterSending;
+    private final Consumer<byte[]> afterSending;
     private final Stream toNode = new Stream();
     private final Stream toClient = new Stream();
     private @Nullable NodeEnd nodeEnd;
@@ -33,7 +34,12 @@ public final class ClientSocket implements Link {
     private long nanosPerCallByte;
     private long sentBytes;
 
-    ClientSocket(Cluster cluster, SimulatedProcess client, Machine machine, Listener listener, Runnable afterSending) {
+    ClientSocket(
+            Cluster cluster,
+            SimulatedProcess client,
+            Machine machine,
+            Listener listener,
+            Consumer<byte[]> afterSending) {
         this.afterSending = afterSending;
         this.cluster = cluster;
         this.world = cluster.world();
@@ -94,7 +100,7 @@ public final class ClientSocket implements Link {
                     nodeEnd.receive(frame, frame.length);
                 }
             });
-            afterSending.run();
+            afterSending.accept(frame);
         }
         return true;
     }

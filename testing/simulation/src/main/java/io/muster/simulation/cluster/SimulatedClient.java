@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ public final class SimulatedClient {
     private int unanswered;
     private final Map<String, BarrierDoubts> barriers = new HashMap<>();
     private final List<MusterException> reported = new ArrayList<>();
-    private Runnable afterSending = () -> {};
+    private Consumer<byte[]> afterSending = _ -> {};
 
     SimulatedClient(Cluster cluster, String label, Muster.Builder builder, @Nullable Namespace namespace) {
         this.cluster = cluster;
@@ -82,8 +83,8 @@ public final class SimulatedClient {
         return List.copyOf(reported);
     }
 
-    /** The watcher is called from inside the library after each frame, so it may only schedule what it wants to do. */
-    public void afterSending(Runnable watcher) {
+    /** The watcher is called from inside the library with each frame, so it may only schedule what it wants to do. */
+    public void afterSending(Consumer<byte[]> watcher) {
         afterSending = watcher;
     }
 
@@ -281,7 +282,8 @@ public final class SimulatedClient {
         @Override
         public Link open(String address, Link.Listener listener) {
             world.note(process, "connects to " + address);
-            socket = new ClientSocket(cluster, process, cluster.machineAt(address), listener, () -> afterSending.run());
+            socket = new ClientSocket(
+                    cluster, process, cluster.machineAt(address), listener, frame -> afterSending.accept(frame));
             sockets.removeIf(ClientSocket::isClosed);
             sockets.add(socket);
             return socket;

@@ -89,7 +89,7 @@ public final class ProgramRun {
     /** The mishap comes as soon as the run has sent that many frames, while the last is on its way. */
     public void afterFrames(int count, Runnable mishap) {
         int[] sent = {0};
-        client.afterSending(() -> {
+        client.afterSending(_ -> {
             if (++sent[0] == count) {
                 client.process().after(0, mishap);
             }

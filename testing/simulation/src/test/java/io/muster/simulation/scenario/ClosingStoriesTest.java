@@ -82,7 +82,7 @@ class ClosingStoriesTest extends Story {
     private CompletableFuture<?> takeUntilItsConfirmIsSent(SimulatedClient taker) {
         resultOf(taker.call(ADD));
         int[] frames = {0};
-        taker.afterSending(() -> frames[0]++);
+        taker.afterSending(_ -> frames[0]++);
         CompletableFuture<?> take = taker.muster().queue(JOBS).takeAsync();
         assertThat(world.runUntil(() -> frames[0] == 2, SECOND)).isTrue();
         return take;
