@@ -177,8 +177,9 @@ public final class Router {
     }
 
     private void follow(Route route, Leadership news) {
-        // A first guess that proves right has lost nothing, unless the primary was still being elected.
-        boolean changed = route.primary != news.primary() || (route.term != news.term() && route.term != 0);
+        // A first guess that proves right has lost nothing, unless some replica knew no primary meanwhile.
+        boolean wasRight = route.term == 0 && route.leaderlessAt == 0;
+        boolean changed = route.primary != news.primary() || (route.term != news.term() && !wasRight);
         if (route.primary != news.primary() && route.primary != Replica.NOBODY) {
             // Otherwise calls would meet a link that is still backing off when the old primary takes its group back.
             peers.giveUpOn(route.primary, confirmEvery());
