@@ -9,7 +9,6 @@ import io.muster.node.identity.Epochs.Origin;
 import io.muster.node.link.ForwardingHeader;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.Leadership;
-import io.muster.node.link.LinkHealth;
 import io.muster.node.link.Topic;
 import io.muster.node.link.Way;
 import io.muster.node.outlier.Outliers;
@@ -35,7 +34,6 @@ record Inbound(
         Ticker ticker,
         ClusterUpgrade upgrade,
         Epochs epochs,
-        LinkHealth links,
         Outliers outliers,
         Junctions junctions,
         Replicas groups,
@@ -66,7 +64,7 @@ record Inbound(
 
     /** The origin is that of the packet, and so a junction's unless the way is direct. */
     private void dispatch(Origin origin, int peer, Way way, Topic topic, ByteReader in) {
-        if (topic != Topic.REPLICATION && topic != Topic.HOUSEKEEPING && !topic.checksLink()) {
+        if (topic != Topic.REPLICATION && topic != Topic.HOUSEKEEPING && topic.isWork()) {
             ticker.stir();
         }
         switch (topic) {
@@ -120,8 +118,7 @@ record Inbound(
             }
             case HANDSHAKE -> epochs.onHandshake(origin, in, changes -> housekeeper.adopt(peer, changes));
             case WATERMARKS -> epochs.onWatermarks(origin, in);
-            case MARK, MARK_RECEIPT, PADDING, ARRIVALS_WANTED, ARRIVALS -> links.receive(peer, topic, in);
-            case TIMING, TIMING_ECHO, TESTIMONY -> outliers.receive(peer, topic, in);
+            case PULSE, PULSE_ECHO, UPLOADS, TESTIMONY -> outliers.receive(peer, topic, in);
             case VIA -> onForwarded(origin, in);
         }
     }

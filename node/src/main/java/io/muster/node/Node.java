@@ -39,6 +39,7 @@ import io.muster.node.route.SharedResults;
 import io.muster.node.route.SystemCalls;
 import io.muster.node.status.CredentialStatus;
 import io.muster.node.status.FaultyLinks;
+import io.muster.node.status.Latencies;
 import io.muster.node.status.NodeStatus;
 import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
@@ -210,8 +211,8 @@ public final class Node {
         replyBatcher.answerPilesThrough(pileReceiver);
         WaveExchange waves = new WaveExchange(pulls, adders);
         taskBatchers = new AttemptBatchers(clock::nanos, pileMemory, waves);
-        cutOff = new CutOff(id, groups, peers, settings.timing());
-        readiness = new Readiness(id, this::map, clock, groups, condition, peers.health(), cutOff, relays, waves);
+        cutOff = new CutOff(id, groups, peers, this::map, this::outliers, settings.timing());
+        readiness = new Readiness(id, this::map, clock, groups, condition, peers, cutOff, relays, waves);
         home = new RelayGateway(
                 id,
                 outside.self().address(),
@@ -241,15 +242,26 @@ public final class Node {
                 settings.housekeeping(),
                 outside.random(),
                 outside.self());
-        outliers = new Outliers(id, map(), clock, peers, systemCalls, relays);
-        roundReporter = new RoundReporter(clock, outside.wallClockMillis(), systemCalls, outliers.troubles);
+        outliers = new Outliers(
+                id,
+                map(),
+                clock,
+                peers,
+                junctions,
+                outside.network(),
+                groups.trust::partners,
+                condition.syncs,
+                settings.timing(),
+                systemCalls,
+                relays);
+        roundReporter =
+                new RoundReporter(clock, outside.wallClockMillis(), systemCalls, outliers.troubles, outliers.uploads);
         inbound = new Inbound(
                 id,
                 clock,
                 ticker,
                 upgrade,
                 epochs,
-                peers.health(),
                 outliers,
                 junctions,
                 groups,
@@ -312,10 +324,9 @@ public final class Node {
         ticker.stir();
         junctions.onLinkClosed(peer);
         pulls.onLinkClosed(peer);
-        peers.health().onLinkClosed(peer, lane);
+        outliers.onLinkClosed(peer, lane);
         if (lane == Lane.CONTROL) { // A peer's death closes this one too. The others also close when they stall.
             groups.onLinkClosed(peer);
-            outliers.troubles.note(peer, "down");
         }
         router.onLinkClosed(peer);
     }
@@ -460,15 +471,24 @@ public final class Node {
                 groups.digestMismatches(),
                 outside.store().outvotedCopies(),
                 epochs.unreachedPartners(),
-                new FaultyLinks(peers.health().faultyPeers(), peers.health().givesWay()),
+                new FaultyLinks(peers.health().faulty(), peers.health().givesWay()),
+                outliers.isDiskSlow(),
                 groups.absences(),
                 Objects.requireNonNullElse(outside.states().codeOutage(), ""),
                 upgrade.status());
     }
 
+    public Latencies latencies() {
+        return new Latencies(condition.syncs.count(), condition.syncs.totalMillis(), outliers.tripNanos());
+    }
+
     /** This node's replicas, for looking at. */
     public Collection<GroupReplica> replicas() {
         return Collections.unmodifiableCollection(groups.all());
+    }
+
+    private Outliers outliers() {
+        return outliers;
     }
 
     private int primaryOfSlot(int slot) {
@@ -482,6 +502,7 @@ public final class Node {
     private void flushStore() {
         epochs.countWrites();
         outside.store().flush();
+        condition.syncs.look(clock.now());
     }
 
     private void tick(long now) {
@@ -498,7 +519,6 @@ public final class Node {
             writtenAtLastTick = outside.store().written();
             ticker.stir();
         }
-        peers.health().tick(now, groups.trust::partners);
         groups.tick();
         router.tick();
         pulls.tick();
@@ -508,7 +528,7 @@ public final class Node {
         resultCache.tick();
         readiness.tick(now);
         roundReporter.tick(now, groups.all(), map());
-        outliers.tick(now, !ticker.isResting(), readiness.takesClients());
+        outliers.tick(now, !ticker.isResting(), readiness.takesClients(), relayBudget.hasUploads());
         if (now >= nextHousekeepingAt) {
             nextHousekeepingAt = now + HOUSEKEEPING_MILLIS;
             housekeeper.tick();

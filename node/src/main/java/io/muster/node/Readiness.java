@@ -2,7 +2,7 @@ package io.muster.node;
 
 import io.muster.node.env.NodeClock;
 import io.muster.node.flow.NodeCondition;
-import io.muster.node.link.LinkHealth;
+import io.muster.node.link.Peers;
 import io.muster.node.relay.Sessions;
 import io.muster.node.replica.GroupReplica;
 import io.muster.node.replica.Replicas;
@@ -29,7 +29,7 @@ final class Readiness {
     private final NodeClock clock;
     private final Replicas groups;
     private final NodeCondition condition;
-    private final LinkHealth links;
+    private final Peers peers;
     private final CutOff cutOff;
     private final Relays relays;
     private final WaveExchange waves;
@@ -53,7 +53,7 @@ final class Readiness {
             NodeClock clock,
             Replicas groups,
             NodeCondition condition,
-            LinkHealth links,
+            Peers peers,
             CutOff cutOff,
             Relays relays,
             WaveExchange waves) {
@@ -63,7 +63,7 @@ final class Readiness {
         this.clock = clock;
         this.groups = groups;
         this.condition = condition;
-        this.links = links;
+        this.peers = peers;
         this.cutOff = cutOff;
         this.relays = relays;
     }
@@ -135,7 +135,7 @@ final class Readiness {
         }
         boolean unready = catchingUp || (restarted && catchUp.isUndecided(now)) || (serving && !knowsTime);
         cutOff.tick(now);
-        shedClients(stopping || unready || links.givesWay() || cutOff.holds() || isDraining(), now);
+        shedClients(stopping || unready || peers.health().givesWay() || cutOff.holds() || isDraining(), now);
 
         if (!serving && !stopping && now - openedAt >= START_ALONE_MILLIS) {
             serving = true;

@@ -2,6 +2,7 @@ package io.muster.node;
 
 import io.muster.node.env.NodeClock;
 import io.muster.node.outlier.Troubles;
+import io.muster.node.outlier.Uploads;
 import io.muster.node.replica.GroupReplica;
 import io.muster.node.route.SystemCalls;
 import io.muster.placement.directory.SystemTypes;
@@ -10,6 +11,7 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
 import io.muster.state.api.SlowRound;
 import io.muster.state.namespace.EndedRounds;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,23 +22,33 @@ import java.util.function.LongSupplier;
 
 /** Tells the directory of each round that is among its run's slowest in the groups that this node leads. */
 final class RoundReporter {
-    private static final long LOOK_EVERY_MILLIS = 200;
+    private static final long LOOK_EVERY_MILLIS = 2 * Uploads.TELL_EVERY_MILLIS;
     private static final int MOST_NAMESPACES = 1000;
 
     private final NodeClock clock;
     private final LongSupplier wallClockMillis;
     private final SystemCalls systemCalls;
     private final Troubles troubles;
+    private final Uploads uploads;
+    /** Those that wait for one look, by which the neighbours have told of their uploads. */
+    private final List<SlowRound> fresh = new ArrayList<>();
+
     private final SequencedMap<Long, Queue<Long>> longestByNamespace = new LinkedHashMap<>();
     private final EndedRounds unsent = new EndedRounds();
     private boolean isSending;
     private long nextLookAt;
 
-    RoundReporter(NodeClock clock, LongSupplier wallClockMillis, SystemCalls systemCalls, Troubles troubles) {
+    RoundReporter(
+            NodeClock clock,
+            LongSupplier wallClockMillis,
+            SystemCalls systemCalls,
+            Troubles troubles,
+            Uploads uploads) {
         this.clock = clock;
         this.wallClockMillis = wallClockMillis;
         this.systemCalls = systemCalls;
         this.troubles = troubles;
+        this.uploads = uploads;
     }
 
     void tick(long now, Collection<GroupReplica> groups, ClusterMap map) {
@@ -44,9 +56,11 @@ final class RoundReporter {
             return;
         }
         nextLookAt = now + LOOK_EVERY_MILLIS;
+        fresh.forEach(round -> consider(round, map));
+        fresh.clear();
         for (GroupReplica group : groups) {
             if (group.isPrimary() && !group.isBusy()) {
-                group.state().view().takeSlowRounds().forEach(round -> consider(round, map));
+                fresh.addAll(group.state().view().takeSlowRounds());
             }
         }
         if (!isSending) {
@@ -57,8 +71,11 @@ final class RoundReporter {
     private void consider(SlowRound round, ClusterMap map) {
         if (round.namespace() != CallHeader.DEFAULT_NAMESPACE && isAmongSlowest(round)) {
             long unixMillis = wallClockMillis.getAsLong() - (clock.clusterTime() - round.endedAt());
+            long beganAt = round.endedAt() - round.millis();
             unsent.add(round.reported(
-                    unixMillis, troubles.between(round.endedAt() - round.millis(), round.endedAt(), map)));
+                    unixMillis,
+                    uploads.millisBetween(beganAt, round.endedAt() - round.commitMillis()),
+                    troubles.between(beganAt, round.endedAt(), map)));
         }
     }
 

@@ -67,6 +67,7 @@ class PressureWatchTest {
                 List.of(),
                 List.of(),
                 FaultyLinks.NONE,
+                false,
                 List.of(),
                 "",
                 UpgradeStatus.NONE);

@@ -22,4 +22,8 @@ public final class HomeWindow {
         slow = new Credits(SLOW_UNITS * unitBytes);
         setAside = new Credits(unitBytes);
     }
+
+    public boolean hasUploads() {
+        return link.hasUploads();
+    }
 }

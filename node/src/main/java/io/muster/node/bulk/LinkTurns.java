@@ -31,8 +31,17 @@ final class LinkTurns {
     private long bytes;
     private int frames;
     private long lastRate;
+    private boolean hasAnyArrived;
+
+    /** Whether bulk is on its way, or has come since this was last asked. */
+    synchronized boolean hasUploads() {
+        boolean has = hasAnyArrived || !turns.wouldGrant(count, Fill.ALL);
+        hasAnyArrived = false;
+        return has;
+    }
 
     synchronized void onArrived(long more, boolean endsFrame) {
+        hasAnyArrived = true;
         bytes += more;
         frames += endsFrame ? 1 : 0;
         if (count < floor()) {

@@ -9,27 +9,15 @@ import org.slf4j.LoggerFactory;
 public final class NodeCondition {
     private static final Logger LOG = LoggerFactory.getLogger(NodeCondition.class);
 
-    /** A slow disk must be prompt for as long as it was slow, and this much more, so that a lull does not count. */
-    private static final long SHORTEST_DOUBT_MILLIS = 1000;
-
-    private static final long LONGEST_DOUBT_MILLIS = 10_000;
-    private static final int LULL_PER_SLOW_MILLI = 4;
-
     /** A low disk still takes a snapshot that adds this little, such as the directory's. */
     private static final int SLIGHT_GROWTHS_PER_RESERVE = 1024;
 
     /** The log is trimmed by whole segments. */
     private static final int SEGMENTS_PER_LOG = 16;
 
+    public final SyncTimer syncs;
     private final Store store;
     private final NodeSettings settings;
-    private long awaitedTicket;
-    private long lastSynced;
-    private long waitingSince;
-    private long slowMillis;
-    private long lastSlowAt;
-    private long slowUntil;
-    private boolean slow;
     private boolean stalled;
     private boolean stopping;
     private boolean catchingUp;
@@ -45,6 +33,7 @@ public final class NodeCondition {
     public NodeCondition(Store store, NodeSettings settings) {
         this.store = store;
         this.settings = settings;
+        syncs = new SyncTimer(store);
     }
 
     public void stop() {
@@ -61,10 +50,6 @@ public final class NodeCondition {
 
     public boolean isCatchingUp() {
         return catchingUp;
-    }
-
-    public boolean isFull() {
-        return full;
     }
 
     /** Any thread may ask. */
@@ -91,10 +76,6 @@ public final class NodeCondition {
 
     public boolean isDiskStalled() {
         return stalled;
-    }
-
-    public boolean isDiskSlow() {
-        return slow;
     }
 
     /** What the disk could still take of its peers' data. It leaves most of the reserve, which the log needs. */
@@ -143,7 +124,7 @@ public final class NodeCondition {
     }
 
     public void update(long now, long totalStateBytes, long totalUnsavedBytes, long largestSnapshotBytes) {
-        timeSyncs(now);
+        stalled = syncs.look(now) > settings.timing().electionMillis();
         stateBytes = totalStateBytes;
         largestCallBytes = settings.largestCallBeside(stateBytes);
         largestAttemptBytes = settings.largestAttemptBeside(stateBytes);
@@ -158,28 +139,5 @@ public final class NodeCondition {
                     diskLow ? "disk" : "memory");
         }
         full = nowFull;
-    }
-
-    private void timeSyncs(long now) {
-        if (store.synced() >= awaitedTicket || store.synced() != lastSynced) {
-            awaitedTicket = store.written();
-            lastSynced = store.synced();
-            waitingSince = now;
-        }
-        long electionMillis = settings.timing().electionMillis();
-        stalled = now - waitingSince > electionMillis;
-        // Taking over costs up to four syncs: for the last entries and for the vote, each behind one under way.
-        if (now - waitingSince > electionMillis / 4) {
-            // Unless lulls wear it off, the doubt feeds itself, and a rare slow sync keeps it up for good.
-            long lull = Math.max(0, waitingSince - lastSlowAt);
-            long left = slow ? Math.min(slowMillis, LONGEST_DOUBT_MILLIS) - lull / LULL_PER_SLOW_MILLI : 0;
-            slowMillis = Math.max(0, left) + now - Math.max(waitingSince, lastSlowAt);
-            lastSlowAt = now;
-            slowUntil = now + Math.min(SHORTEST_DOUBT_MILLIS + slowMillis, LONGEST_DOUBT_MILLIS);
-        }
-        if (slow != (now < slowUntil)) {
-            slow = !slow;
-            LOG.info(slow ? "The disk is slow: declining primaries" : "The disk is prompt again");
-        }
     }
 }

@@ -40,7 +40,8 @@ public final class Peers {
     private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
     private final List<Outbox> unsent = new ArrayList<>();
 
-    private final LinkHealth health;
+    private Health health = Health.SOUND;
+    private Trailer trailer = (_, _, _, _) -> {};
     private @Nullable Header header;
     private @Nullable Outbox lastBegun;
     private long anyHeardAt;
@@ -52,6 +53,11 @@ public final class Peers {
         void write(int node, ByteWriter packet);
 
         ByteWriter writeWatermarks(ByteWriter out, Collection<Integer> nodes);
+    }
+
+    /** May end a packet of work with a message that is to share its fate. */
+    public interface Trailer {
+        void write(int node, Lane lane, ByteWriter packet, int packetBytes);
     }
 
     private static final class Peer {
@@ -70,13 +76,11 @@ public final class Peers {
         final int node;
         final Lane lane;
         final PayloadWriter packet = new PayloadWriter();
-        final LinkCheck check;
         boolean mayWait;
-        /** Whether it holds more than checks, which would otherwise answer each other for ever. */
+        /** Whether it holds more than pulses, which would otherwise answer each other for ever. */
         boolean hasWork;
 
-        Outbox(int node, Lane lane, LinkCheck check) {
-            this.check = check;
+        Outbox(int node, Lane lane) {
             this.node = node;
             this.lane = lane;
         }
@@ -98,11 +102,18 @@ public final class Peers {
         this.clock = clock;
         this.addresses = addresses;
         this.toSelf = toSelf;
-        health = new LinkHealth(self, this, network, clock);
     }
 
-    public LinkHealth health() {
+    public Health health() {
         return health;
+    }
+
+    public void setHealth(Health value) {
+        health = value;
+    }
+
+    public void useTrailer(Trailer value) {
+        trailer = value;
     }
 
     /** Call it before anything is sent. */
@@ -136,15 +147,13 @@ public final class Peers {
 
     /** Starts a message, whose fields the caller writes at once. One to this node itself arrives in a later turn. */
     public ByteWriter begin(int node, Lane lane, Topic topic) {
-        if (lastBegun != null
-                && lastBegun.isFull()
-                && topic != Topic.MARK) { // A mark shares the fate of what it follows.
+        if (lastBegun != null && lastBegun.isFull()) {
             send(lastBegun); // Or a largest call would be held once for each peer.
         }
         Peer peer = peer(node);
         Outbox outbox = peer.outboxes.get(lane);
         if (outbox == null) {
-            outbox = new Outbox(node, lane, health.of(node));
+            outbox = new Outbox(node, lane);
             peer.outboxes.put(lane, outbox);
         }
         ByteWriter packet = outbox.packet.fields();
@@ -155,8 +164,8 @@ public final class Peers {
             outbox.mayWait = true;
             outbox.hasWork = false;
         }
-        outbox.mayWait &= topic.mayWait();
-        outbox.hasWork |= !topic.checksLink();
+        outbox.mayWait &= topic.mayWait() && lane != Lane.CONTROL;
+        outbox.hasWork |= topic.isWork();
         return packet.u8(topic.code());
     }
 
@@ -286,7 +295,7 @@ public final class Peers {
             return;
         }
         if (outbox.hasWork && outbox.lane != Lane.CONTROL && outbox.node != self) {
-            outbox.check.markIfDue(outbox.lane, packet, outbox.packet.size());
+            trailer.write(outbox.node, outbox.lane, packet, outbox.packet.size());
         }
         bytesMoved += outbox.node == self ? 0 : outbox.packet.size();
         if (outbox.node == self) {

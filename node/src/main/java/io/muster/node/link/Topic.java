@@ -41,20 +41,12 @@ public enum Topic {
     PULL,
     /** A step of an upgrade's roll call. */
     UPGRADE,
-    /** Whether it is on the bulk lane, and its number. This and the rest only check links. */
-    MARK,
-    /** The same two fields. */
-    MARK_RECEIPT,
-    /** Whether the receiver is to try the other direction, then bytes that mean nothing. */
-    PADDING,
-    /** The sender's time, whether it is fit, and whether it finds this link faulty. */
-    ARRIVALS_WANTED,
-    /** That time, whether the sender is fit, then for the data and the bulk lane the latest mark and a measure of arrivals. */
-    ARRIVALS,
-    /** The sender's time. */
-    TIMING,
-    /** The same time. */
-    TIMING_ECHO,
+    /** Its lane, the sender's time, what the sender thinks of the link, and padding. This and the rest are no work. */
+    PULSE,
+    /** That time, whether the sender is fit, then for the data and the bulk lane the latest pulse and a measure of arrivals. */
+    PULSE_ECHO,
+    /** A spell of cluster time in which the sender's clients were uploading. */
+    UPLOADS,
     /** How the receiver's timings compare with those of the sender's other neighbours. */
     TESTIMONY;
 
@@ -66,11 +58,11 @@ public enum Topic {
 
     /** Replication batches by itself and has few peers. Calls and replies go everywhere, a few at a time. */
     boolean mayWait() {
-        return this == CALLS || this == REPLIES || this == SHARED_REPLIES || this == VIA || this == MARK_RECEIPT;
+        return this == CALLS || this == REPLIES || this == SHARED_REPLIES || this == VIA || this == PULSE_ECHO;
     }
 
-    public boolean checksLink() {
-        return compareTo(MARK) >= 0;
+    public boolean isWork() {
+        return compareTo(PULSE) < 0;
     }
 
     boolean passesJunctions() {
@@ -81,7 +73,7 @@ public enum Topic {
     }
 
     @SuppressWarnings("EnumOrdinal") // The order above is part of the protocol between nodes.
-    int code() {
+    public int code() {
         return ordinal();
     }
 }

@@ -1,9 +1,16 @@
 package io.muster.node.outlier;
 
+import static io.muster.node.outlier.PulsedLink.SILENT_MILLIS;
+
 import io.muster.node.env.Lane;
+import io.muster.node.env.Network;
 import io.muster.node.env.NodeClock;
+import io.muster.node.flow.SyncTimer;
+import io.muster.node.link.Health;
+import io.muster.node.link.Junctions;
 import io.muster.node.link.Peers;
 import io.muster.node.link.Topic;
+import io.muster.node.outlier.Testimony.Score;
 import io.muster.node.route.Relays;
 import io.muster.node.route.SystemCalls;
 import io.muster.placement.directory.Directory;
@@ -13,16 +20,19 @@ import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
 import io.muster.placement.map.Member.Aside;
 import io.muster.protocol.ByteReader;
-import java.util.ArrayList;
+import io.muster.replication.Timing;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * While the node has work, it times its few neighbours, and tells each how it compares with the rest. If they find this
- * node slow, it asks the directory to set it aside.
+ * The one judge of whether this node is slow. While it has work, it times pulses to its few neighbours, and tells each how
+ * it compares with the rest. If they find this node slow, it asks the directory to set it aside. One whose links pass no
+ * data at all gives way without asking, since it may not reach the directory.
  */
 public final class Outliers {
     private static final Logger LOG = LoggerFactory.getLogger(Outliers.class);
@@ -32,8 +42,11 @@ public final class Outliers {
     /** Time for invited clients to move, and for their new node to say so. */
     private static final int PERIODS_PER_INVITATION = 3;
 
-    /** A longer silence is for elections and routers to deal with. */
-    private static final long SILENT_MILLIS = 2000;
+    /** More than a jumbo frame. */
+    private static final int PADDING_BYTES = 10 << 10;
+
+    /** A node that has lately moved less in a second sends no padding, which so adds a tenth at most. */
+    private static final long WORTH_PADDING_BYTES = 1 << 20;
 
     /** Until then, its code is still being compiled. */
     private static final long WARM_AFTER_MILLIS = 10_000;
@@ -42,19 +55,27 @@ public final class Outliers {
     private static final long PROMPT_TICK_NANOS = 20_000_000;
 
     public final Troubles troubles;
+    public final Uploads uploads = new Uploads();
     private final int self;
+    private final long warmAt;
     private final NodeClock clock;
     private final Peers peers;
+    private final Junctions junctions;
     private final SystemCalls systemCalls;
     private final ClientSpread spread;
-    private final RoundTrips trips = new RoundTrips();
+    private final PulsedLinks links;
+    private final DiskScore disk;
+    private final RoundTrips bareTrips = new RoundTrips();
+    private final RoundTrips paddedTrips = new RoundTrips();
     private final OwnScore score = new OwnScore();
     private final Map<Integer, Testimony> heard = new TreeMap<>();
     private ClusterMap map;
     private List<Integer> neighbours;
     private List<Integer> aside = List.of();
+    private Map<Integer, Long> medianTrips = Map.of();
     private boolean isAsking;
     private long nextTimingAt;
+    private long unpulsedAt;
     private long periods;
     private long periodBeganNanos;
     private long tickedAtNanos;
@@ -62,16 +83,32 @@ public final class Outliers {
     private long bytesBefore;
     private long peakBytes;
 
-    public Outliers(int self, ClusterMap map, NodeClock clock, Peers peers, SystemCalls systemCalls, Relays relays) {
+    public Outliers(
+            int self,
+            ClusterMap map,
+            NodeClock clock,
+            Peers peers,
+            Junctions junctions,
+            Network network,
+            Supplier<Set<Integer>> partners,
+            SyncTimer syncs,
+            Timing timing,
+            SystemCalls systemCalls,
+            Relays relays) {
         this.self = self;
         this.map = map;
         this.clock = clock;
         this.peers = peers;
+        this.junctions = junctions;
         this.systemCalls = systemCalls;
         troubles = new Troubles(clock);
         spread = new ClientSpread(relays);
         neighbours = new Neighbours(map).of(self);
-        nextTimingAt = clock.now() + WARM_AFTER_MILLIS;
+        links = new PulsedLinks(self, peer -> new PulsedLink(peer, peers, network, clock), partners);
+        peers.useTrailer((peer, lane, packet, bytes) -> links.to(peer).ride(lane, packet, bytes));
+        disk = new DiskScore(syncs, timing);
+        unpulsedAt = clock.now();
+        warmAt = clock.now() + WARM_AFTER_MILLIS;
         periodBeganNanos = tickedAtNanos = clock.nanos();
         reviewStanding();
     }
@@ -93,36 +130,86 @@ public final class Outliers {
 
     public void receive(int peer, Topic topic, ByteReader in) {
         switch (topic) {
-            case TIMING -> peers.begin(peer, Lane.CONTROL, Topic.TIMING_ECHO).i64(in.i64());
-            case TIMING_ECHO -> trips.returned(peer, in.i64(), clock.nanos());
+            case PULSE -> links.to(peer).onPulse(in);
+            case PULSE_ECHO -> {
+                PulsedLink.Echo echo = links.to(peer).onEcho(in);
+                bareTrips.returned(peer, echo.bare(), clock.nanos());
+                paddedTrips.returned(peer, echo.padded(), clock.nanos());
+            }
+            case UPLOADS -> uploads.read(in);
             default -> heard.put(peer, Testimony.read(in));
         }
     }
 
-    public void tick(long now, boolean hasWork, boolean takesClients) {
+    /** A peer's death closes the control lane. The others also close when they stall. */
+    public void onLinkClosed(int peer, Lane lane) {
+        if (lane == Lane.CONTROL) {
+            troubles.note(peer, "down");
+        } else {
+            links.to(peer).onClosed(lane);
+        }
+    }
+
+    /** How many have left pulses unanswered for so long, or have sent no gossip for longer. */
+    public long silentNeighbours(long millis) {
+        long now = clock.now();
+        long since = now - (now - unpulsedAt >= millis ? millis : peers.patience(SILENT_MILLIS));
+        return since < warmAt - WARM_AFTER_MILLIS
+                ? 0
+                : neighbours.stream()
+                        .filter(node -> peers.lastHeard(node) < since)
+                        .count();
+    }
+
+    /** Has the peer say something, without waking it from its rest. */
+    public void hail(int peer) {
+        links.to(peer).sendBare();
+    }
+
+    public boolean isDiskSlow() {
+        return disk.isOutlier();
+    }
+
+    /** The median round trip to each neighbour in the last period. Empty while the node rests. */
+    public Map<Integer, Long> tripNanos() {
+        return medianTrips;
+    }
+
+    public void tick(long now, boolean hasWork, boolean takesClients, boolean hasUploads) {
         long nanos = clock.nanos();
         stalledNanos += hasWork ? Math.max(0, nanos - tickedAtNanos - PROMPT_TICK_NANOS) : 0;
         tickedAtNanos = nanos;
-        reviewStanding();
+        uploads.tick(clock.clusterTime(), hasUploads, neighbours, peers);
         if (now < nextTimingAt) {
             return;
         }
         nextTimingAt = now + TIMING_EVERY_MILLIS;
-        if (nanos - periodBeganNanos >= PERIOD_NANOS) {
+        boolean beginsPeriod = nanos - periodBeganNanos >= PERIOD_NANOS;
+        if (beginsPeriod) {
             endPeriod(now, nanos, takesClients);
         }
+        links.review(now);
+        reviewStanding();
+        if (!hasWork || now < warmAt) {
+            unpulsedAt = now;
+            return;
+        }
+        // In the largest clusters, bulk opens no link outside the grid.
+        boolean pads = beginsPeriod && peakBytes >= WORTH_PADDING_BYTES && !junctions.areAlwaysTaken();
         for (int neighbour : neighbours) {
-            if (hasWork && now - peers.lastHeard(neighbour) < SILENT_MILLIS) {
-                trips.sent(neighbour, nanos);
-                peers.begin(neighbour, Lane.CONTROL, Topic.TIMING).i64(nanos);
+            if (now - peers.lastHeard(neighbour) < SILENT_MILLIS) {
+                bareTrips.sent(neighbour, links.to(neighbour).sendBare());
+                if (pads) {
+                    paddedTrips.sent(neighbour, links.to(neighbour).sendPadded(PADDING_BYTES));
+                }
             }
         }
     }
 
-    /** With nobody to take its clients, they would be sent to and fro, and never finish a long call. */
     private void reviewStanding() {
-        peers.health()
-                .setAside(map.isAside(self) && map.membersInService().stream().anyMatch(this::answers));
+        // With nobody to take its clients, they would be sent to and fro, and never finish a long call.
+        boolean isAside = map.isAside(self) && map.membersInService().stream().anyMatch(this::answers);
+        peers.setHealth(new Health(links.faulty, links.proven, isAside || links.isToBlame, disk.wouldDelayElection()));
     }
 
     private boolean answers(Member member) {
@@ -133,15 +220,19 @@ public final class Outliers {
         long length = Math.max(1, nanos - periodBeganNanos);
         long bytes = (long) ((peers.bytesMoved() - bytesBefore) * 1e9 / length);
         peakBytes = Math.max(bytes, peakBytes - peakBytes / 64);
-        testify(trips.score(nanos), takesClients ? spread.clients() : -1);
-        score.judge(heard.values(), (int) (100 * stalledNanos / length), bytes, now);
-        tellDirectory(score.verdict());
+        links.endPeriod();
+        disk.judge(heard.values());
+        if (now >= warmAt) {
+            Map<Integer, Score> padded = testify(nanos, takesClients ? spread.clients() : -1);
+            score.judge(heard.values(), padded.values(), (int) (100 * stalledNanos / length), bytes, now);
+            tellDirectory(score.verdict());
+            LOG.debug("Moved {} bytes a second, stalled for {} ns, and heard {}", bytes, stalledNanos, heard);
+            noteTroubles(now);
+        }
         if (++periods % PERIODS_PER_INVITATION == 0 && takesClients) {
             heard.forEach(
                     (node, testimony) -> spread.evenOut(map.addressOf(node), testimony.clients(), neighbours.size()));
         }
-        LOG.debug("Moved {} bytes a second, stalled for {} ns, and heard {}", bytes, stalledNanos, heard);
-        noteTroubles(now);
         heard.clear();
         bytesBefore = peers.bytesMoved();
         periodBeganNanos = nanos;
@@ -155,16 +246,19 @@ public final class Outliers {
         aside.forEach(node -> troubles.note(node, map.asideOf(node) == Aside.CORDONED ? "cordoned" : "slow"));
     }
 
-    private void testify(Map<Integer, Lateness> scores, int clients) {
-        scores.forEach((node, lateness) -> {
-            if (lateness.veryLate() >= 50) {
+    /** Returns the scores of the padded pulses. */
+    private Map<Integer, Score> testify(long nanos, int clients) {
+        Map<Integer, long[]> times = bareTrips.take(nanos);
+        medianTrips = RoundTrips.medians(times);
+        Map<Integer, Score> padded = RoundTrips.score(paddedTrips.take(nanos), medianTrips);
+        RoundTrips.score(times, medianTrips).forEach((node, bare) -> {
+            if (bare.ofYou().veryLate() >= 50) {
                 troubles.note(node, "slow");
             }
-            List<Lateness> others = new ArrayList<>(scores.values());
-            others.remove(lateness);
-            new Testimony(lateness, Lateness.mean(others, others.size() > 2), peakBytes, clients)
+            new Testimony(bare, padded.getOrDefault(node, Score.PROMPT), peakBytes, disk.peakMillis(), clients)
                     .write(peers.begin(node, Lane.CONTROL, Topic.TESTIMONY));
         });
+        return padded;
     }
 
     private void tellDirectory(Aside verdict) {

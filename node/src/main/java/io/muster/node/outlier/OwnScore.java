@@ -1,12 +1,13 @@
 package io.muster.node.outlier;
 
+import io.muster.node.outlier.Testimony.Score;
 import io.muster.placement.map.Member.Aside;
 import java.util.Collection;
 
 /** Judges this node, period by period, from what its neighbours say. */
 final class OwnScore {
     /** So many bad periods, less the good ones among them, make a node slow. One pause, however long, is one period. */
-    private static final int BAD_PERIODS = 3;
+    static final int BAD_PERIODS = 3;
 
     private static final long FIRST_HOLD_MILLIS = 5_000;
     private static final long LONGEST_HOLD_MILLIS = 600_000;
@@ -21,11 +22,15 @@ final class OwnScore {
     }
 
     /**
+     * @param sent how its own padded pulses fared
      * @param stalledPercent for how much of the period the node's own thread was behind
      * @param bytes what it moved in a second between itself and other nodes
      */
-    void judge(Collection<Testimony> heard, int stalledPercent, long bytes, long now) {
-        boolean isBad = heard.size() > 1 && !isMerelyBusy(heard, bytes) && isOutlier(heard, stalledPercent);
+    void judge(Collection<Testimony> heard, Collection<Score> sent, int stalledPercent, long bytes, long now) {
+        // It is merely busy if most of its neighbours have not shown that they could carry its load any better.
+        boolean isBad = heard.size() > 1
+                && !Testimony.mostSay(heard, each -> bytes > each.peakBytes() * 5 / 4)
+                && (isLate(heard, stalledPercent) || isThin(heard, sent, bytes));
         badPeriods = Math.clamp(badPeriods + (isBad ? 1L : -1L), 0, BAD_PERIODS);
         if (verdict == Aside.NO && badPeriods == BAD_PERIODS) {
             verdict = stalledPercent >= 20 ? Aside.SLOW_PROCESS : Aside.SLOW_NETWORK;
@@ -40,21 +45,31 @@ final class OwnScore {
         }
     }
 
-    /** Most of its neighbours have not shown that they could carry its load any better. */
-    private static boolean isMerelyBusy(Collection<Testimony> heard, long bytes) {
-        return 2
-                        * heard.stream()
-                                .filter(each -> bytes > each.peakBytes() * 5 / 4)
-                                .count()
-                > heard.size();
-    }
-
     /** Lost packets make only a few trips late, so those count only as far as the node's own work does not explain them. */
-    private boolean isOutlier(Collection<Testimony> heard, int stalledPercent) {
-        Lateness own = Lateness.mean(heard.stream().map(Testimony::ofYou).toList(), true);
-        Lateness others = Lateness.mean(heard.stream().map(Testimony::ofOthers).toList(), false);
+    private boolean isLate(Collection<Testimony> heard, int stalledPercent) {
+        Score pooled = pool(heard.stream().map(Testimony::bare).toList());
+        Lateness own = pooled.ofYou();
+        Lateness others = pooled.ofOthers();
         int strictness = verdict == Aside.NO ? 1 : 2;
         return strictness * own.veryLate() >= 20 + 3 * others.veryLate()
                 || strictness * (own.late() - 2 * stalledPercent) >= 8 + 4 * others.late();
+    }
+
+    /**
+     * A link that is shared fairly among connections passes bare pulses however thin it is. Padded ones also wait behind the
+     * node's own bulk, so they count only if it moves far less than its neighbours can.
+     */
+    private static boolean isThin(Collection<Testimony> heard, Collection<Score> sent, long bytes) {
+        Score inward = pool(heard.stream().map(Testimony::padded).toList());
+        int outward = sent.isEmpty() ? 0 : pool(sent).ofYou().veryLate();
+        return Math.max(inward.ofYou().veryLate(), outward)
+                        >= 60 + 3 * inward.ofOthers().veryLate()
+                && Testimony.mostSay(heard, each -> bytes < each.peakBytes() / 2);
+    }
+
+    private static Score pool(Collection<Score> scores) {
+        return new Score(
+                Lateness.mean(scores.stream().map(Score::ofYou).toList(), true),
+                Lateness.mean(scores.stream().map(Score::ofOthers).toList(), false));
     }
 }

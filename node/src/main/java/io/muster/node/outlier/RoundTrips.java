@@ -1,7 +1,10 @@
 package io.muster.node.outlier;
 
+import io.muster.node.outlier.Testimony.Score;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -24,8 +27,8 @@ final class RoundTrips {
         }
     }
 
-    /** Ends the period, and scores each node against the median one. A trip that is still out counts with its age. */
-    Map<Integer, Lateness> score(long nanos) {
+    /** Ends the period, and returns each node's trips. One that is still out counts with its age. */
+    Map<Integer, long[]> take(long nanos) {
         Map<Integer, long[]> times = new TreeMap<>();
         trips.forEach((node, toNode) -> times.put(
                 node,
@@ -33,11 +36,28 @@ final class RoundTrips {
                         .mapToLong(trip -> Math.min(trip.getValue(), nanos - trip.getKey()))
                         .toArray()));
         trips.clear();
-        Map<Integer, Lateness> scores = new TreeMap<>();
+        return times;
+    }
+
+    static Map<Integer, Long> medians(Map<Integer, long[]> times) {
+        Map<Integer, Long> medians = new TreeMap<>();
+        times.forEach((node, each) -> medians.put(node, lowerMedian(Arrays.stream(each))));
+        return medians;
+    }
+
+    /** Empty unless there are nodes to compare. */
+    static Map<Integer, Score> score(Map<Integer, long[]> times, Map<Integer, Long> medians) {
+        Map<Integer, Lateness> lateness = new TreeMap<>();
         if (times.size() > 1) {
-            long usual = lowerMedian(times.values().stream().mapToLong(each -> lowerMedian(Arrays.stream(each))));
-            times.forEach((node, each) -> scores.put(node, Lateness.of(each, usual)));
+            long usual = lowerMedian(medians.values().stream().mapToLong(Long::longValue));
+            times.forEach((node, each) -> lateness.put(node, Lateness.of(each, usual)));
         }
+        Map<Integer, Score> scores = new TreeMap<>();
+        lateness.forEach((node, own) -> {
+            List<Lateness> others = new ArrayList<>(lateness.values());
+            others.remove(own);
+            scores.put(node, new Score(own, Lateness.mean(others, others.size() > 2)));
+        });
         return scores;
     }
 

@@ -2,21 +2,41 @@ package io.muster.node.outlier;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import java.util.Collection;
+import java.util.function.Predicate;
 
 /**
  * What a node tells a neighbour after each period.
  *
- * @param ofYou how late the receiver was
- * @param ofOthers how late the sender's other neighbours were
+ * @param bare of the pulses on the control lane
+ * @param padded of those on the bulk lane
  * @param peakBytes about the most that the sender has lately moved in a second
+ * @param syncMillis about the longest that its syncs have lately taken
  * @param clients how many the sender has, or -1 if it takes none
  */
-record Testimony(Lateness ofYou, Lateness ofOthers, long peakBytes, int clients) {
+record Testimony(Score bare, Score padded, long peakBytes, long syncMillis, int clients) {
+    /** How late the receiver was, and how late the sender's other neighbours were. */
+    record Score(Lateness ofYou, Lateness ofOthers) {
+        static final Score PROMPT = new Score(new Lateness(0, 0), new Lateness(0, 0));
+
+        private static Score read(ByteReader in) {
+            return new Score(Lateness.read(in), Lateness.read(in));
+        }
+
+        private ByteWriter write(ByteWriter out) {
+            return ofOthers.write(ofYou.write(out));
+        }
+    }
+
+    static boolean mostSay(Collection<Testimony> heard, Predicate<Testimony> claim) {
+        return 2 * heard.stream().filter(claim).count() > heard.size();
+    }
+
     static Testimony read(ByteReader in) {
-        return new Testimony(Lateness.read(in), Lateness.read(in), in.varint(), (int) in.signed());
+        return new Testimony(Score.read(in), Score.read(in), in.varint(), in.varint(), (int) in.signed());
     }
 
     void write(ByteWriter out) {
-        ofOthers.write(ofYou.write(out)).varint(peakBytes).signed(clients);
+        padded.write(bare.write(out)).varint(peakBytes).varint(syncMillis).signed(clients);
     }
 }

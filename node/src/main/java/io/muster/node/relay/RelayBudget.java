@@ -52,6 +52,11 @@ public final class RelayBudget {
         return relaysHoldingCalls.get() > 0;
     }
 
+    /** Whether any client is sending a large call, or has since this was last asked. */
+    public boolean hasUploads() {
+        return window.hasUploads();
+    }
+
     /** How many calls have ever been refused because a node or a namespace was full. */
     public long refusedCalls() {
         return refusedCalls.sum();

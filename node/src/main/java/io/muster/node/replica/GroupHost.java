@@ -197,7 +197,7 @@ final class GroupHost implements ReplicaHost {
 
     @Override
     public boolean isDiskSlow() {
-        return budget.condition().isDiskSlow();
+        return outbox.peers().health().isDiskSlow();
     }
 
     @Override

@@ -39,6 +39,7 @@ public record NodeStatus(
         List<String> outvotedCopies,
         List<Integer> unreachedPartners,
         FaultyLinks faultyLinks,
+        boolean slowDisk,
         List<Absence> absences,
         String codeOutage,
         UpgradeStatus upgrade) {
@@ -59,6 +60,10 @@ public record NodeStatus(
         Stream<String> strains = inOrder.stream()
                 .flatMap(status -> Stream.of(
                                 status.faultyLinks.warnings(),
+                                status.slowDisk
+                                        ? List.of(
+                                                "syncs much more slowly than its neighbours, so it is given no primaries")
+                                        : List.<String>of(),
                                 status.describeCodeOutage(),
                                 status.credentials.warnings(),
                                 status.pressure.warnings())
@@ -130,7 +135,7 @@ public record NodeStatus(
         outvotedCopies.forEach(out::text);
         Membership.writeNodes(out, unreachedPartners);
         faultyLinks.write(out);
-        out.varint(absences.size());
+        out.bool(slowDisk).varint(absences.size());
         absences.forEach(absence -> absence.write(out));
         return upgrade.write(out.text(codeOutage)).toArray();
     }
@@ -157,6 +162,7 @@ public record NodeStatus(
                 Stream.generate(in::text).limit(in.count()).toList(),
                 Membership.readNodes(in),
                 FaultyLinks.read(in),
+                in.bool(),
                 Stream.generate(() -> Absence.read(in)).limit(in.count()).toList(),
                 in.text(),
                 UpgradeStatus.read(in));

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param last the parties or holders that came last, the very last first
  * @param lateMillis by how much that one came after half had
  * @param commitMillis from then to the end
+ * @param uploadMillis for how much of the time before that large calls were arriving, as the reporting node saw it
  * @param endedAt in cluster time as a group gives it, and in Unix time once a node has reported it
  * @param troubles what was wrong with nodes meanwhile, by their addresses
  */
@@ -28,6 +29,7 @@ public record SlowRound(
         List<Object> last,
         long lateMillis,
         long commitMillis,
+        long uploadMillis,
         long endedAt,
         Map<String, String> troubles) {
     /** For each namespace. */
@@ -37,7 +39,7 @@ public record SlowRound(
 
     private static final int NAME_CHARACTERS = 200;
 
-    public SlowRound reported(long unixMillis, Map<String, String> found) {
+    public SlowRound reported(long unixMillis, long uploading, Map<String, String> found) {
         return new SlowRound(
                 namespace,
                 type,
@@ -49,6 +51,7 @@ public record SlowRound(
                         .toList(),
                 lateMillis,
                 commitMillis,
+                uploading,
                 unixMillis,
                 found);
     }
@@ -66,7 +69,11 @@ public record SlowRound(
                 .signed(millis)
                 .varint(last.size());
         last.forEach(each -> Values.write(out, each));
-        out.signed(lateMillis).signed(commitMillis).signed(endedAt).varint(troubles.size());
+        out.signed(lateMillis)
+                .signed(commitMillis)
+                .signed(uploadMillis)
+                .signed(endedAt)
+                .varint(troubles.size());
         new TreeMap<>(troubles).forEach((address, trouble) -> out.text(address).text(trouble));
     }
 
@@ -80,6 +87,7 @@ public record SlowRound(
                 Stream.generate(() -> Objects.requireNonNullElse(Values.read(in), ""))
                         .limit(in.count())
                         .toList(),
+                in.signed(),
                 in.signed(),
                 in.signed(),
                 in.signed(),

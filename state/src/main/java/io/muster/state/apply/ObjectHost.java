@@ -519,6 +519,7 @@ public final class ObjectHost implements Invocation, ObjectChanges {
                 late.last(caller),
                 late.lateMillis(),
                 late.millisSinceLast(now()),
+                0,
                 clocks.clusterTime,
                 Map.of()));
     }

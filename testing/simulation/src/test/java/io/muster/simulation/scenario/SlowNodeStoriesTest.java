@@ -4,6 +4,8 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.env.Lane;
+import io.muster.node.status.NodeStatus;
 import io.muster.placement.map.Member.Aside;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
@@ -15,6 +17,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Six nodes under a light load, of which one limps. */
 class SlowNodeStoriesTest extends Story {
@@ -53,6 +57,32 @@ class SlowNodeStoriesTest extends Story {
         untilItHasGivenWay(Aside.SLOW_NETWORK);
     }
 
+    /** As behind a queue that is fair to each connection, the few bytes of the control lane pass at once. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNodeWhoseThinLinkHoldsUpOnlyDataGivesWay(boolean isInward) {
+        for (int i = 0; i < fleet.size(); i++) {
+            fleet.get(i).call(ModelRequest.of("value", "v" + i, "set", "x".repeat(40 << 10)));
+        }
+        world.runFor(SECOND);
+        network.delay(packet -> (isInward ? packet.to() : packet.from()).equals(a) && packet.lane() != Lane.CONTROL
+                ? 80 * MILLISECOND
+                : 0);
+        untilItHasGivenWay(Aside.SLOW_NETWORK);
+    }
+
+    @Test
+    void aSlowDiskIsNamedUnlessAllAreSlow() {
+        a.drive().slowBy(60 * MILLISECOND);
+        within(3 * SECOND, () -> !warnings().isEmpty());
+        assertThat(warnings()).singleElement().asString().startsWith("node 0 syncs much more slowly");
+
+        cluster.members().forEach(machine -> machine.drive().slowBy(60 * MILLISECOND));
+        world.runFor(5 * SECOND);
+        assertThat(world.pollUntil(() -> !warnings().isEmpty(), 100 * MILLISECOND, 5 * SECOND))
+                .isFalse();
+    }
+
     @Test
     void aStarvedNodeGivesWayButOneLongPauseMovesNothing() {
         world.after(3 * SECOND, a.pause());
@@ -86,6 +116,22 @@ class SlowNodeStoriesTest extends Story {
         Machine newcomer = cluster.operator().join();
         world.runFor(30 * SECOND);
         assertThat(clientsOn(newcomer)).isBetween(7L, 25L);
+    }
+
+    @Test
+    void andBackOntoOneThatHasRestarted() {
+        a.crash();
+        within(3 * SECOND, () -> clientsOn(a) == 0);
+        world.runFor(2 * SECOND);
+        a.start();
+        world.runFor(20 * SECOND);
+        assertThat(clientsOn(a)).isBetween(9L, 30L);
+    }
+
+    private List<String> warnings() {
+        return NodeStatus.warningsOf(cluster.members().stream()
+                .map(machine -> machine.running().status())
+                .toList());
     }
 
     private void keepCalling(int worker) {
