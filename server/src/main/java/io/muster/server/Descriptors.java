@@ -30,6 +30,10 @@ final class Descriptors {
                         : ASSUMED_LIMIT);
     }
 
+    int openClients() {
+        return maxClients - clients.availablePermits();
+    }
+
     int maxClients() {
         return maxClients;
     }

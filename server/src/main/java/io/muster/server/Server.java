@@ -203,7 +203,7 @@ public final class Server implements PeerNetwork.Receiver {
     }
 
     private void serveSidePorts(SidePorts ports, List<RelayHost> relays, Address address) {
-        Monitor monitor = new Monitor(node, nodeThread, traffic, ports.thread());
+        Monitor monitor = new Monitor(node, nodeThread, traffic, ports.descriptors::openClients, ports.thread());
         ports.serve(
                 new RedisPort(node.map().clusterId(), security::roleOf, MEMORY_BYTES, redisTakes),
                 relays,

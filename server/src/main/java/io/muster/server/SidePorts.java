@@ -23,7 +23,7 @@ final class SidePorts {
 
     private final Address main;
     private final Transport transport;
-    private final Descriptors descriptors;
+    final Descriptors descriptors;
     private final Security security;
     private final int respPort;
     private final int httpPort;

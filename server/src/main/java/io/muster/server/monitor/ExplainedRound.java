@@ -14,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
  * One of a run's slowest rounds, as the command line and the page show it.
  *
  * @param lateSeconds by how much the very last came after half had
- * @param workersSeconds until that one came
+ * @param workersSeconds until that one came, without the uploads
+ * @param uploadsSeconds while large calls were arriving at the round's primary or its neighbours
  * @param commitSeconds the rest
  * @param nodes those that were down or slow, which {@code troubles} tells apart
  */
@@ -27,6 +28,7 @@ public record ExplainedRound(
         List<Object> last,
         double lateSeconds,
         double workersSeconds,
+        double uploadsSeconds,
         double commitSeconds,
         List<String> nodes,
         Map<String, String> troubles) {
@@ -55,7 +57,8 @@ public record ExplainedRound(
                 round.millis() / 1e3,
                 round.last(),
                 round.lateMillis() / 1e3,
-                (round.millis() - round.commitMillis()) / 1e3,
+                (round.millis() - round.commitMillis() - round.uploadMillis()) / 1e3,
+                round.uploadMillis() / 1e3,
                 round.commitMillis() / 1e3,
                 List.copyOf(round.troubles().keySet()),
                 round.troubles());

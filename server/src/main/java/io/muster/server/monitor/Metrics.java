@@ -1,6 +1,7 @@
 package io.muster.server.monitor;
 
 import io.muster.client.Muster;
+import io.muster.node.status.Latencies;
 import io.muster.node.status.NodeStatus;
 import io.muster.node.status.Pressure;
 import io.muster.placement.map.Member;
@@ -37,6 +38,8 @@ final class Metrics {
         Monitor.Look look = monitor.look();
         metrics.addTraffic(monitor.traffic());
         metrics.addNode(look);
+        metrics.addLatencies(look.latencies());
+        metrics.gauge("client_connections", "Clients' open connections.", monitor.clientConnections.getAsInt());
         HistogramSnapshot rounds = monitor.rounds().collect(clients);
         metrics.registry.register((Collector) () -> rounds);
         metrics.addReplicas(look.status());
@@ -105,6 +108,22 @@ final class Metrics {
                                         .filter(member -> member.state() == state)
                                         .count(),
                                 label(state))))
+                .register(registry);
+    }
+
+    private void addLatencies(Latencies latencies) {
+        counter("log_syncs_total", "Syncs of the write-ahead log.", latencies.syncs());
+        CounterWithCallback.builder()
+                .name("muster_log_sync_seconds_total")
+                .help("The time from handing writes to the log until they were durable.")
+                .callback(series -> series.call(latencies.syncMillis() / 1e3))
+                .register(registry);
+        GaugeWithCallback.builder()
+                .name("muster_peer_round_trip_seconds")
+                .help("The median round trip to each neighbour just now. An idle node measures none.")
+                .labelNames("node")
+                .callback(series ->
+                        latencies.tripNanos().forEach((node, nanos) -> series.call(nanos / 1e9, node.toString())))
                 .register(registry);
     }
 

@@ -2,6 +2,7 @@ package io.muster.server.monitor;
 
 import io.muster.node.Node;
 import io.muster.node.replica.GroupReplica;
+import io.muster.node.status.Latencies;
 import io.muster.node.status.NodeStatus;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.ClusterMap;
@@ -18,6 +19,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Monitor {
     private static final long PATIENCE_SECONDS = 2;
 
+    final IntSupplier clientConnections;
     private final Node node;
     private final EventThread nodeThread;
     private final Traffic traffic;
@@ -34,7 +37,7 @@ public final class Monitor {
     private volatile List<HotObject> hottest = List.of();
 
     /** The node at one moment. */
-    record Look(NodeStatus status, ClusterMap map, boolean serving, boolean cutOff) {
+    record Look(NodeStatus status, ClusterMap map, boolean serving, boolean cutOff, Latencies latencies) {
         boolean isReady() {
             return whyNotReady() == null;
         }
@@ -68,7 +71,9 @@ public final class Monitor {
         }
     }
 
-    public Monitor(Node node, EventThread nodeThread, Traffic traffic, EventThread ownThread) {
+    public Monitor(
+            Node node, EventThread nodeThread, Traffic traffic, IntSupplier clientConnections, EventThread ownThread) {
+        this.clientConnections = clientConnections;
         this.node = node;
         this.nodeThread = nodeThread;
         this.traffic = traffic;
@@ -90,7 +95,8 @@ public final class Monitor {
 
     /** Blocks, and throws if the node's thread does not answer in time. */
     Look look() {
-        Supplier<Look> look = () -> new Look(node.status(), node.map(), node.isServing(), node.isCutOff());
+        Supplier<Look> look =
+                () -> new Look(node.status(), node.map(), node.isServing(), node.isCutOff(), node.latencies());
         return CompletableFuture.supplyAsync(look, nodeThread)
                 .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .join();

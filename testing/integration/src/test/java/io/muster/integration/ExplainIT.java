@@ -93,6 +93,21 @@ class ExplainIT {
     }
 
     @Test
+    void theTimeOfUploadsIsToldFromTheWorkers() throws Exception {
+        try (Muster worker =
+                cluster.client().namespace(driver.namespaces().create("heavy")).connect()) {
+            worker.call("barrier", "epoch", "arrive", 2, 1, 0);
+            worker.value("model").set(new byte[8 << 20]);
+            Thread.sleep(1000);
+            worker.call("barrier", "epoch", "arrive", 2, 0, 0);
+
+            JsonNode round = awaitRounds("heavy", 1).get(0);
+            assertThat(round.get("uploads_seconds").asDouble()).isPositive();
+            assertThat(round.get("workers_seconds").asDouble()).isGreaterThan(0.5);
+        }
+    }
+
+    @Test
     void aCordonedNodeLeadsNothingUntilTheCordonIsCancelled() throws Exception {
         shell.run("cordon 0").succeeds();
         shell.run("cordon 1").succeeds();

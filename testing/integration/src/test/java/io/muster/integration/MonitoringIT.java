@@ -98,6 +98,8 @@ class MonitoringIT {
             assertThat(view.at("/history/0/rate").asLong()).isPositive();
             assertThat(metric("muster_calls_total{status=\"ok\"}") - before).isGreaterThanOrEqualTo(made);
             assertThat(metric("muster_call_latency_seconds_count")).isBetween(1L, made / 4);
+            assertThat(metric("muster_log_syncs_total")).isPositive();
+            assertThat(metric("muster_client_connections")).isPositive();
         }
     }
 
