@@ -77,6 +77,7 @@ public final class Proxy implements Closeable {
                 if (length < 0) {
                     return true;
                 }
+                switchboard.carry(from, to, length);
                 sink.getOutputStream().write(buffer, 0, length);
             }
         }

@@ -1,7 +1,11 @@
 package io.muster.faults.net;
 
+import java.time.Duration;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 
 /**
  * Which ways are cut between the nodes behind {@link Proxy proxies}, known by their advertised addresses. Bytes that
@@ -15,6 +19,7 @@ public final class Switchboard {
 
     private final Set<Way> cuts = new HashSet<>();
     private final Set<String> stalledBulk = new HashSet<>();
+    private final Map<String, IntFunction<Duration>> slowed = new ConcurrentHashMap<>();
 
     public synchronized void cut(String from, String to) {
         cuts.add(new Way(from, to));
@@ -25,7 +30,20 @@ public final class Switchboard {
         stalledBulk.add(node);
     }
 
+    /** Each of the node's connections with its peers takes this long to pass on so many bytes, either way. */
+    public void slow(String node, IntFunction<Duration> timeForBytes) {
+        slowed.put(node, timeForBytes);
+    }
+
+    void carry(String from, String to, int bytes) throws InterruptedException {
+        IntFunction<Duration> time = slowed.getOrDefault(from, slowed.get(to));
+        if (time != null && !from.equals(CLIENTS) && !to.equals(CLIENTS)) {
+            Thread.sleep(time.apply(bytes));
+        }
+    }
+
     public synchronized void heal() {
+        slowed.clear();
         stalledBulk.clear();
         cuts.clear();
         notifyAll();

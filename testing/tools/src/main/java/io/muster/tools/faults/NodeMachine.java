@@ -39,7 +39,13 @@ final class NodeMachine {
     }
 
     NodeLocation location() {
-        return new NodeLocation(port(rig.hardware().proxied() ? 1 : 0), firstPort + 2, firstPort + 3, null, null);
+        return new NodeLocation(port(rig.hardware().proxied() ? 1 : 0), firstPort + 2, firstPort + 3, zone(), null);
+    }
+
+    @Nullable
+    String zone() {
+        int zones = rig.hardware().zones();
+        return zones == 0 ? null : "zone-" + index % zones;
     }
 
     NodeProcess process() {
@@ -71,6 +77,9 @@ final class NodeMachine {
                 "--resp-port=" + location().resp(),
                 "--http-port=" + location().http(),
                 "--repair-after=" + hardware.repairAfterSeconds() + "s"));
+        if (zone() != null) {
+            nodeFlags.add("--zone=" + zone());
+        }
         rig.othersThan(this).forEach(other -> nodeFlags.add("--join=" + other.address()));
         process().start(jvmFlags, nodeFlags);
         meantToRun = true;

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -148,10 +149,22 @@ final class Rig {
 
     /** From its peers, both ways. Clients can still reach it. */
     void isolate(NodeMachine machine) {
-        for (NodeMachine other : othersThan(machine)) {
-            cut(machine, other);
-            cut(other, machine);
+        isolate(List.of(machine));
+    }
+
+    void isolate(List<NodeMachine> side) {
+        for (NodeMachine other : machines) {
+            if (!side.contains(other)) {
+                side.forEach(machine -> cut(machine, other));
+                side.forEach(machine -> cut(other, machine));
+            }
         }
+    }
+
+    List<NodeMachine> zoneOf(NodeMachine machine) {
+        return machines.stream()
+                .filter(other -> Objects.equals(other.zone(), machine.zone()))
+                .toList();
     }
 
     void heal() {

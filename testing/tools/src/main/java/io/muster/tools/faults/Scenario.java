@@ -2,6 +2,7 @@ package io.muster.tools.faults;
 
 import static io.muster.tools.faults.Hardware.THREE_NODES;
 import static io.muster.tools.faults.Hardware.THREE_PROXIED;
+import static io.muster.tools.faults.Hardware.THREE_ZONES;
 
 import java.util.EnumSet;
 import java.util.Locale;
@@ -14,6 +15,8 @@ enum Scenario {
     BACKUPS_AGREE(THREE_PROXIED, 3, FastPaths::backupsAgree),
     GROW_AND_SHRINK(THREE_NODES, 10, trial -> MembershipChanges.growAndShrink(trial, false)),
     GROW_AND_SHRINK_WITH_KILLS(THREE_NODES, 10, trial -> MembershipChanges.growAndShrink(trial, true)),
+    LIMPING(THREE_ZONES, 6, LimpingNodes::play),
+    ZONES(THREE_ZONES, 6, ZoneFaults::play),
     REDIS_LIMITS(THREE_NODES.withHeapMib(512), 2, RedisLimits::play),
     DAMAGED_FILES(THREE_NODES, 2, DiskFaults::damagedFiles),
     OWN_TYPE(THREE_NODES, 4, UserTypeFaults::play),
