@@ -3,7 +3,6 @@ package io.muster.node;
 import io.muster.node.combine.LedGroup;
 import io.muster.node.combine.PileReceiver;
 import io.muster.node.combine.PileSender;
-import io.muster.node.combine.PullTurns;
 import io.muster.node.env.NodeSettings;
 import io.muster.node.link.Junctions;
 import io.muster.node.replica.GroupReplica;
@@ -18,28 +17,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The node's routes and groups, as the sender and the receiver of piles see them. */
-record PileGateway(
-        int self,
-        Router router,
-        Junctions junctions,
-        Replicas groups,
-        Relays relays,
-        NodeSettings settings,
-        PullTurns pullTurns)
+record PileGateway(int self, Router router, Junctions junctions, Replicas groups, Relays relays, NodeSettings settings)
         implements PileSender.Routes, PileReceiver.Surroundings {
 
-    PileGateway(int self, Router router, Junctions junctions, Replicas groups, Relays relays, NodeSettings settings) {
-        this(
-                self,
-                router,
-                junctions,
-                groups,
-                relays,
-                settings,
-                new PullTurns(settings.bulkWindowBytes(), groups::bulkWindowBytes));
-    }
-
-    private record Term(GroupReplica group, long term, PullTurns pullTurns) implements LedGroup {
+    private record Term(GroupReplica group, long term) implements LedGroup {
         @Override
         public boolean isStillLed() {
             return group.ledTerm() == term;
@@ -85,7 +66,12 @@ record PileGateway(
     @Override
     public @Nullable LedGroup ledGroup(int id, int home) {
         GroupReplica group = groups.ledFor(home, id);
-        return group == null ? null : new Term(group, group.ledTerm(), pullTurns);
+        return group == null ? null : new Term(group, group.ledTerm());
+    }
+
+    @Override
+    public long logWindowBytes() {
+        return groups.bulkWindowBytes();
     }
 
     @Override

@@ -1,10 +1,7 @@
 package io.muster.node.combine;
 
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
-import io.muster.protocol.MalformedException;
-import io.muster.protocol.Values;
 import io.muster.state.core.Arrivals;
 import java.util.concurrent.TimeUnit;
 
@@ -18,16 +15,6 @@ public final class ArrivalCalls {
 
     public static boolean isArrival(CallView call) {
         return Arrivals.include(call) && !call.isWithdrawal();
-    }
-
-    /** How many the arrival waits for, or 0 if its arguments are bad. */
-    static int partiesOf(CallView arrival) {
-        try {
-            ByteReader in = new ByteReader(arrival.bytes(), arrival.argumentsOffset(), arrival.argumentsLength());
-            return in.u8() == Values.LONG ? Math.clamp(in.signed(), 0, Integer.MAX_VALUE) : 0;
-        } catch (MalformedException _) {
-            return 0;
-        }
     }
 
     /** Whether the arrival's caller has said that it will wait long. */

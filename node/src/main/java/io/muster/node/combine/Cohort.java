@@ -1,6 +1,5 @@
 package io.muster.node.combine;
 
-import io.muster.node.wire.FleetShare;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +40,7 @@ public final class Cohort {
     volatile boolean hasStruckKeys;
 
     private final AtomicInteger away = new AtomicInteger();
-    private final int parties;
+    private final int fleet;
     private final long previousReleaseAt;
     private @Nullable Cohort previous;
 
@@ -62,15 +61,15 @@ public final class Cohort {
     /** Small ones cost little to send twice, and their members are better recorded early. */
     volatile boolean hasLargePiles;
 
-    Cohort(int parties, long previousReleaseAt) {
-        this.parties = parties;
+    Cohort(int fleet, long previousReleaseAt) {
+        this.fleet = fleet;
         this.previousReleaseAt = previousReleaseAt;
         dueThrough = previousReleaseAt - 1;
     }
 
     /** The cohort in which its workers waited last. */
-    Cohort(int parties, Cohort previous) {
-        this(parties, previous.releasedAt);
+    Cohort(int fleet, Cohort previous) {
+        this(fleet, previous.releasedAt);
         this.previous = previous;
     }
 
@@ -121,17 +120,21 @@ public final class Cohort {
 
     /** Whether more keys are known to get nothing from those who are still away. */
     boolean hasFinishedKeys() {
-        return hasStruckKeys && parties > 0 && agenda.covers(away.get());
+        return hasStruckKeys && agenda.covers(away.get());
     }
 
-    /** For the total of such a key. */
-    FleetShare shareAhead() {
-        return new FleetShare(releasedAt, size, parties, true);
+    /** The same on every node for the workers of one barrier. */
+    int fleet() {
+        return fleet;
     }
 
-    /** For a total that is being sent. */
-    FleetShare share() {
-        return away.get() == 0 && parties > 0 ? new FleetShare(releasedAt, size, parties) : FleetShare.NONE;
+    boolean isBack() {
+        return away.get() == 0;
+    }
+
+    /** The longer of the last round and this one so far. */
+    long roundNanos(long now) {
+        return Math.max(releasedAt - previousReleaseAt, now - releasedAt);
     }
 
     /** False once it has been given up on too often. */
@@ -147,11 +150,10 @@ public final class Cohort {
         if (away.get() == 0 || openedAt - dueThrough <= 0) {
             return 0;
         }
-        long round = Math.max(releasedAt - previousReleaseAt, now - releasedAt);
         int parts = hasLargePiles && misses == 0 && missedRounds % ROUNDS_PER_TRIAL == 0
                 ? FIRST_PATIENCE_PARTS
                 : PATIENCE_PARTS;
-        long patience = Math.clamp(round / parts, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS) >> misses;
+        long patience = Math.clamp(roundNanos(now) / parts, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS) >> misses;
         long left = patience - (now - Math.max(lastReturnAt, openedAt));
         if (left <= 0) {
             miss(openedAt, now);

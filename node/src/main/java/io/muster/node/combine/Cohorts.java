@@ -1,6 +1,8 @@
 package io.muster.node.combine;
 
 import io.muster.protocol.CallView;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongSupplier;
@@ -14,6 +16,7 @@ public final class Cohorts {
     private static final int FALL_PARTS = 64;
 
     private final AtomicReferenceArray<@Nullable Cohort> gathering = new AtomicReferenceArray<>(PLACES);
+    private final Queue<Cohort> released = new ConcurrentLinkedQueue<>();
     private final LongSupplier nanoClock;
     private final Runnable onDue;
 
@@ -36,8 +39,7 @@ public final class Cohorts {
         int place = (slot + Long.hashCode(arrival.namespace())) & (PLACES - 1);
         Cohort cohort = gathering.get(place);
         if (cohort == null || cohort.isReleased()) {
-            int parties = ArrivalCalls.partiesOf(arrival);
-            Cohort next = last == null ? new Cohort(parties, nanoClock.getAsLong()) : new Cohort(parties, last);
+            Cohort next = last == null ? new Cohort(place, nanoClock.getAsLong()) : new Cohort(place, last);
             Cohort rival = gathering.compareAndExchange(place, cohort, next);
             cohort = rival == cohort || rival == null ? next : rival;
         }
@@ -48,7 +50,15 @@ public final class Cohorts {
     public void onReleased(Cohort cohort) {
         if (!cohort.isReleased()) {
             cohort.release(nanoClock.getAsLong());
+            released.add(cohort);
+            onDue.run();
         }
+    }
+
+    /** Gives each cohort soon after its release. */
+    @Nullable
+    Cohort pollReleased() {
+        return released.poll();
     }
 
     public void onBulkComing(Cohort cohort) {

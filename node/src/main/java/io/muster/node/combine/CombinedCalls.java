@@ -40,15 +40,23 @@ final class CombinedCalls implements Gatherings.Sum {
 
     /** One envelope. With no total it is a probe. */
     static Payload encode(int targetHash, ByteWriter senders, ByteWriter members, @Nullable Pile total) {
-        int totalBytes = total == null ? 0 : total.mostEncodedBytes();
+        int totalBytes = total == null ? 0 : total.likelyEncodedBytes();
         ByteWriter out = new ByteWriter(MOST_HEAD_BYTES + senders.size() + members.size() + totalBytes);
+        Payload envelope = encode(out, targetHash, senders, members, total);
+        return out.size() < out.array().length / 2 ? out.takePayload() : envelope;
+    }
+
+    /** The same at the end of a writer, whose bytes it shares. */
+    static Payload encode(
+            ByteWriter out, int targetHash, ByteWriter senders, ByteWriter members, @Nullable Pile total) {
+        int start = out.size();
         int begun = Envelopes.beginCombined(out);
         CombinedView.begin(out, targetHash, senders, members.size()).raw(members.array(), 0, members.size());
         if (total != null) {
             total.writeTo(out);
         }
         Envelopes.end(out, begun);
-        return out.size() < out.array().length / 2 ? out.takePayload() : Payload.of(out.array(), 0, out.size());
+        return Payload.of(out.array(), start, out.size() - start);
     }
 
     /** Those of a run that hold any of these piles. */

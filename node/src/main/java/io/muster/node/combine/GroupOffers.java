@@ -7,25 +7,19 @@ import io.muster.node.wire.PileNotice;
 import io.muster.node.wire.PileNotice.Form;
 import io.muster.node.wire.PileVerdict;
 import io.muster.protocol.Payload;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** The piles that homes have offered or sent to one primary. Each joins an {@link OfferLine} once its round has come. */
+/** The piles that homes have offered or sent to one primary. Each joins an {@link OfferLine} once no other home is expected to add to it. */
 final class GroupOffers {
-    /** A smaller total costs the log less than its members do, which are better recorded while other homes still work. */
-    private static final int HELD_PART_OF_BULK = 4;
-
     private static final int MOST_TIMES_LOGGED = 4;
-
-    /** By then a pile's home has ended its hold, unless it has died. */
-    private static final long MOST_AHEAD_MILLIS = TimeUnit.NANOSECONDS.toMillis(Cohort.MOST_HELD_WITH_BULK_NANOS);
 
     final LedGroup group;
     final HeldRounds rounds;
@@ -33,11 +27,7 @@ final class GroupOffers {
     private final NodeSettings settings;
     private final BiConsumer<OfferedPile.Id, PileVerdict> tell;
     private final Map<OfferedPile.Id, OfferedPile> known = new HashMap<>();
-    private final List<OfferedPile> awaitingFleet = new ArrayList<>(0);
-
-    /** By their target's hash, until they speak for the whole fleet, or a home of theirs no longer holds its own. */
-    private final SequencedMap<Integer, List<OfferedPile>> offeredAhead = new LinkedHashMap<>();
-
+    private final Int2ObjectMap<PledgedHomes> fleets = new Int2ObjectLinkedOpenHashMap<>(0);
     private final Map<OfferedPile.Id, WaitingProbe> probes = new LinkedHashMap<>();
 
     // Apart, so that small totals never wait for bulk ones.
@@ -64,7 +54,12 @@ final class GroupOffers {
     }
 
     boolean isIdle() {
-        return known.isEmpty() && probes.isEmpty() && rounds.isEmpty() && small.isIdle() && bulk.isIdle();
+        return known.isEmpty()
+                && fleets.isEmpty()
+                && probes.isEmpty()
+                && rounds.isEmpty()
+                && small.isIdle()
+                && bulk.isIdle();
     }
 
     /** A probe is passed on to the group, unless its pile is known. */
@@ -78,45 +73,19 @@ final class GroupOffers {
         } else {
             pile = new OfferedPile(id, notice);
             known.put(id, pile);
-            if (notice.parties() != null && !pile.goesApart) {
-                rounds.add(pile);
-            } else if (notice.share().isAhead()) {
-                pile.heldUntil = now + MOST_AHEAD_MILLIS;
-                holdForOtherHomes(pile);
+            if (rounds.holds(pile)) {
+                return;
+            } else if (notice.isFinished() && PledgedHomes.isWorthAWait(notice.bytes(), settings.bulkTotalBytes())) {
+                homesOf(notice.fleet()).add(pile, now);
             } else {
-                onDue(pile);
+                enqueue(pile);
+                hurry(notice);
             }
         }
     }
 
-    private void holdForOtherHomes(OfferedPile pile) {
-        List<OfferedPile> ofTarget = offeredAhead.computeIfAbsent(pile.notice.targetHash(), _ -> new ArrayList<>());
-        ofTarget.add(pile);
-        if (ofTarget.stream().mapToLong(each -> each.notice.share().workers()).sum()
-                >= pile.notice.share().parties()) {
-            takeOfferedAhead(pile.notice).forEach(this::enqueue);
-        }
-    }
-
-    private void endOverdueHolds(long now) {
-        while (!offeredAhead.isEmpty()
-                && now >= offeredAhead.firstEntry().getValue().getFirst().heldUntil) {
-            offeredAhead.pollFirstEntry().getValue().forEach(this::enqueue);
-        }
-    }
-
-    /** Those of the notice's target. */
-    private List<OfferedPile> takeOfferedAhead(PileNotice notice) {
-        List<OfferedPile> ofTarget = offeredAhead.isEmpty() ? null : offeredAhead.remove(notice.targetHash());
-        return ofTarget == null ? List.of() : ofTarget;
-    }
-
-    private void onDue(OfferedPile pile) {
-        if (pile.notice.share().endsRound() && pile.notice.bytes() >= settings.bulkTotalBytes() / HELD_PART_OF_BULK) {
-            awaitingFleet.add(pile);
-        } else {
-            enqueue(pile);
-        }
+    PledgedHomes homesOf(int fleet) {
+        return fleets.computeIfAbsent(fleet, _ -> new PledgedHomes(this::enqueue));
     }
 
     /** The group has answered a total or a probe. Returns whether its home need not hear of that. */
@@ -132,24 +101,32 @@ final class GroupOffers {
         return pile.awaitsRoom;
     }
 
-    void turn(long now, boolean fleetIsComing) {
-        if (!fleetIsComing) {
-            awaitingFleet.forEach(this::enqueue);
-            awaitingFleet.clear();
-        }
-        endOverdueHolds(now);
+    long unfinishedBytes(long now) {
+        return bulk.unfinishedBytes(now);
+    }
+
+    /** Returns how much of the log's room it has taken. */
+    long turn(long now, long roomBytes) {
+        fleets.values().removeIf(homes -> {
+            homes.turn(now);
+            return homes.isEmpty();
+        });
         if (!rounds.isEmpty()) {
             rounds.turn(now);
         }
         probes.values().removeIf(this::tryPassOn);
-        small.beginBatches(now);
-        bulk.beginBatches(now);
+        return small.beginBatches(now, roomBytes) + bulk.beginBatches(now, roomBytes);
     }
 
-    /** The term is over. The homes will turn to the next primary. */
-    void close() {
+    /** Ends it if it has nothing to do, or its term is over. The homes then turn to the next primary. */
+    boolean tryEnd() {
+        if (group.isStillLed()) {
+            return isIdle();
+        }
+        known.clear();
         small.close();
         bulk.close();
+        return true;
     }
 
     /** A copy's original may be in another home's pile, and whichever came second would spoil a large sum. */
@@ -160,7 +137,7 @@ final class GroupOffers {
         }
         List<OfferedPile> ahead = new ArrayList<>(0);
         if (notice.bytes() >= settings.bulkTotalBytes()) {
-            takeOfferedAhead(notice).forEach(this::enqueue);
+            hurry(notice);
             known.values().stream()
                     .filter(pile -> pile.notice.targetHash() == notice.targetHash() && pile.notice.parties() == null)
                     .forEach(ahead::add);
@@ -185,14 +162,18 @@ final class GroupOffers {
                 rounds.onChanged(pile, now);
             }
         }
-        if (!notice.share().isAhead()) {
-            takeOfferedAhead(pile.notice).forEach(this::onDue);
+        if (!notice.isFinished()) {
+            hurry(notice);
         }
+    }
+
+    /** The piles of the notice's target wait for no more homes. */
+    private void hurry(PileNotice notice) {
+        fleets.values().forEach(homes -> homes.hurry(notice.targetHash()));
     }
 
     private void enqueue(OfferedPile pile) {
         (pile.notice.bytes() < settings.bulkTotalBytes() ? small : bulk).add(pile);
-        takeOfferedAhead(pile.notice).forEach(this::enqueue);
     }
 
     private void forget(OfferedPile pile) {

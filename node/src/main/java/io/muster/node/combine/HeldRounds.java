@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
+import io.muster.node.wire.PileNotice.Form;
 import io.muster.node.wire.PileNotice.Parties;
 import io.muster.node.wire.PileNotice.RoundKey;
 import io.muster.protocol.CallView;
@@ -55,6 +56,7 @@ final class HeldRounds {
     private static final class Round {
         final RoundKey key;
         final int size;
+        final int termsHash;
 
         /** Those that are yet to be compared with the state, and whether each has been taken for a repeat before. */
         final SequencedMap<OfferedPile, Boolean> unjudged = new LinkedHashMap<>();
@@ -71,9 +73,10 @@ final class HeldRounds {
         long dueAt = Long.MAX_VALUE;
         long judgedAtIndex = -1;
 
-        Round(RoundKey key, int size) {
-            this.key = key;
-            this.size = size;
+        Round(Parties first) {
+            key = first.round();
+            size = first.count();
+            termsHash = first.termsHash();
         }
 
         BitSet offered() {
@@ -97,8 +100,20 @@ final class HeldRounds {
         return rounds.isEmpty() && followers.isEmpty();
     }
 
-    void add(OfferedPile pile) {
-        roundOf(pile).unjudged.put(pile, false);
+    /** Returns whether it has taken a new pile, as it does one that a round has at a home. */
+    boolean holds(OfferedPile pile) {
+        Parties parties = pile.notice.parties();
+        if (parties == null || pile.goesApart) {
+            return false;
+        } else if (pile.notice.form() == Form.OFFER) {
+            roundOf(pile).unjudged.put(pile, false);
+            return true;
+        }
+        Round round = rounds.get(parties.round());
+        if (round != null && round.termsHash != parties.termsHash()) {
+            release(round);
+        }
+        return false;
     }
 
     /** It has been offered again, perhaps with more parties or less patience. */
@@ -190,11 +205,12 @@ final class HeldRounds {
                 .forEach(tellNew);
     }
 
-    /** A party that comes for a round of another size fails it, which the others should hear at once. */
+    /** A party that comes with another size of round, shape or merge should hear at once that it does not fit. */
     private static void note(Round round, OfferedPile pile, long now) {
         Parties parties = partiesOf(pile);
         round.offered().or(parties.present());
-        round.dueAt = Math.min(round.dueAt, now + (parties.count() == round.size ? parties.patienceMillis() : 0));
+        round.dueAt =
+                Math.min(round.dueAt, now + (parties.termsHash() == round.termsHash ? parties.patienceMillis() : 0));
         round.judgedAtIndex = -1;
     }
 
@@ -241,7 +257,7 @@ final class HeldRounds {
 
     private Round roundOf(OfferedPile pile) {
         Parties parties = partiesOf(pile);
-        return rounds.computeIfAbsent(parties.round(), key -> new Round(key, parties.count()));
+        return rounds.computeIfAbsent(parties.round(), _ -> new Round(parties));
     }
 
     private static Parties partiesOf(OfferedPile pile) {

@@ -42,6 +42,7 @@ public final class HomePile {
     private final Pile sum;
     private final @Nullable RoundKey round;
     private final int roundSize;
+    private final int termsHash;
 
     /** Its own lock, which also guards the patience. */
     private final BitSet parties = new BitSet(0);
@@ -84,6 +85,7 @@ public final class HomePile {
         sum = new Pile(memory);
         round = partial instanceof RoundPart part ? new RoundKey(call.namespace(), objectKey, part.round()) : null;
         roundSize = partial instanceof RoundPart part ? part.parties() : 0;
+        termsHash = partial instanceof RoundPart part ? part.terms().toString().hashCode() : 0;
     }
 
     /** Whether its group has dealt with it, or its node has given it up. Until then, members need not ask. */
@@ -124,7 +126,12 @@ public final class HomePile {
             return round == null
                     ? null
                     : new Parties(
-                            round, roundSize, (BitSet) parties.clone(), isHurried ? 0 : patienceMillis, asksIfNew);
+                            round,
+                            roundSize,
+                            termsHash,
+                            (BitSet) parties.clone(),
+                            isHurried ? 0 : patienceMillis,
+                            asksIfNew);
         }
     }
 
@@ -175,13 +182,17 @@ public final class HomePile {
     /** Takes no more members. Gives its combined call's envelope, which it keeps until it is settled. */
     synchronized Payload close() {
         Payload closed = envelope;
-        if (closed == null) {
-            closed = encode(sum);
-            envelope = closed;
-            sum.free();
-            reweigh();
+        return closed != null ? closed : keep(encode(sum));
+    }
+
+    /** Closes it, and writes its envelope. The writer's bytes must not change again. */
+    synchronized void closeInto(ByteWriter out) {
+        Payload closed = envelope;
+        if (closed != null) {
+            closed.writeTo(out);
+        } else {
+            keep(CombinedCalls.encode(out, targetHash, senders(), members.bytes(), sum));
         }
-        return closed;
     }
 
     /** An envelope that asks for its members' records. */
@@ -195,9 +206,18 @@ public final class HomePile {
     }
 
     private Payload encode(@Nullable Pile total) {
-        ByteWriter senders =
-                new ByteWriter(CombinedView.SENDER_BYTES).i32(origin).i64(id);
-        return CombinedCalls.encode(targetHash, senders, members.bytes(), total);
+        return CombinedCalls.encode(targetHash, senders(), members.bytes(), total);
+    }
+
+    private ByteWriter senders() {
+        return new ByteWriter(CombinedView.SENDER_BYTES).i32(origin).i64(id);
+    }
+
+    private Payload keep(Payload closed) {
+        envelope = closed;
+        sum.free();
+        reweigh();
+        return closed;
     }
 
     private void free() {
@@ -216,6 +236,6 @@ public final class HomePile {
         bytesBesideSum = beside;
         weighedSumBytes = sum.bytes();
         weighedMemberBytes = members.bytes().array().length;
-        bytes = closed == null ? sum.mostEncodedBytes() + memberBytes : closed.length();
+        bytes = closed == null ? sum.likelyEncodedBytes() + memberBytes : closed.length();
     }
 }

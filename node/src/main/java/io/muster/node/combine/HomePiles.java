@@ -27,6 +27,7 @@ public final class HomePiles {
     public final Cohorts cohorts;
 
     final PileMemory memory;
+    final long bulkBytes;
 
     /** The latest pile of each kin, until it is settled. */
     final Map<Kin, HomePile> latest = new ConcurrentHashMap<>();
@@ -34,7 +35,6 @@ public final class HomePiles {
     final Queue<News> news = new ConcurrentLinkedQueue<>();
 
     private final int origin;
-    private final long bulkBytes;
     private final LongSupplier nanoClock;
     private final Runnable wakeSender;
     private final AtomicLong lastId;

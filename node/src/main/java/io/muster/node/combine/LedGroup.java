@@ -11,9 +11,6 @@ public interface LedGroup {
     /** Returns false if the group takes no calls now. The task does not run if the term ends first. */
     boolean log(Payload run, Runnable applied);
 
-    /** The same for all groups that share its log. */
-    PullTurns pullTurns();
-
     long appliedIndex();
 
     /** Null while another thread has the state. */

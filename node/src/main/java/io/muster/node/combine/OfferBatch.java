@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** Some targets' piles, which are pulled, added up and logged together. */
 final class OfferBatch {
@@ -61,11 +60,16 @@ final class OfferBatch {
     private Payload putOff = Payload.EMPTY;
     private long logAgainAt;
     private int unapplied;
+    private PileVerdict ifUnanswered = PileVerdict.LATER;
 
     OfferBatch(Owner owner, Consumer<OfferBatch> onEnded, long beganAt) {
         this.owner = owner;
         this.onEnded = onEnded;
         this.beganAt = beganAt;
+    }
+
+    OfferedPile first() {
+        return piles.getFirst();
     }
 
     boolean isPrompt(long now) {
@@ -95,40 +99,26 @@ final class OfferBatch {
     void gather() {
         List<Source> sources = new ArrayList<>(orders.size());
         orders.forEach((home, order) -> sources.add(new Source(home, order.ids.toArray(), order.bytes)));
-        freeRoom = owner.gatherings.gather(Pulls.Service.TOTALS, sources, atHand, this::log);
+        freeRoom = owner.gatherings.gather(Pulls.Service.TOTALS, sources, atHand, (sum, _) -> log(sum));
     }
 
-    private void log(Payload run, List<Source> missing) {
-        if (!owner.group.isStillLed()) {
-            end();
-            return;
-        }
-        // An entry that fits no packet would stop the group.
-        boolean fits = IntStream.range(0, run.chunkCount())
-                .allMatch(chunk -> run.chunk(chunk).remaining() <= Pulls.MOST_ANSWER_BYTES);
-        boolean isTaken = fits;
+    private void log(Payload run) {
         logged = run;
-        for (int chunk = 0; chunk < run.chunkCount() && isTaken; chunk++) {
-            isTaken = owner.group.log(Payload.of(run.chunk(chunk)), this::onApplied);
-            unapplied += isTaken ? 1 : 0;
-        }
         for (OfferedPile pile : piles) {
             pile.timesLogged++;
             pile.awaitsRoom = false;
-            if ((!isTaken || isAmong(missing, pile)) && owner.knows.test(pile)) {
-                owner.forget.accept(pile);
-                owner.tell.accept(pile.id, fits ? PileVerdict.LATER : PileVerdict.WANTED_APART);
+        }
+        for (int chunk = 0; chunk < run.chunkCount(); chunk++) {
+            Payload calls = Payload.of(run.chunk(chunk));
+            if (calls.length() > Pulls.MOST_ANSWER_BYTES) { // An entry that fits no packet would stop the group.
+                ifUnanswered = PileVerdict.WANTED_APART;
+            } else if (owner.group.log(calls, this::onApplied)) {
+                unapplied++;
             }
         }
         if (unapplied == 0) {
             end();
         }
-    }
-
-    private static boolean isAmong(List<Source> missing, OfferedPile pile) {
-        return !missing.isEmpty()
-                && pile.notice.form() == Form.OFFER
-                && missing.stream().anyMatch(source -> source.node() == pile.id.home());
     }
 
     private void onApplied() {
@@ -154,13 +144,19 @@ final class OfferBatch {
             Payload run = putOff;
             putOff = Payload.EMPTY;
             logAgainAt = 0;
-            log(run, List.of());
+            log(run);
         }
     }
 
+    /** A pile that the group has not answered did not come, had no room in its home's answer, or was not logged. */
     void end() {
         onEnded.accept(this);
-        piles.forEach(owner.forget);
+        for (OfferedPile pile : piles) {
+            if (owner.knows.test(pile)) {
+                owner.forget.accept(pile);
+                owner.tell.accept(pile.id, ifUnanswered);
+            }
+        }
         freeRoom.run();
     }
 }

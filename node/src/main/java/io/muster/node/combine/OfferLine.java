@@ -19,26 +19,26 @@ final class OfferLine {
     /** The next two count totals of the least bulk size. Piles that may yet grow are taken a few at a time. */
     private static final int OPEN_BATCH_BULKS = 4;
 
-    /** Those that end a round gain nothing by waiting, so with less than this under way, they do not. */
+    /** Finished ones gain nothing by waiting, so with less than this under way, they do not. */
     private static final int ROUND_WINDOW_BULKS = 16;
+
+    /** A slow home, or a group that cannot commit, keeps the log's room from other groups for no longer. */
+    private static final long ROOM_MILLIS = 100;
 
     private final OfferBatch.Owner owner;
     private final NodeSettings settings;
     private final boolean isBulk;
-    private final PullTurns turns;
 
     /** By their target's hash. One that goes apart is its own key. */
     private final SequencedMap<Object, List<OfferedPile>> waiting = new LinkedHashMap<>();
 
     private final List<OfferBatch> underWay = new ArrayList<>();
     private long waitingBytes;
-    private boolean awaitsTurn;
 
     OfferLine(OfferBatch.Owner owner, NodeSettings settings, boolean isBulk) {
         this.owner = owner;
         this.settings = settings;
         this.isBulk = isBulk;
-        turns = owner.group().pullTurns();
     }
 
     boolean isIdle() {
@@ -53,50 +53,54 @@ final class OfferLine {
     }
 
     void close() {
-        turns.leave(this);
         List.copyOf(underWay).forEach(OfferBatch::end);
     }
 
-    void beginBatches(long now) {
+    /** What it has of the log's room. A batch counts as half of that at most, so that one is gathered while another is logged. */
+    long unfinishedBytes(long now) {
+        long bytes = 0;
+        for (OfferBatch batch : underWay) {
+            if (needsLogRoom(batch.first()) && now - batch.beganAt < ROOM_MILLIS) {
+                bytes += Math.min(batch.bytes, settings.bulkWindowBytes() / 2);
+            }
+        }
+        return bytes;
+    }
+
+    /** Returns how much of the log's room it has taken. */
+    long beginBatches(long now, long roomBytes) {
         for (int i = underWay.size() - 1; i >= 0; i--) {
             underWay.get(i).logAgainIfDue(now);
         }
-        awaitsTurn = false;
-        for (OfferBatch batch; !waiting.isEmpty() && (batch = takeBatch(now)) != null; ) {
+        long before = unfinishedBytes(now);
+        long taken = 0;
+        for (OfferBatch batch; !waiting.isEmpty() && (batch = takeBatch(now, taken < roomBytes)) != null; ) {
             underWay.add(batch);
             waitingBytes -= batch.bytes;
+            taken = unfinishedBytes(now) - before;
             batch.gather();
         }
-        if (isBulk && !awaitsTurn) {
-            turns.leave(this);
-        }
+        return taken;
     }
 
-    private @Nullable OfferBatch takeBatch(long now) {
+    private @Nullable OfferBatch takeBatch(long now, boolean logHasRoom) {
         OfferBatch batch = null;
         long most = 0;
         for (Iterator<List<OfferedPile>> targets = waiting.values().iterator(); targets.hasNext(); ) {
             List<OfferedPile> piles = targets.next();
             OfferedPile first = piles.getFirst();
-            boolean endsRound = first.notice.share().endsRound();
+            boolean isFinished = first.notice.isFinished();
             if (batch == null
-                    ? !hasRoom(endsRound, now) || wouldWaitClosed(piles)
+                    ? !hasRoom(isFinished, now) || wouldWaitClosed(piles)
                     : first.goesApart || batch.bytes + OfferedPile.bytesOf(piles) > most) {
                 break;
-            } else if (isBulk && !endsRound && piles.stream().allMatch(this::followsAnother)) {
+            } else if ((batch == null && !logHasRoom && needsLogRoom(first))
+                    || (isBulk && !isFinished && piles.stream().allMatch(this::followsAnother))) {
                 continue;
             } else if (batch == null) {
-                boolean takesTurn = isBulk && !endsRound && first.notice.parties() == null;
-                if (takesTurn && (awaitsTurn || !turns.mayBegin(this, now))) {
-                    awaitsTurn = true;
-                    continue;
-                }
-                batch = new OfferBatch(owner, this::onEnded, now);
-                if (takesTurn) {
-                    turns.onBegun(this, batch);
-                }
+                batch = new OfferBatch(owner, underWay::remove, now);
                 long few = Math.max(waitingBytes / 4, OPEN_BATCH_BULKS * settings.bulkTotalBytes());
-                most = first.goesApart ? 0 : Math.min(settings.heavyBytes() / 2, endsRound ? waitingBytes : few);
+                most = first.goesApart ? 0 : Math.min(settings.heavyBytes() / 2, isFinished ? waitingBytes : few);
             }
             batch.add(piles);
             targets.remove();
@@ -104,9 +108,8 @@ final class OfferLine {
         return batch;
     }
 
-    private void onEnded(OfferBatch batch) {
-        underWay.remove(batch);
-        turns.onEnded(batch);
+    private boolean needsLogRoom(OfferedPile pile) {
+        return isBulk && !pile.notice.isFinished() && pile.notice.parties() == null;
     }
 
     /** It grows for as long as its home's last pile of that target takes. */

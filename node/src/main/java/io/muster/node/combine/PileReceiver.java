@@ -10,11 +10,15 @@ import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.PileNotice;
 import io.muster.node.wire.PileVerdict;
+import io.muster.node.wire.Pledge;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Stands before a node's groups, and takes what homes tell them of their piles. Owned by the node thread. */
@@ -28,6 +32,9 @@ public final class PileReceiver {
         void passOn(int home, CallSection calls);
 
         void sendVerdicts(int home, byte[] verdicts);
+
+        /** The bulk that all its groups may have on the way to the log. */
+        long logWindowBytes();
     }
 
     private final Surroundings node;
@@ -36,12 +43,12 @@ public final class PileReceiver {
     private final NodeClock clock;
     private final PathCounters counters;
 
-    /** Only the groups that have piles. */
-    private final Int2ObjectMap<GroupOffers> groups = new Int2ObjectLinkedOpenHashMap<>();
+    /** Only the groups that have piles or pledges, in the order of their turns at the log. */
+    private final Int2ObjectLinkedOpenHashMap<GroupOffers> groups = new Int2ObjectLinkedOpenHashMap<>();
 
     private final Int2ObjectMap<ByteWriter> verdicts = new Int2ObjectLinkedOpenHashMap<>();
 
-    private final FleetProgress fleet = new FleetProgress();
+    private final IntList pulledGroups = new IntArrayList();
 
     public PileReceiver(
             Surroundings node,
@@ -80,18 +87,26 @@ public final class PileReceiver {
         tell(id, PileVerdict.of(Status.of(result[0])));
     }
 
+    /** A total that waits for the log is closed, while a pile at its home takes more members. So only what the log takes is pulled. */
     public void turn() {
         if (groups.isEmpty()) {
             return;
         }
-        groups.values().removeIf(offers -> {
-            if (!offers.group.isStillLed()) {
-                offers.close();
-                return true;
+        groups.values().removeIf(GroupOffers::tryEnd);
+        long now = clock.now();
+        long roomBytes = node.logWindowBytes();
+        for (GroupOffers offers : groups.values()) {
+            roomBytes -= offers.unfinishedBytes(now);
+        }
+        for (Int2ObjectMap.Entry<GroupOffers> group : groups.int2ObjectEntrySet()) {
+            long pulledBytes = group.getValue().turn(now, roomBytes);
+            if (pulledBytes > 0) {
+                roomBytes -= pulledBytes;
+                pulledGroups.add(group.getIntKey());
             }
-            offers.turn(clock.now(), fleet.awaitsNodes(clock.nanos()));
-            return offers.isIdle();
-        });
+        }
+        pulledGroups.forEach(groups::getAndMoveToLast);
+        pulledGroups.clear();
     }
 
     public void flush() {
@@ -106,24 +121,22 @@ public final class PileReceiver {
         if (group == null) {
             return;
         }
-        long now = clock.nanos();
+        long now = clock.now();
         GroupOffers offers = before;
         if (offers == null || !offers.group.isStillLed()) {
             offers = new GroupOffers(group, gatherings, settings, counters, this::tell);
             groups.put(notices.group(), offers);
             if (before != null) {
-                before.close();
+                before.tryEnd();
             }
         }
-        for (ByteReader in = new ByteReader(notices.bytes(), notices.offset(), notices.length()); in.hasMore(); ) {
-            PileNotice notice = PileNotice.read(in);
-            if (notice.share().endsRound()
-                    && !notice.share().isAhead()
-                    && notice.form() != PileNotice.Form.PROBE
-                    && notice.parties() == null) {
-                fleet.count(home, notice.share(), now);
-            }
-            offers.take(home, notice, clock.now(), probe -> passOn(home, notices.group(), probe.toArray()));
+        ByteReader in = new ByteReader(notices.bytes(), notices.offset(), notices.length());
+        List<Pledge> pledges = in.list(Pledge::read);
+        while (in.hasMore()) {
+            offers.take(home, PileNotice.read(in), now, probe -> passOn(home, notices.group(), probe.toArray()));
+        }
+        for (Pledge pledge : pledges) {
+            offers.homesOf(pledge.fleet()).onPledge(home, pledge, now);
         }
     }
 

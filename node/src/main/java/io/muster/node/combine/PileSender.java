@@ -8,14 +8,13 @@ import io.muster.node.status.PathCounters;
 import io.muster.node.status.PathEvent;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
-import io.muster.node.wire.FleetShare;
 import io.muster.node.wire.PileNotice;
 import io.muster.node.wire.PileNotice.Form;
 import io.muster.node.wire.PileVerdict;
+import io.muster.node.wire.Pledge;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -23,9 +22,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -36,12 +33,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sees a node's {@link HomePiles} to their groups. A pile is due once its cohort is back or has no more for its key, or else once the pile before it
- * is settled. A small one is then sent, and any other is offered, and stays open until it is pulled. No total goes twice
+ * Sees a node's {@link HomePiles} to their groups. A pile is due once its hold ends, or if it has none, once the pile before it is
+ * settled. A small one is then sent, and any other is offered, and stays open until it is pulled. No total goes twice
  * unless its group has said that its members have not run. Owned by the node thread.
  */
 public final class PileSender {
     private static final int MOST_HEAD_BYTES = 128;
+
+    /** A finished pile gains nothing by staying at home, so it is sent unasked up to so many times the least bulk. */
+    private static final int FINISHED_BULKS = 4;
+
     private static final long SCAN_MILLIS = 10;
     private static final long SLOW_MILLIS = 100;
 
@@ -86,8 +87,11 @@ public final class PileSender {
         /** Its primary may be holding the offer, and would overlook the parties of a total that came unasked. */
         boolean wasOffered;
 
+        /** Whether it may wait for other homes. Once its hold has ended that is said only once, so a reminder ends the wait. */
+        boolean isFinished;
+
+        boolean isAhead;
         int group;
-        FleetShare share = FleetShare.NONE;
         long unaskedBytes;
         long dueAt;
         long remindAt;
@@ -103,7 +107,50 @@ public final class PileSender {
         }
 
         PileNotice notice(Form form, Payload envelope, PileNotice.@Nullable Parties parties) {
-            return new PileNotice(form, pile.id, pile.targetHash, goesApart, pile.bytes(), envelope, share, parties);
+            Cohort cohort = pile.kin.cohort();
+            int fleet = cohort != null && (isFinished || isAhead) ? cohort.fleet() : PileNotice.UNFINISHED;
+            return new PileNotice(form, pile.id, pile.targetHash, goesApart, pile.bytes(), envelope, fleet, parties);
+        }
+    }
+
+    /** What one group is told in a turn. */
+    private static final class Letter {
+        final List<Pledge> pledges = new ArrayList<>(0);
+        final Map<HomePile, PileNotice> notices = new LinkedHashMap<>();
+        long totalBytes;
+
+        CallSection encode(int group) {
+            ByteWriter out = new ByteWriter(Math.toIntExact(totalBytes + MOST_HEAD_BYTES * (1L + notices.size())));
+            out.list(pledges, pledge -> pledge.write(out));
+            notices.forEach((pile, notice) ->
+                    notice.write(out, notice.form() == Form.TOTAL ? () -> pile.closeInto(out) : () -> {}));
+            return new CallSection(group, Envelopes.Kind.COMBINED, out.array(), 0, out.size());
+        }
+    }
+
+    private final class HeldTrips implements CohortHolds.Sender {
+        @Override
+        public void onAhead(HomePile pile) {
+            Trip trip = trips.get(pile.id);
+            if (trip.stage == Stage.WAITING) {
+                trip.isAhead = true;
+                offer(trip);
+            }
+        }
+
+        @Override
+        public void onHoldEnded(HomePile pile, boolean isFinished) {
+            Trip trip = trips.get(pile.id);
+            if (trip.stage == Stage.WAITING || (trip.stage == Stage.OFFERING && !isFinished)) {
+                trip.isFinished = isFinished;
+                offer(trip);
+            }
+            trip.isAhead = false;
+        }
+
+        @Override
+        public void pledge(int group, Pledge pledge) {
+            letterTo(group).pledges.add(pledge);
         }
     }
 
@@ -113,14 +160,15 @@ public final class PileSender {
     private final NodeClock clock;
     private final PathCounters counters;
     private final Long2ObjectMap<Trip> trips = new Long2ObjectLinkedOpenHashMap<>();
-    private final Map<Cohort, Deque<Trip>> held = new LinkedHashMap<>();
+    private final HeldTrips heldTrips = new HeldTrips();
+    private final CohortHolds holds;
+    private final Int2ObjectMap<Letter> letters = new Int2ObjectLinkedOpenHashMap<>();
     private final Set<Trip> toTell = new LinkedHashSet<>();
 
     /** For each group, what has been sent without its asking and is not settled. */
     private final Int2LongOpenHashMap unaskedBytes = new Int2LongOpenHashMap();
 
     private long nextScanAt;
-    private long nanosUntilDue = Long.MAX_VALUE;
 
     public PileSender(HomePiles piles, Routes routes, Adders adders, NodeClock clock, PathCounters counters) {
         this.piles = piles;
@@ -128,27 +176,25 @@ public final class PileSender {
         this.adders = adders;
         this.clock = clock;
         this.counters = counters;
+        holds = new CohortHolds(piles, heldTrips, routes::groupOf);
     }
 
     public void turn() {
+        holds.beginTurn();
         takeNews();
-        nanosUntilDue = Long.MAX_VALUE;
-        if (trips.isEmpty()) {
-            return;
-        }
-        held.entrySet().removeIf(line -> release(line.getKey(), line.getValue()));
-        if (clock.now() >= nextScanAt) {
+        holds.endTurn(clock.nanos());
+        if (!trips.isEmpty() && clock.now() >= nextScanAt) {
             nextScanAt = clock.now() + SCAN_MILLIS + trips.size() / 100;
             scan(clock.now());
         }
-        if (!toTell.isEmpty()) {
+        if (!toTell.isEmpty() || !letters.isEmpty()) {
             tellGroups();
         }
     }
 
     /** As of the last turn. */
     public long nanosUntilDue() {
-        return toTell.isEmpty() ? nanosUntilDue : 0;
+        return toTell.isEmpty() ? holds.nanosUntilDue() : 0;
     }
 
     /** The group has a new primary, or the link to it was broken. */
@@ -233,26 +279,11 @@ public final class PileSender {
             Trip trip = trips.get(next.pile().id);
             if (trip == null && !next.pile().isClosed()) {
                 begin(next);
-            } else if (trip != null && trip.stage == Stage.OFFERING && !trip.share.isAhead()) {
+            } else if (trip != null && trip.pile.hasOrphan && holds.remove(trip.pile)) {
+                heldTrips.onHoldEnded(trip.pile, false);
+            } else if (trip != null && trip.stage == Stage.OFFERING) {
                 toTell.add(trip);
-            } else if (trip != null && trip.pile.hasOrphan) {
-                endHold(trip);
             }
-        }
-    }
-
-    private void endHold(Trip trip) {
-        Deque<Trip> line = held.get(trip.pile.kin.cohort());
-        if (line != null && line.remove(trip)) {
-            onHoldEnded(trip, FleetShare.NONE);
-        }
-    }
-
-    /** One that was offered ahead may still be waiting at its primary, for homes that have no such pile. */
-    private void onHoldEnded(Trip trip, FleetShare share) {
-        trip.share = share;
-        if (trip.stage != Stage.SENT) {
-            offer(trip);
         }
     }
 
@@ -265,10 +296,7 @@ public final class PileSender {
             offer(trip);
             trip.stage = Stage.PROBING;
         } else if (cohort != null) {
-            if (trip.pile.bytes() >= adders.bulkBytes() / 2) {
-                cohort.hasLargePiles = true;
-            }
-            held.computeIfAbsent(cohort, _ -> new ArrayDeque<>()).add(trip);
+            holds.add(trip.pile, cohort);
         } else {
             follow(trip, opened.before());
         }
@@ -284,38 +312,6 @@ public final class PileSender {
             offer(trip);
         } else {
             ahead.successors.add(trip);
-        }
-    }
-
-    private boolean release(Cohort cohort, Deque<Trip> line) {
-        for (long now = clock.nanos(); !line.isEmpty(); onHoldEnded(line.remove(), cohort.share())) {
-            long left = piles.memory.isShort() ? 0 : cohort.nanosLeft(line.element().pile.openedAt, now);
-            if (left > 0) {
-                nanosUntilDue = Math.min(nanosUntilDue, left);
-                if (cohort.hasFinishedKeys()) {
-                    offerAhead(cohort, line);
-                }
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Each group's last pile stays, since its primary learns by it that this node's round has ended. */
-    private void offerAhead(Cohort cohort, Deque<Trip> line) {
-        cohort.hasStruckKeys = false;
-        List<Trip> waiting =
-                line.stream().filter(trip -> trip.stage == Stage.WAITING).toList();
-        Int2IntOpenHashMap leftByGroup = new Int2IntOpenHashMap();
-        waiting.forEach(trip -> leftByGroup.addTo(routes.groupOf(trip.pile.slot), 1));
-        for (Trip trip : waiting) {
-            if (trip.pile.bytes() >= adders.bulkBytes()
-                    && !trip.pile.isOfRound()
-                    && !cohort.agenda.expects(trip.pile.label)
-                    && leftByGroup.addTo(routes.groupOf(trip.pile.slot), -1) > 1) {
-                trip.share = cohort.shareAhead();
-                offer(trip);
-            }
         }
     }
 
@@ -398,10 +394,7 @@ public final class PileSender {
             trip.pile.settle();
             piles.latest.remove(trip.pile.kin, trip.pile);
             toTell.remove(trip);
-            Deque<Trip> line = trip.share.isAhead() ? held.get(trip.pile.kin.cohort()) : null;
-            if (line != null) {
-                line.remove(trip);
-            }
+            holds.remove(trip.pile);
             setUnasked(trip, 0);
             trip.successors.forEach(this::offer);
         }
@@ -437,64 +430,47 @@ public final class PileSender {
     }
 
     private void tellGroups() {
-        Int2ObjectMap<List<Trip>> byGroup = new Int2ObjectLinkedOpenHashMap<>(2);
+        toTell.forEach(trip -> setUnasked(trip, 0));
         for (Trip trip : toTell) {
-            setUnasked(trip, 0);
             trip.group = routes.groupOf(trip.pile.slot);
             trip.remindAt = clock.now() + trip.reminderGap;
-            byGroup.computeIfAbsent(trip.group, _ -> new ArrayList<>()).add(trip);
-        }
-        toTell.clear();
-        byGroup.forEach(this::tell);
-    }
-
-    private void tell(int group, List<Trip> due) {
-        ByteWriter notices = new ByteWriter(0);
-        List<Trip> sent = new ArrayList<>(due.size());
-        long bytes = 0;
-        for (Trip trip : due) {
-            if (maySendUnasked(trip)) {
-                trip.stage = Stage.SENT;
-                setUnasked(trip, trip.pile.bytes());
-                countSent(trip);
-                sent.add(trip);
-                bytes += trip.unaskedBytes;
-            } else {
-                PileNotice notice = noticeOf(trip);
-                if (!trip.pile.isAddedToAnother()) { // Asked afterwards, as an adder may take its members meanwhile.
-                    notice.write(notices);
-                }
+            PileNotice notice = maySendUnasked(trip) ? send(trip) : noticeOf(trip);
+            trip.isFinished = false;
+            if (!trip.pile.isAddedToAnother()) { // Asked afterwards, as an adder may take its members meanwhile.
+                Letter letter = letterTo(trip.group);
+                letter.notices.put(trip.pile, notice);
+                letter.totalBytes += trip.unaskedBytes;
             }
         }
-        forward(group, notices);
-        int capacity = Math.toIntExact(bytes + (long) MOST_HEAD_BYTES * sent.size());
-        adders.run(bytes, () -> encode(sent, new ByteWriter(capacity)), totals -> forward(group, totals));
+        toTell.clear();
+        letters.forEach(this::tell);
+        letters.clear();
+    }
+
+    private Letter letterTo(int group) {
+        return letters.computeIfAbsent(group, _ -> new Letter());
+    }
+
+    private void tell(int group, Letter letter) {
+        adders.run(letter.totalBytes, () -> letter.encode(group), routes::forward);
     }
 
     /** While its group is busy, a pile that could still grow is better offered. */
     private boolean maySendUnasked(Trip trip) {
-        long most =
-                trip.share.endsRound() ? routes.unaskedBytes() : Math.min(routes.unaskedBytes(), adders.bulkBytes());
+        long largest = (trip.isFinished ? FINISHED_BULKS : 1) * adders.bulkBytes();
+        long most = trip.isFinished ? routes.unaskedBytes() : Math.min(routes.unaskedBytes(), largest);
         return trip.stage == Stage.OFFERING
                 && !trip.isDoubtful
                 && !trip.wasOffered
-                && !trip.share.isAhead()
-                && trip.pile.bytes() < adders.bulkBytes()
+                && trip.pile.bytes() < largest
                 && unaskedBytes.get(trip.group) < most;
     }
 
-    private static ByteWriter encode(List<Trip> sent, ByteWriter out) {
-        for (Trip trip : sent) {
-            Payload envelope = trip.pile.close();
-            trip.notice(Form.TOTAL, envelope, null).write(out);
-        }
-        return out;
-    }
-
-    private void forward(int group, ByteWriter notices) {
-        if (!notices.isEmpty()) {
-            routes.forward(new CallSection(group, Envelopes.Kind.COMBINED, notices.array(), 0, notices.size()));
-        }
+    private PileNotice send(Trip trip) {
+        trip.stage = Stage.SENT;
+        setUnasked(trip, trip.pile.bytes());
+        countSent(trip);
+        return trip.notice(Form.TOTAL, Payload.EMPTY, trip.pile.parties(true, false));
     }
 
     private static PileNotice noticeOf(Trip trip) {

@@ -70,16 +70,16 @@ public final class Pile {
         return total == null ? 0 : Math.toIntExact(total.mostEncodedBytes());
     }
 
+    public synchronized int likelyEncodedBytes() {
+        return total == null ? 0 : Math.toIntExact(total.likelyEncodedBytes());
+    }
+
     public synchronized long bytes() {
         return bytes;
     }
 
     public synchronized int members() {
         return total == null ? 0 : total.members();
-    }
-
-    public synchronized boolean isEmpty() {
-        return total == null;
     }
 
     /** Empties it, and gives its memory back. */

@@ -8,11 +8,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a home tells a primary of one of its piles. A section of {@link Envelopes.Kind#COMBINED} is a run of these.
+ * What a home tells a primary of one of its piles. A section of {@link Envelopes.Kind#COMBINED} is a list of
+ * {@link Pledge}s, which take effect last, and a run of these.
  *
  * @param goesApart whether it has spoiled a sum, and must not be added to others again
  * @param bytes about how long its combined call is
  * @param envelope empty in an offer
+ * @param fleet whose round has no more for it at its home, or {@link #UNFINISHED}
  */
 public record PileNotice(
         Form form,
@@ -21,8 +23,11 @@ public record PileNotice(
         boolean goesApart,
         long bytes,
         Payload envelope,
-        FleetShare share,
+        int fleet,
         @Nullable Parties parties) {
+    /** The pile may yet grow, or has been waited for long enough. */
+    public static final int UNFINISHED = -1;
+
     /** What it brings. */
     public enum Form {
         /** A small combined call. */
@@ -37,13 +42,15 @@ public record PileNotice(
     public record RoundKey(long namespace, long objectKey, long round) {}
 
     /**
-     * Who has contributed to an offered pile.
+     * Who has contributed to a pile.
      *
      * @param count of the whole round
+     * @param termsHash differs if the round cannot take both of two piles
      * @param patienceMillis for how long the primary may leave the pile at its home
      * @param asksIfNew whether the home would add it to another pile, if its party has not counted
      */
-    public record Parties(RoundKey round, int count, BitSet present, long patienceMillis, boolean asksIfNew) {}
+    public record Parties(
+            RoundKey round, int count, int termsHash, BitSet present, long patienceMillis, boolean asksIfNew) {}
 
     private static final List<Form> FORMS = List.of(Form.values());
 
@@ -54,44 +61,58 @@ public record PileNotice(
         int targetHash = in.i32();
         boolean goesApart = in.bool();
         long bytes = in.varint();
-        int length = in.count();
-        Payload envelope = Payload.of(in.array(), in.skip(length), length);
+        int fleet = (int) in.signed();
+        Parties parties = in.bool() ? readParties(in) : null;
+        int length = in.i32();
         return new PileNotice(
                 form,
                 id,
                 targetHash,
                 goesApart,
                 bytes,
-                envelope,
-                FleetShare.read(in),
-                in.bool() ? readParties(in) : null);
+                Payload.of(in.array(), in.skip(length), length),
+                fleet,
+                parties);
     }
 
-    public void write(ByteWriter out) {
-        out.varint(FORMS.indexOf(form)).i64(id).i32(targetHash).bool(goesApart).varint(bytes);
-        envelope.writeTo(out.varint(envelope.length()));
-        share.write(out);
+    public boolean isFinished() {
+        return fleet != UNFINISHED;
+    }
+
+    /** The action may write the envelope in its place, which spares a total a copy. */
+    public void write(ByteWriter out, Runnable writeEnvelope) {
+        out.varint(FORMS.indexOf(form))
+                .i64(id)
+                .i32(targetHash)
+                .bool(goesApart)
+                .varint(bytes)
+                .signed(fleet);
         out.bool(parties != null);
         if (parties != null) {
             RoundKey round = parties.round;
             out.i64(round.namespace).i64(round.objectKey).varint(round.round);
             int first = parties.present.nextSetBit(0);
-            out.varint(parties.count).varint(first / Byte.SIZE);
+            out.varint(parties.count).i32(parties.termsHash).varint(first / Byte.SIZE);
             out.blob(parties.present
                     .get(first - first % Byte.SIZE, parties.count)
                     .toByteArray());
             out.varint(parties.patienceMillis).bool(parties.asksIfNew);
         }
+        int begun = out.beginSection();
+        envelope.writeTo(out);
+        writeEnvelope.run();
+        out.endSection(begun);
     }
 
     private static Parties readParties(ByteReader in) {
         RoundKey round = new RoundKey(in.i64(), in.i64(), in.varint());
         int count = in.natural();
+        int termsHash = in.i32();
         int skipped = in.upTo(count / Byte.SIZE);
         int length = in.count();
         byte[] bits = new byte[skipped + length];
         System.arraycopy(in.array(), in.skip(length), bits, skipped, length);
         BitSet present = BitSet.valueOf(bits);
-        return new Parties(round, count, present, in.varint(), in.bool());
+        return new Parties(round, count, termsHash, present, in.varint(), in.bool());
     }
 }

@@ -3,13 +3,12 @@ package io.muster.node.combine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.flow.Credits;
-import io.muster.node.wire.FleetShare;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-/** When a home node and a primary stop holding a round's totals. */
+/** When a home stops holding a round's totals. */
 class HoldingTest {
     private static final long MILLISECOND = 1_000_000;
     private static final long ROUND = 10_000 * MILLISECOND;
@@ -86,38 +85,6 @@ class HoldingTest {
         assertThat(wakes).hasValue(1);
     }
 
-    @Test
-    void aPrimaryWaitsUntilTheWholeFleetHasSentItsTotals() {
-        FleetProgress fleetProgress = afterARound();
-        for (int node = 0; node < FLEET; node++) {
-            fleetProgress.count(node, new FleetShare(2, 1, FLEET), ROUND);
-            assertThat(fleetProgress.awaitsNodes(ROUND)).isEqualTo(node < FLEET - 1);
-        }
-    }
-
-    @Test
-    void nodesThatKeepTricklingInDoNotHoldATotalUntilItIsTakenForLost() {
-        FleetProgress fleetProgress = afterARound();
-        int node = 0;
-        do {
-            fleetProgress.count(node, new FleetShare(2, 1, FLEET), ROUND + node * GAP);
-            node++;
-        } while (fleetProgress.awaitsNodes(ROUND + node * GAP));
-        assertThat(node * GAP).isEqualTo(2000 * MILLISECOND);
-    }
-
-    @Test
-    void aPrimaryThatOftenMissesANodeWaitsForNone() {
-        FleetProgress fleetProgress = new FleetProgress();
-        for (int round = 1; round <= 10; round++) {
-            for (int node = round % 2; node < FLEET; node++) {
-                fleetProgress.count(node, new FleetShare(round, 1, FLEET), round * ROUND);
-                assertThat(round > 4 && fleetProgress.awaitsNodes(round * ROUND))
-                        .isFalse();
-            }
-        }
-    }
-
     private static Cohort released(int workers) {
         Cohort cohort = new Cohort(workers, 0);
         for (int worker = 0; worker < workers; worker++) {
@@ -125,13 +92,5 @@ class HoldingTest {
         }
         cohort.release(ROUND);
         return cohort;
-    }
-
-    private static FleetProgress afterARound() {
-        FleetProgress fleetProgress = new FleetProgress();
-        for (int node = 0; node < FLEET; node++) {
-            fleetProgress.count(node, new FleetShare(1, 1, FLEET), 0);
-        }
-        return fleetProgress;
     }
 }

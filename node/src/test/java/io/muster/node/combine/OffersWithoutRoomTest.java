@@ -8,7 +8,6 @@ import io.muster.node.pile.Gatherings;
 import io.muster.node.pile.Pulls;
 import io.muster.node.pile.Rows;
 import io.muster.node.status.PathCounters;
-import io.muster.node.wire.FleetShare;
 import io.muster.node.wire.PileNotice;
 import io.muster.node.wire.PileNotice.Form;
 import io.muster.protocol.Payload;
@@ -37,13 +36,12 @@ class OffersWithoutRoomTest {
                 new SlowLog(), gatherings, NodeSettings.defaults(1 << 30), new PathCounters(), (_, _) -> {});
 
         for (int id = 1; id <= 4; id++) {
-            var share = new FleetShare(1, 1, 4, false);
-            offers.take(0, new PileNotice(Form.OFFER, id, 7, false, BYTES, Payload.EMPTY, share, null), id, null);
-            offers.turn(id, false);
+            offers.take(0, new PileNotice(Form.OFFER, id, 7, false, BYTES, Payload.EMPTY, 0, null), id, null);
+            offers.turn(id, 2);
         }
         while (!unapplied.isEmpty()) {
             unapplied.removeFirst().run();
-            offers.turn(5, false);
+            offers.turn(5, 2);
         }
 
         assertThat(pilesInPulls).containsExactly(1, 3);
@@ -59,11 +57,6 @@ class OffersWithoutRoomTest {
         @Override
         public boolean log(Payload run, Runnable applied) {
             return unapplied.add(applied);
-        }
-
-        @Override
-        public PullTurns pullTurns() {
-            return new PullTurns(2, () -> 2);
         }
 
         @Override

@@ -11,7 +11,6 @@ import io.muster.node.pile.Rows;
 import io.muster.node.status.PathCounters;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.EnvelopeWriter;
-import io.muster.node.wire.FleetShare;
 import io.muster.node.wire.PileNotice;
 import io.muster.node.wire.PileVerdict;
 import io.muster.objects.core.Partial;
@@ -65,10 +64,10 @@ class OversizeTotalsTest {
 
         offers.take(
                 1,
-                new PileNotice(PileNotice.Form.TOTAL, 1, 0, false, sum.length(), sum, FleetShare.NONE, null),
+                new PileNotice(PileNotice.Form.TOTAL, 1, 0, false, sum.length(), sum, PileNotice.UNFINISHED, null),
                 0,
                 null);
-        offers.turn(0, false);
+        offers.turn(0, 2);
         assertThat(verdicts).containsExactly(PileVerdict.WANTED_APART);
         assertThat(offers.isIdle()).isTrue();
     }
@@ -146,11 +145,6 @@ class OversizeTotalsTest {
         @Override
         public boolean log(Payload run, Runnable applied) {
             throw new AssertionError("logged " + run);
-        }
-
-        @Override
-        public PullTurns pullTurns() {
-            return new PullTurns(2, () -> 2);
         }
 
         @Override

@@ -9,6 +9,7 @@ import io.muster.node.wire.CallSection;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.PileNotice;
+import io.muster.node.wire.Pledge;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
@@ -51,7 +52,9 @@ class PileRemindersTest implements PileSender.Routes {
 
     @Override
     public void forward(CallSection section) {
-        for (var in = new ByteReader(section.bytes(), section.offset(), section.length()); in.hasMore(); ) {
+        var in = new ByteReader(section.bytes(), section.offset(), section.length());
+        in.list(Pledge::read);
+        while (in.hasMore()) {
             notices.add(PileNotice.read(in));
         }
     }

@@ -51,6 +51,11 @@ public interface Partial {
         return bytes();
     }
 
+    /** What it writes, unless its numbers are unusual. */
+    default long likelyEncodedBytes() {
+        return mostEncodedBytes();
+    }
+
     /** Whether it only adds, so that its order among other sums cannot matter. */
     default boolean isSum() {
         return false;

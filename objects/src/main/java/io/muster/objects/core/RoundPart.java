@@ -7,6 +7,9 @@ public interface RoundPart {
     /** How many the round has in all. */
     int parties();
 
+    /** What all parts of a round must have in common. Its text is the same on every node. */
+    Object terms();
+
     /** Whether its calls wait for the round's result. */
     boolean waits();
 

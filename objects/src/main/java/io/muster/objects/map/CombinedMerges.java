@@ -183,6 +183,11 @@ final class CombinedMerges implements Partial {
     }
 
     @Override
+    public long likelyEncodedBytes() {
+        return 2 * Long.BYTES + sumOverKeys(total -> total.mostEncodedBytes() - total.unlikelyBytes());
+    }
+
+    @Override
     public boolean isSum() {
         return merge == Merge.SUM;
     }

@@ -230,6 +230,11 @@ final class Contributions implements Partial, Contribution, RoundPart {
     }
 
     @Override
+    public long likelyEncodedBytes() {
+        return mostEncodedBytes() - total().unlikelyBytes();
+    }
+
+    @Override
     public boolean hasOneLayout() {
         return true;
     }

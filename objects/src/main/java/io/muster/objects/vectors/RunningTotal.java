@@ -46,6 +46,15 @@ public final class RunningTotal {
         return 2 * Long.BYTES + (lone != null ? lone.size() + layout.blockCount() : sum().mostTotalBytes());
     }
 
+    /** The part of that which is seldom needed: the rounding errors of doubles fit floats, and floats have hardly any. */
+    public long unlikelyBytes() {
+        if (lone != null || merge != Merge.SUM || !layout.type().isFloating()) {
+            return 0;
+        }
+        long most = mostEncodedBytes();
+        return most / (layout.type().width() == Double.BYTES ? 4 : 2) - most / 64;
+    }
+
     public boolean canAbsorb(RunningTotal other) {
         return merge == other.merge && layout.equals(other.layout) && magnitude < Long.MAX_VALUE - other.magnitude;
     }
