@@ -13,7 +13,7 @@ from proxy import Proxy
 
 import muster
 from muster import DidNotHappenError, OutcomeUnknownError, Status
-from muster._engine import failback
+from muster._engine import addresses
 from muster._wire import frames
 
 
@@ -194,16 +194,11 @@ def test_a_tls_context_verifies_the_host_and_carries_large_calls(cluster, run, t
 
 
 def test_a_client_goes_back_to_the_node_that_it_had_to_leave(cluster, run, monkeypatch):
-    monkeypatch.setattr(failback, "_FIRST_WAIT", 0.5)
-    with (
-        Proxy(cluster.nodes[0]) as one,
-        Proxy(cluster.nodes[1]) as other,
-        muster.Client([one.address, other.address], nodes="only-given", namespace=run) as client,
-    ):
+    monkeypatch.setattr(addresses, "_FIRST_RETURN_WAIT", 0.5)
+    with Proxy(cluster.nodes[0]) as given, muster.Client(given.address, nodes="prefer-given", namespace=run) as client:
         counter = client.counter("c")
         counter.add()
-        first = client.node
-        (one if first == one.address else other).cut()
+        given.cut()
         assert counter.add() == 2
-        assert client.node != first
-        eventually(lambda: counter.add() and client.node == first)
+        assert client.node != given.address
+        eventually(lambda: counter.add() and client.node == given.address)

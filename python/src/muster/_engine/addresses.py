@@ -10,6 +10,8 @@ from .timing import NEVER, draw
 _AVOIDED_FOR = 5.0
 # Once listed nodes have been reached, one failure must not send a whole fleet to the few that it was given.
 _LISTED_TRIES = 4
+_FIRST_RETURN_WAIT = 5.0
+_LONGEST_RETURN_WAIT = 60.0
 
 
 class Addresses:
@@ -17,6 +19,10 @@ class Addresses:
         self._given = self._known = settings.addresses
         self._nodes = settings.nodes
         self._avoided_until: dict[str, float] = {}
+        self._invitation = ""
+        #: When a client that prefers its given addresses, and is at another, tries one again.
+        self._return_at = NEVER
+        self._return_wait = _FIRST_RETURN_WAIT
         self._listed_were_reached = False
         self._listed_failures = 0
         #: Since the last welcome from the client's own cluster.
@@ -49,6 +55,27 @@ class Addresses:
 
     def learns_nodes(self) -> bool:
         return self._nodes != "only-given"
+
+    def invited(self, address: str) -> None:
+        if self._nodes == "any" or address in self._given:
+            self._invitation = address
+
+    def settled_at(self, home: str, now: float) -> None:
+        self._invitation = ""
+        is_away = self._nodes == "prefer-given" and home not in self._given
+        self._return_at = now + self._return_wait if is_away else NEVER
+
+    def better_at(self) -> float:
+        """From when there is a node to try, although the present one answers."""
+        return -NEVER if self._invitation else self._return_at
+
+    def take_better(self, now: float) -> str:
+        better, self._invitation = self._invitation, ""
+        if better:
+            return better
+        self._return_wait = min(2 * self._return_wait, _LONGEST_RETURN_WAIT)
+        self._return_at = now + self._return_wait
+        return self._given[draw(len(self._given))]
 
     def has_choice(self) -> bool:
         return len(self._known) > 1

@@ -8,7 +8,6 @@ from .address_proof import AddressProof
 from .addresses import Addresses
 from .calls import GeneratedId
 from .channel import Channel, Sender
-from .failback import Failback
 from .silence import Silence
 from .timing import NEVER, backoff, draw
 
@@ -45,7 +44,6 @@ class Home:
         #: A named client keeps its turn only on an heir, so a move that can wait does.
         self._wants_heir = sender.settings.client_name is not None
         self._addresses = Addresses(sender.settings)
-        self._failback = Failback()
         self._foreign_welcome = ""
         #: The first node to refuse the client's credentials since it was last welcomed, and when.
         self._denied: tuple[str, float] | None = None
@@ -69,8 +67,8 @@ class Home:
             if now >= self._next_attempt_at:
                 self._attempt(now)
             due = min(due, self._next_attempt_at)
-        elif busy and not self._attempts and now >= self._failback.try_at and not self.silence.upload_patience():
-            self._open(self._failback.begin_try(now), now)
+        elif busy and not self._attempts and now >= self._addresses.better_at() and not self.silence.upload_patience():
+            self._open(self._addresses.take_better(now), now)
             due = now + _ATTEMPT_LIMIT
         if busy and self.current is not None:
             self.silence.expect_answer(now)
@@ -123,9 +121,8 @@ class Home:
         for attempt in self._attempts:
             attempt.is_heir |= attempt.id is not None and attempt.id.encoded == client_id
 
-    def invited(self, address: str, now: float) -> None:
-        if self._sender.settings.nodes == "any":
-            self._failback.invited(address, now)
+    def invited(self, address: str) -> None:
+        self._addresses.invited(address)
 
     def told_to_move(self, channel: Channel, nodes: list[str], now: float) -> None:
         if nodes:
@@ -207,7 +204,7 @@ class Home:
         return due
 
     def _adopt(self, channel: Channel, now: float) -> None:
-        self._failback.moved(channel.address, self._needs_node(), self.silence.alarmed, now)
+        self._addresses.settled_at(channel.address, now)
         self._attempts.remove(channel)
         self.close()
         channel.send(frames.frame(frames.ERAS_WANTED))

@@ -143,42 +143,53 @@ class HomeNodeTest {
         assertThat(muster.node()).contains(survivor);
     }
 
-    @Test
-    void aClientGoesBackToTheNodeThatItHadToLeave() {
-        String first = waitOn(muster).address;
-        cluster.silent.add(first);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClientIsInvitedBackToTheNodeThatItHadToLeave(boolean isPinned) {
+        Muster client = isPinned ? threeNodes().pinned().build(cluster) : muster;
+        Connection first = waitOn(client);
+        first.breakOff();
         cluster.run(1000);
-        assertThat(muster.node()).isPresent().get().isNotEqualTo(first);
-        cluster.silent.remove(first);
-        cluster.run(4000);
-        assertThat(cluster.connections).hasSize(2);
-        cluster.run(7000);
-        assertThat(muster.node()).contains(first);
+        invite(cluster.next().connection(), first.address);
+        cluster.run(300);
+        assertThat(client.node()).contains(first.address);
         cluster.run(100_000);
         assertThat(cluster.connections).hasSize(3);
     }
 
     @Test
-    void aClientIsBackWithinFourSecondsOfItsNodesRestart() {
-        Connection home = waitOn(muster);
-        cluster.down.add(home.address);
-        home.breakOff();
-        cluster.run(20_000);
-        assertThat(muster.node()).isPresent().get().isNotEqualTo(home.address);
-
-        cluster.down.clear();
-        cluster.run(4200);
-        assertThat(muster.node()).contains(home.address);
+    void aPinnedClientTakesNoInvitationToANodeThatItWasNotGiven() {
+        invite(waitOn(Muster.builder().addresses("a:1").pinned().build(cluster)), "b:1");
+        cluster.run(10_000);
+        assertThat(cluster.connections).hasSize(1);
     }
 
     @Test
-    void aNodeThatStaysAwayIsGivenUpAndCostsNoConnection() {
-        cluster.silent.add(waitOn(muster).address);
-        cluster.run(1000);
-        Connection refuge = cluster.next().connection();
+    void aClientThatPrefersItsGivenNodeGoesBackUninvited() {
+        Muster client = Muster.builder().addresses("a:1").preferGivenAddresses().build(cluster);
+        Connection home = waitOn(client);
+        cluster.down.add(home.address);
+        home.breakOff();
+        cluster.run(10_000);
+        assertThat(client.node()).isPresent().get().isNotEqualTo(home.address);
+
+        cluster.down.clear();
+        cluster.run(10_000);
+        assertThat(client.node()).contains(home.address);
+    }
+
+    @Test
+    void anInvitationToANodeThatIsAwayGetsOneTryAndCostsNoConnection() {
+        Connection home = waitOn(muster);
+        cluster.silent.add("d:1");
+        invite(home, "d:1");
         cluster.run(3_000_000);
-        assertThat(cluster.connections).hasSize(2 + 6);
-        assertThat(refuge.closed).isFalse();
+        assertThat(cluster.connections).hasSize(2);
+        assertThat(home.closed).isFalse();
+    }
+
+    private static void invite(Connection connection, String address) {
+        connection.deliver(NodeFrames.frame(Frames.INVITATION, out -> out.text(address)));
     }
 
     @Test

@@ -1,5 +1,8 @@
 package io.muster.client.engine;
 
+import static io.muster.client.engine.Time.NEVER;
+import static io.muster.client.engine.Time.SECONDS;
+
 import io.muster.client.engine.Settings.Homes;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +20,9 @@ final class Addresses {
     /** Once listed nodes have been reached, one failure must not send a whole fleet to the few that it was given. */
     private static final int LISTED_TRIES = 4;
 
+    private static final long FIRST_RETURN_WAIT = 5 * SECONDS;
+    private static final long LONGEST_RETURN_WAIT = 60 * SECONDS;
+
     private final List<String> given;
     private final Homes homes;
     private final Suspects suspects;
@@ -24,6 +30,12 @@ final class Addresses {
     private List<String> known;
     private boolean listedWereReached;
     private int listedFailures;
+    private @Nullable String invitation;
+
+    /** When a client that prefers its given addresses, and is at another, tries one again. */
+    private long returnAt = NEVER;
+
+    private long returnWait = FIRST_RETURN_WAIT;
 
     /** Since the last welcome from the client's own cluster. */
     private final Set<String> unreached = new HashSet<>();
@@ -74,8 +86,31 @@ final class Addresses {
         return homes != Homes.ONLY_GIVEN;
     }
 
-    boolean takesAnyNode() {
-        return homes == Homes.ANY;
+    void invited(String address) {
+        if (homes == Homes.ANY || given.contains(address)) {
+            invitation = address;
+        }
+    }
+
+    void settledAt(String home, long now) {
+        invitation = null;
+        returnAt = homes == Homes.PREFER_GIVEN && !given.contains(home) ? now + returnWait : NEVER;
+    }
+
+    /** From when there is a node to try, although the present one answers. */
+    long betterAt() {
+        return invitation == null ? returnAt : Long.MIN_VALUE;
+    }
+
+    String takeBetter(long now) {
+        String better = invitation;
+        invitation = null;
+        if (better != null) {
+            return better;
+        }
+        returnWait = Math.min(2 * returnWait, LONGEST_RETURN_WAIT);
+        returnAt = now + returnWait;
+        return given.get(random.nextInt(given.size()));
     }
 
     boolean hasChoice() {

@@ -51,7 +51,7 @@ final class Channel implements Link.Listener {
 
         default void toldToMove(Channel channel, long now) {}
 
-        default void invited(String address, long now) {}
+        default void invited(String address) {}
 
         default void toldOfNodes(Channel channel, List<String> nodes) {}
 
@@ -299,7 +299,7 @@ final class Channel implements Link.Listener {
             case Frames.ROOM -> roomGranted = true;
             case Frames.ROUTES -> owner.routesReceived(Routes.read(frame));
             case Frames.OFFER -> keeper.offered(frame);
-            case Frames.INVITATION -> keeper.invited(frame.text(), now);
+            case Frames.INVITATION -> keeper.invited(frame.text());
             case Frames.MOVE_ON -> {
                 if (frame.hasMore()) {
                     keeper.toldOfNodes(this, Welcome.readNodes(frame));

@@ -41,7 +41,6 @@ final class ConnectionKeeper implements Channel.Keeper {
     private final boolean wantsHeir;
 
     private final Addresses addresses;
-    private final Failback failback;
     private final IdleTimer silence = new IdleTimer();
 
     /** Oldest first. One that has been welcomed stays here until it becomes the current channel. */
@@ -78,7 +77,6 @@ final class ConnectionKeeper implements Channel.Keeper {
 
         wantsHeir = settings.clientName() != null;
         addresses = new Addresses(settings, suspects, environment.random());
-        failback = new Failback(environment.random());
         proof = settings.clusterId() == null ? new AddressProof(settings.addresses()) : null;
         clusterId = settings.clusterId();
     }
@@ -123,11 +121,11 @@ final class ConnectionKeeper implements Channel.Keeper {
                 due = Math.min(due, now + ATTEMPT_LIMIT);
             }
             due = Math.min(due, nextAttemptAt);
-        } else if (busy && attempts.isEmpty() && failback.isDue(now)) {
-            open(failback.beginTry(now), now);
+        } else if (busy && attempts.isEmpty() && now >= addresses.betterAt()) {
+            open(addresses.takeBetter(now), now);
             due = now + ATTEMPT_LIMIT;
         }
-        isContent = attempts.isEmpty() && !needsNode() && !failback.isPlanned();
+        isContent = attempts.isEmpty() && !needsNode() && addresses.betterAt() == NEVER;
         return due;
     }
 
@@ -222,11 +220,9 @@ final class ConnectionKeeper implements Channel.Keeper {
     }
 
     @Override
-    public void invited(String address, long now) {
-        if (addresses.takesAnyNode()) {
-            failback.invited(address, now);
-            isContent = false;
-        }
+    public void invited(String address) {
+        addresses.invited(address);
+        isContent = false;
     }
 
     @Override
@@ -345,7 +341,7 @@ final class ConnectionKeeper implements Channel.Keeper {
     }
 
     private void adopt(Channel channel, long now) {
-        failback.moved(channel.address, needsNode(), silence.isAlarmed(), now);
+        addresses.settledAt(channel.address, now);
         if (!needsNode()) {
             channel.reputation.acquit();
         }
