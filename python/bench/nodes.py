@@ -89,9 +89,15 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         local = [given.muster, "local"]
         try:
-            subprocess.check_output([*local, "start", "--dir", folder, f"--nodes={given.nodes}", f"--port={given.port}"])
+            subprocess.check_output(
+                [*local, "start", "--dir", folder, f"--nodes={given.nodes}", f"--port={given.port}"]
+            )
             subprocess.check_output(bench)  # The same run, as a warm-up.
-            print(json.dumps({"nodes": given.nodes, **count_rounds(Cluster(Path(folder), given.nodes, given.port), bench)}))
+            print(
+                json.dumps(
+                    {"nodes": given.nodes, **count_rounds(Cluster(Path(folder), given.nodes, given.port), bench)}
+                )
+            )
         finally:
             subprocess.check_output([*local, "stop", "--dir", folder])
 
