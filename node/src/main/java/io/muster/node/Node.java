@@ -51,6 +51,7 @@ import io.muster.node.upgrade.ClusterUpgrade;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.Housekeeper;
 import io.muster.placement.map.ClusterMap;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.MalformedException;
 import io.muster.replication.ContradictionException;
 import io.muster.storage.Store;
@@ -182,7 +183,7 @@ public final class Node {
         groups = new Replicas(
                 view,
                 outside.store(),
-                new ReplicaOutbox(peers, junctions, replyBatcher, counters),
+                new ReplicaOutbox(peers, junctions, pulls, replyBatcher, counters),
                 new NodeBudget(new MemoryBudget(settings), condition),
                 outside.followerThread());
         epochs = new Epochs(
@@ -207,6 +208,7 @@ public final class Node {
         pileSender = new PileSender(homePiles, gateway, adders, clock, counters);
         pileReceiver = new PileReceiver(gateway, gatherings, pileMemory, settings, clock, counters);
         pulls.serve(Pulls.Service.TOTALS, (_, ids, answer) -> pileSender.serve(ids, answer));
+        pulls.serve(Pulls.Service.CALL, (_, address, answer) -> relays.serveCall(new ByteReader(address), answer));
         relays.add(pileSender);
         replyBatcher.answerPilesThrough(pileReceiver);
         WaveExchange waves = new WaveExchange(pulls, adders);
@@ -223,6 +225,7 @@ public final class Node {
                 ticker,
                 router,
                 offers,
+                outside.states()::onlyFrees,
                 this::answerSystemCall);
         Relay ownRelay = newRelay(outside.nodeThread());
         systemCalls = new SystemCalls(ownRelay, clock, outside.nodeThread());

@@ -8,8 +8,10 @@ import io.muster.node.relay.Role;
 import io.muster.node.route.Router;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ClusterMap;
+import io.muster.protocol.CallView;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -24,6 +26,7 @@ record RelayGateway(
         Ticker ticker,
         Router router,
         ShortcutOffers offers,
+        Predicate<CallView> freesRoom,
         OwnCalls userCalls)
         implements RelayNode {
     /** Answers calls of the node's own type. */
@@ -95,6 +98,11 @@ record RelayGateway(
     @Override
     public byte[] offer() {
         return offers.offer();
+    }
+
+    @Override
+    public boolean onlyFrees(CallView call) {
+        return freesRoom.test(call);
     }
 
     @Override

@@ -53,7 +53,7 @@ class RedisConnectionTest {
     private Socket client;
     private Channel channel;
 
-    private record Forwarded(long tag, CallView call) {}
+    private record Forwarded(long tag, CallView call, int argumentsLength) {}
 
     @BeforeEach
     void connect() throws Exception {
@@ -208,7 +208,7 @@ class RedisConnectionTest {
             assertThat(socket.getInputStream().readNBytes(14)).asString(UTF_8).isEqualTo("+OK\r\n+QUEUED\r\n");
         }
         send("EXEC\r\n");
-        assertThat(next().call.argumentsLength()).isGreaterThan(900_000);
+        assertThat(next().argumentsLength).isGreaterThan(900_000);
         for (Socket socket : others) {
             socket.close();
         }
@@ -223,7 +223,7 @@ class RedisConnectionTest {
             Thread.sleep(10);
         }
         sockets.getFirst().getOutputStream().write("EXEC\r\n".getBytes(UTF_8));
-        assertThat(next().call.argumentsLength()).isGreaterThan(900_000);
+        assertThat(next().argumentsLength).isGreaterThan(900_000);
         assertThat(channel.isActive()).isFalse();
         for (Socket socket : sockets) {
             socket.close();
@@ -286,7 +286,7 @@ class RedisConnectionTest {
         CompletableFuture<Void> sent = CompletableFuture.runAsync(() -> assertThatCode(
                         () -> send("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$2000000\r\n" + "x".repeat(2_000_000) + "\r\n"))
                 .doesNotThrowAnyException());
-        assertThat(next().call.argumentsLength()).isGreaterThan(2_000_000);
+        assertThat(next().argumentsLength).isGreaterThan(2_000_000);
         sent.join();
     }
 
@@ -352,8 +352,9 @@ class RedisConnectionTest {
             assertThat(section).as("the next call").isNotNull();
             Envelopes calls = new Envelopes().wrap(section.bytes(), section.offset(), section.length());
             while (calls.next()) {
-                unread.add(new Forwarded(
-                        calls.tag(), calls.parseInto(new Envelope()).call()));
+                CallView call = calls.parseInto(new Envelope()).call();
+                int leftAtHome = section.wholeLength() - section.length();
+                unread.add(new Forwarded(calls.tag(), call, call.argumentsLength() + leftAtHome));
             }
         }
         return unread.remove();

@@ -59,6 +59,10 @@ public final class MemoryBudget {
         return queuedBytes <= queueLimit();
     }
 
+    public boolean isQueueHalfFree() {
+        return queuedBytes <= queueLimit() / 2;
+    }
+
     /** For what the node's followers have yet to apply. Half of it is what a primary may commit at once. */
     public long unappliedLimit() {
         return 2 * queueLimit();

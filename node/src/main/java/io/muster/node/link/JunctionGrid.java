@@ -58,8 +58,8 @@ final class JunctionGrid {
 
     void noteSent(int node, CallSection calls) {
         if (nodes.length > settings.busyAboveNodes() && !isLarge()) {
-            rate.add(calls.count(), calls.length());
-            sendsTo(node).add(1, calls.length());
+            rate.add(calls.count(), calls.wholeLength());
+            sendsTo(node).add(1, calls.wholeLength());
         }
     }
 

@@ -59,6 +59,8 @@ public final class Pulls {
         TOTALS,
         /** A large result that many calls share. */
         SHARED_RESULT,
+        /** The envelope of a bulk call that one of the node's relays has offered. */
+        CALL,
         /** The slots of a home's sums for a wave of tasks. */
         WAVE_SLOTS,
         /** One slot's part of those sums. */

@@ -5,6 +5,7 @@ import io.muster.node.status.PathEvent;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.EnvelopeWriter;
 import io.muster.node.wire.Envelopes;
+import io.muster.protocol.CallView;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -20,18 +21,19 @@ final class CallBatches {
     /** Calls that run side by side go into different runs, so that each follows the same call of the chain before. */
     private static final int SIDES = 4;
 
-    /** Calls this large travel alone, so that the node can keep them out of the way of small ones. */
-    private static final int LARGE_CALL_BYTES = 128 << 10;
-
     private final Int2ObjectMap<EnvelopeWriter> open = new Int2ObjectOpenHashMap<>();
     private final IntArrayList openKeys = new IntArrayList();
     private final Deque<EnvelopeWriter> spare = new ArrayDeque<>();
     private List<CallSection> sections = new ArrayList<>();
+    private final RelayNode home;
     private final int origin;
+    private final int offeredBytes;
     private final PathCounters counters;
     private int gatheredBytes;
 
-    CallBatches(int origin, PathCounters counters) {
+    CallBatches(RelayNode home, int origin, int offeredBytes, PathCounters counters) {
+        this.home = home;
+        this.offeredBytes = offeredBytes;
         this.counters = counters;
         this.origin = origin;
     }
@@ -40,15 +42,17 @@ final class CallBatches {
         return gatheredBytes;
     }
 
+    /** Whether the call stays here until its primary pulls it. */
+    boolean offers(PendingCall call) {
+        return call.length >= offeredBytes && !call.isMember() && call.unsentBytes == 0;
+    }
+
     void add(PendingCall call, boolean again) {
         int length = call.length - call.unsentBytes;
         gatheredBytes += length;
         Envelopes.Kind kind = Envelopes.Kind.of(call.isRead, again || call.isMember());
-        if (length >= LARGE_CALL_BYTES) {
-            EnvelopeWriter alone = new EnvelopeWriter(Envelopes.HEADER_BYTES + length);
-            alone.addWhole(call.from(origin, length));
-            sections.add(new CallSection(
-                    call.group, kind, alone.bytes().array(), 0, alone.bytes().size()));
+        if (offers(call)) {
+            sections.add(offerOf(call, kind));
             return;
         }
         EnvelopeWriter run = runOf(call.group, kind, Math.max(0, call.partIndex) % SIDES);
@@ -60,6 +64,14 @@ final class CallBatches {
         } else {
             run.add(call.from(origin, length));
         }
+    }
+
+    /** Its header and fingerprint let the primary find its record, or refuse it, without the rest. */
+    private CallSection offerOf(PendingCall call, Envelopes.Kind kind) {
+        CallView whole = new CallView().wrap(call.bytes, call.offset, call.length);
+        var rest = new CallSection.Rest(CallSection.restOf(whole, call.length), home.onlyFrees(whole));
+        byte[] start = call.from(origin, call.length - rest.bytes()).envelope().toArray();
+        return new CallSection(call.group, kind, rest, start, 0, start.length);
     }
 
     private void addProbe(EnvelopeWriter run, PendingCall call) {

@@ -3,6 +3,7 @@ package io.muster.node.relay;
 import io.muster.node.combine.ArrivalCalls;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.status.PathEvent;
+import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -40,7 +41,6 @@ final class CallRunner {
     private final CallView view = new CallView();
     private CallMeter meter = CallMeter.NONE;
     private boolean answered;
-    private boolean smallAnswered;
 
     CallRunner(Relay relay, Admission admission) {
         this.relay = relay;
@@ -64,13 +64,6 @@ final class CallRunner {
     boolean takeAnswered() {
         boolean was = answered;
         answered = false;
-        return was;
-    }
-
-    /** The same for a client's small call that was no part of a chain. */
-    boolean takeSmallAnswered() {
-        boolean was = smallAnswered;
-        smallAnswered = false;
         return was;
     }
 
@@ -174,6 +167,8 @@ final class CallRunner {
             end(call, instead, 0, instead.length);
         } else if (status == Status.WITHDRAWN && call.refusal != null) {
             onResult(call, Status.NO_ROOM, call.refusal, 0, call.refusal.length);
+        } else if (status == Status.LATER && CallSection.isOfferNoted(bytes, offset, length)) {
+            sender.onOfferNoted(call);
         } else if (LowFloor.isAnswer(bytes, offset, length) && !call.session().isTrusted()) {
             end(call, bytes, offset, length);
         } else if (status.outcome() == Status.Outcome.SEND_AGAIN) {
@@ -282,10 +277,6 @@ final class CallRunner {
             cohortTracker.onReleased(call, call.waitsWith);
         }
         answered = true;
-        smallAnswered |= call.share == Share.RESERVE
-                && !(call instanceof ClientChain)
-                && call.slot >= 0
-                && !session.role().isNode();
         if (status == Status.NO_NAMESPACE && call.mayHaveRun() && !call.isRead) {
             byte[] unknown = GoneBackSweep.isRefusal(bytes, offset, length) ? GoneBackSweep.MAY_HAVE_RUN : DROPPED;
             end(call, unknown, 0, unknown.length);

@@ -8,15 +8,15 @@ final class CallSender {
     /** Known losses cause a resend at once. This guards against the rest, and doubles up to the next. */
     private static final long FIRST_RESEND_MILLIS = 1000;
 
+    /** An offer is short, and its primary should have several chances to say that the call has not stalled. */
+    private static final long OFFER_EVERY_MILLIS = Resender.STALLED_MILLIS / 4;
+
     private static final long USUAL_LOCK_MILLIS = 50;
 
     private static final long LAST_RESEND_MILLIS = 8000;
 
     /** The guard slows down among very many waiting calls, to about this many resends. */
     private static final int GUARDED_PER_MILLI = 16;
-
-    /** A large call is given the time that its bytes may take, since a copy of it would only add to the delay. */
-    private static final int SLOWEST_BYTES_PER_MILLI = 10_000;
 
     private static final int FORWARD_BYTES = 256 << 10;
 
@@ -40,7 +40,7 @@ final class CallSender {
     /** Sends a new call, or leaves one that has no room yet to take its turn among the waiting. */
     void start(PendingCall call, boolean mayHaveRecord) {
         call.receivedAt = home.nowMillis();
-        call.resendEveryMillis = FIRST_RESEND_MILLIS + millisForBytes(call);
+        call.resendEveryMillis = FIRST_RESEND_MILLIS;
         if (call.share == Share.WAITING) {
             call.group = groupOf(call.slot);
             call.deferred = hasPutOff = true;
@@ -48,6 +48,11 @@ final class CallSender {
         } else {
             send(call, mayHaveRecord);
         }
+    }
+
+    /** The call has not stalled, so it is not handed back to a client that would only send it all again. */
+    void onOfferNoted(PendingCall call) {
+        call.receivedAt = home.nowMillis();
     }
 
     /** The longer a call has been put off, the longer it pauses, so that an overloaded group can drain. */
@@ -108,7 +113,8 @@ final class CallSender {
             return;
         }
 
-        call.resendAt = home.nowMillis() + call.resendEveryMillis + guardDelay(call);
+        boolean asksOften = batches.offers(call) && call.share != Share.WAITING;
+        call.resendAt = home.nowMillis() + (asksOften ? OFFER_EVERY_MILLIS : call.resendEveryMillis + guardDelay(call));
         if (again) {
             call.noteResent();
         }
@@ -116,10 +122,6 @@ final class CallSender {
         if (batches.gatheredBytes() >= FORWARD_BYTES) {
             flush();
         }
-    }
-
-    static long millisForBytes(PendingCall call) {
-        return call.length / SLOWEST_BYTES_PER_MILLI;
     }
 
     long guardDelay(PendingCall call) {

@@ -7,6 +7,7 @@ import io.muster.node.tasks.BatcherPort;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import io.muster.protocol.eras.EraRange;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -74,7 +75,8 @@ public final class Relay {
         pending = new PendingCalls(shares, random, cohortTracker::onRemoved);
         intake = new Intake(this, thread);
         handedBack = new HandedBack(budget, home);
-        sender = new CallSender(home, pending, new CallBatches(origin, counters), random, groupIds);
+        sender = new CallSender(
+                home, pending, new CallBatches(home, origin, budget.offeredCallBytes(), counters), random, groupIds);
 
         combiner = new RelayCombiner(this, piles);
         tasks = new TaskPort(this, batchers, thread);
@@ -176,7 +178,6 @@ public final class Relay {
         if (runner.takeAnswered()) {
             lastAnsweredAt = now;
         }
-        budget.adaptBulk(runner.takeSmallAnswered(), now);
         resender.scanIfDue(now);
         intake.turn(now);
         combiner.turn(runner::begin);
@@ -199,6 +200,12 @@ public final class Relay {
     public void onSharedReplies(
             ByteReader tags, ByteReader result, @Nullable EraRange range, long index, Runnable taken) {
         replies.addShared(tags, result, range, index, taken);
+    }
+
+    /** The whole of a call that it has offered, with no copy, or null if it no longer has that. */
+    public @Nullable Payload envelopeOf(long tag) {
+        PendingCall call = pending.find(tag);
+        return call == null ? null : call.from(origin, call.length).envelope();
     }
 
     /** The group has a new primary, or the link to it was broken: what was sent before may be lost. */

@@ -3,6 +3,7 @@ package io.muster.node.relay;
 import io.muster.node.bulk.HomeWindow;
 import io.muster.node.flow.Credits;
 import io.muster.protocol.Frames;
+import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,11 +17,6 @@ import java.util.concurrent.atomic.LongAdder;
 public final class RelayBudget {
     private static final int WAITING_UNITS = 3;
 
-    /** Small calls share the log and the links with bulk, so while they are being made, no more than this is let in. */
-    private static final long BULK_BESIDE_SMALL_CALLS = 16 << 20;
-
-    private static final long SMALL_CALLS_REMEMBERED_MILLIS = 100;
-
     final HomeWindow window;
     final Credits bulk;
     final Credits waiting;
@@ -28,7 +24,6 @@ public final class RelayBudget {
     private final int bulkCallBytes;
     private final long unitBytes;
     private final List<RelayShares> relays = new ArrayList<>();
-    private volatile long narrowUntil;
 
     private final LongAdder heldBackCalls = new LongAdder();
     private final LongAdder refusedCalls = new LongAdder();
@@ -94,18 +89,8 @@ public final class RelayBudget {
         return isBulk(callBytes) ? Share.BULK : Share.COMMON;
     }
 
-    /** A relay calls it in each turn. It takes the lock only a few times a second. */
-    void adaptBulk(boolean smallCallsAnswered, long now) {
-        long until = narrowUntil;
-        if (smallCallsAnswered && until - now < SMALL_CALLS_REMEMBERED_MILLIS) {
-            limitBulk(Math.min(unitBytes, BULK_BESIDE_SMALL_CALLS), now + 2 * SMALL_CALLS_REMEMBERED_MILLIS);
-        } else if (until != 0 && now >= until) {
-            limitBulk(unitBytes, 0);
-        }
-    }
-
-    private synchronized void limitBulk(long bytes, long until) {
-        narrowUntil = until;
-        bulk.setLimit(bytes);
+    /** From this length on, a call stays in its relay until its primary pulls it. Only the simulator's tiny units lower it. */
+    int offeredCallBytes() {
+        return Math.clamp(unitBytes / 4, 1, Payload.BULK_BYTES);
     }
 }

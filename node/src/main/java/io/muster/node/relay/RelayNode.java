@@ -2,6 +2,7 @@ package io.muster.node.relay;
 
 import io.muster.node.wire.CallSection;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
 import java.util.List;
 
@@ -60,6 +61,11 @@ public interface RelayNode {
 
     /** The body of a {@link Frames#OFFER}, in the same array until it changes. */
     byte[] offer();
+
+    /** Whether the call deletes data and adds none. */
+    default boolean onlyFrees(CallView call) {
+        return false;
+    }
 
     /** Sends each section to its group. */
     void forward(List<CallSection> sections);

@@ -12,6 +12,9 @@ final class Resender {
     /** A call that has gone unanswered for this long is taken to be waiting, though nobody said so. */
     static final long STALLED_MILLIS = 2000;
 
+    /** A large call is also given the time that its bytes may take. */
+    private static final int SLOWEST_BYTES_PER_MILLI = 10_000;
+
     /** After this long without an answer, the call's route is checked. */
     static final long SLOW_MILLIS = 100;
 
@@ -134,7 +137,7 @@ final class Resender {
                 slow = true;
             }
             resendIfDue(call);
-            if (now - call.receivedAt >= STALLED_MILLIS + CallSender.millisForBytes(call)
+            if (now - call.receivedAt >= STALLED_MILLIS + call.length / SLOWEST_BYTES_PER_MILLI
                     && (call.slot >= 0 || (call instanceof ClientChain chain && chain.partsLeft > 0))
                     && !lateRefusals.mustKeep(call, now)) {
                 parkStalled(call);

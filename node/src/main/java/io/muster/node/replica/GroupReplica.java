@@ -288,8 +288,7 @@ public final class GroupReplica implements ReplicaView {
         if (primary == null || view.trial().isOn()) {
             return false;
         }
-        primary.proposer.add(run, applied);
-        budget.memory().onQueued(run.length());
+        primary.log(run, applied);
         groups.activate(this);
         return true;
     }
@@ -464,7 +463,7 @@ public final class GroupReplica implements ReplicaView {
         notices.tellAllOfNewPrimary();
     }
 
-    private void asPrimary(Consumer<Primary> action) {
+    void asPrimary(Consumer<Primary> action) {
         noticeLeadership();
         if (primary != null) {
             action.accept(primary);

@@ -2,8 +2,8 @@ package io.muster.node.replica;
 
 import io.muster.node.entry.Commands;
 import io.muster.node.entry.EntryBatch;
-import io.muster.node.env.Inflow;
 import io.muster.node.flow.FollowerOffers;
+import io.muster.node.wire.CallSection;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteReader;
@@ -99,13 +99,11 @@ final class Primary {
     }
 
     /** The bytes are kept, and must not change. */
-    void accept(int from, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
-        boolean busy = isOverloaded(length) || (from != view.self() && !tryAdmitToHeap(bytes, offset, length));
-
+    void accept(Envelopes.Kind kind, byte[] bytes, int offset, int length) {
+        boolean busy = isOverloaded(length);
         long queuedBefore = queuedBytes();
         if (kind.isRead() && !busy) {
-            reads.add(new Reads(leader.nextRound(), leader.readIndex(), bytes, offset, length));
-            readBytes += length;
+            read(new ByteReader(bytes, offset, length));
         } else if (kind == Envelopes.Kind.WRITES && !busy) {
             log(bytes, offset, length);
         } else if (kind == Envelopes.Kind.RETRIES && group.isBusy() && !busy) {
@@ -120,6 +118,31 @@ final class Primary {
 
     private void log(byte[] bytes, int offset, int length) {
         proposer.add(Payload.of(bytes, offset, length), null);
+    }
+
+    /** Whether to pull an offered call now. Half of the queues is left for the calls that come unasked. */
+    boolean isReadyFor(CallSection offer) {
+        long limit = view.settings().queuedBytes();
+        return queuedBytes() <= limit / 2
+                && proposer.hasRoomFor(offer.wholeLength())
+                && budget.memory().isQueueHalfFree()
+                && store.unsyncedBytes() <= 2 * limit
+                && !(offer.kind() == Envelopes.Kind.RETRIES && group.isBusy());
+    }
+
+    boolean answersFromRecord(CallSection offer) {
+        return offer.kind() == Envelopes.Kind.RETRIES && mayLookUp() && lookup.answers(group.state(), offer.first());
+    }
+
+    /** For writes that room has been made for. */
+    void log(Payload run, Runnable applied) {
+        proposer.add(run, applied);
+        budget.memory().onQueued(run.length());
+    }
+
+    void read(ByteReader run) {
+        reads.add(new Reads(leader.nextRound(), leader.readIndex(), run.array(), run.position(), run.remaining()));
+        readBytes += run.remaining();
     }
 
     void propose() {
@@ -255,15 +278,6 @@ final class Primary {
                 || !proposer.hasRoomFor(length)
                 || (Payload.isBulk(length) && !budget.memory().hasRoomForBulk())
                 || (store.unsyncedBytes() > 4 * limit && !takesKeptRoom(length));
-    }
-
-    /** A long call travels alone, and a long run of small ones is not held back. */
-    private boolean tryAdmitToHeap(byte[] bytes, int offset, int length) {
-        if (!Payload.isBulk(length)) {
-            return true;
-        }
-        Envelopes run = new Envelopes().wrap(bytes, offset, length);
-        return !run.next() || outbox.peers().tryAdmit(Inflow.PEERS_CALL, run.end() - run.start());
     }
 
     /** Bulk of any group can keep the disk behind for ever, so a few small calls get in each time that it has worked off a backlog. */

@@ -78,7 +78,8 @@ final class Proposer implements BulkWindow.Source {
 
     void add(Payload run, @Nullable Runnable applied) {
         if (isBulk(run.length())) {
-            bulk.add(Payload.of(run.reader()).compact(), applied);
+            boolean isJoinedAside = run.length() > 2 * view.settings().pieceBytes();
+            bulk.add((isJoinedAside ? run : Payload.of(run.reader())).compact(), applied);
         } else {
             small.add(small.isHeldBack() ? run.compact() : run, applied);
             gatherSmall();

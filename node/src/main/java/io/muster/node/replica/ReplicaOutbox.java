@@ -4,6 +4,7 @@ import io.muster.node.env.Lane;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.Peers;
 import io.muster.node.link.Topic;
+import io.muster.node.pile.Pulls;
 import io.muster.node.route.ReplyBatcher;
 import io.muster.node.status.PathCounters;
 import io.muster.protocol.ByteWriter;
@@ -12,7 +13,8 @@ import io.muster.replication.RaftMessage;
 import java.util.Set;
 
 /** The ways out of a node for its replicas' messages and answers. */
-public record ReplicaOutbox(Peers peers, Junctions junctions, ReplyBatcher replies, PathCounters counters) {
+public record ReplicaOutbox(
+        Peers peers, Junctions junctions, Pulls pulls, ReplyBatcher replies, PathCounters counters) {
     /** Returns the packet, which ends with the message. */
     ByteWriter send(int node, int group, RaftMessage message) {
         return send(node, message.isUrgent() ? Lane.CONTROL : Lane.DATA, group, message);

@@ -60,7 +60,7 @@ public final class Replicas implements ReplicaKeeper {
     private final GroupReplica.Shared shared;
     private final Throttle throttle;
     private final LongDeletes longDeletes;
-    private final LongCalls longCalls;
+    private final OfferedCalls offeredCalls;
     private final CallRuns runs = new CallRuns();
     private final MissedEntries missedEntries;
     private final LazyState.Worker followerWorker;
@@ -84,7 +84,7 @@ public final class Replicas implements ReplicaKeeper {
         shared = new GroupReplica.Shared(this, folder, leftOut.starts, new LoneCaller(), new DigestAudit.Counts());
         bulkWindow = new BulkWindow(view.settings().bulkWindowBytes());
         longDeletes = new LongDeletes(view, store, budget);
-        longCalls = new LongCalls(view, outbox, longDeletes);
+        offeredCalls = new OfferedCalls(view, outbox, new LongCalls(view, outbox, longDeletes));
         missedEntries = new MissedEntries(view, store, budget);
         followerWorker = new LazyState.Worker(
                 followerThread, new CallRuns(), view.settings().deferredEntryBytes(), view.nodeThread());
@@ -175,11 +175,19 @@ public final class Replicas implements ReplicaKeeper {
         }
         Primary primary = group.primaryFor(from);
         if (primary != null && view.trial().isOn()) {
-            primary.onTrial.accept(calls, call -> primary.accept(from, calls.kind(), call, 0, call.length));
-        } else if (primary != null && longCalls.admit(calls, group, primary)) {
-            primary.accept(from, calls.kind(), calls.bytes(), calls.offset(), calls.length());
+            primary.onTrial.accept(calls, served -> take(from, served, group, primary));
+        } else if (primary != null) {
+            take(from, calls, group, primary);
         }
         activate(group);
+    }
+
+    private void take(int from, CallSection calls, GroupReplica group, Primary primary) {
+        if (calls.isOffer()) {
+            offeredCalls.add(from, calls, group, primary);
+        } else {
+            primary.accept(calls.kind(), calls.bytes(), calls.offset(), calls.length());
+        }
     }
 
     public long bulkWindowBytes() {
@@ -188,7 +196,9 @@ public final class Replicas implements ReplicaKeeper {
 
     /** Arrivals wait for the round's totals, so slowing those for their sake would only delay them. */
     private boolean areSmallAndPrompt(CallSection calls) {
-        if (calls.kind() == Envelopes.Kind.COMBINED || view.settings().isBulk(calls.length())) {
+        if (calls.kind() == Envelopes.Kind.COMBINED
+                || calls.isOffer()
+                || view.settings().isBulk(calls.length())) {
             return false;
         }
         Envelopes run = new Envelopes().wrap(calls.bytes(), calls.offset(), calls.length());
@@ -287,6 +297,7 @@ public final class Replicas implements ReplicaKeeper {
         budget.condition().update(now, stateBytes, unsavedBytes, largestSnapshot);
         budget.memory().divide(stateBytes + pieceBytes, budget.condition(), offers, now);
         missedEntries.tick(now);
+        offeredCalls.tick();
         longDeletes.tick(leaders.size(), now);
         leftOut.tick(now);
         throttle.review(all(), now);
@@ -322,6 +333,7 @@ public final class Replicas implements ReplicaKeeper {
             }
         }
         budget.memory().setQueued(queued);
+        offeredCalls.pull(bulkWindowBytes());
         return unapplied;
     }
 

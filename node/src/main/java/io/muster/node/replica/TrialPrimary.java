@@ -10,7 +10,6 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.replication.Leader;
 import io.muster.state.records.Envelope;
-import java.util.Arrays;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -40,12 +39,12 @@ final class TrialPrimary {
         this.proposer = proposer;
     }
 
-    void accept(CallSection calls, Consumer<byte[]> served) {
+    void accept(CallSection calls, Consumer<CallSection> served) {
         for (Envelopes run = new Envelopes().wrap(calls.bytes(), calls.offset(), calls.length()); run.next(); ) {
             if (run.isCombined()) {
                 CombinedView.read(run.body()).forEachSender(this::putOff);
             } else if (isServed(run.parseInto(new Envelope()).call())) {
-                served.accept(Arrays.copyOfRange(run.array(), run.start(), run.end()));
+                served.accept(calls.slice(run.start(), run.end()));
             } else {
                 putOff(run.origin(), run.tag());
             }

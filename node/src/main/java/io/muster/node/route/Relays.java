@@ -5,8 +5,10 @@ import static io.muster.protocol.Invariants.invariant;
 import io.muster.node.combine.PileSender;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Sessions;
+import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.PileVerdict;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Payload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -58,6 +60,18 @@ public final class Relays {
 
     void tellAll(Consumer<Relay> news) {
         all.forEach(hosted -> hosted.thread().execute(() -> news.accept(hosted.relay())));
+    }
+
+    /** Answers a primary that pulls a call by its return address. */
+    public void serveCall(ByteReader address, Consumer<@Nullable Payload> answer) {
+        int index = Envelopes.relayOf(address.i32());
+        long tag = address.i64();
+        if (index < all.size()) {
+            Hosted hosted = all.get(index);
+            hosted.thread().execute(() -> answer.accept(hosted.relay().envelopeOf(tag)));
+        } else {
+            answer.accept(null);
+        }
     }
 
     public void tellSessions(Consumer<Sessions> news) {

@@ -13,6 +13,7 @@ public enum PathEvent {
     MEMBERS_PROBED("Times that a member of a combined call asked for its record."),
     MEMBERS_SENT_BACK("Members of combined calls that their clients had to send again."),
     CALLS_KEPT_APART("Calls that were not combined, as their client is being rerun or was sent back."),
+    CALLS_PULLED("Large calls that this node fetched from their homes, as their primary."),
     SHARED_RESULTS_REUSED("Batches of replies whose result this node already had from a peer."),
     SHARED_RESULTS_PULLED("Results that replies only named, and that this node then fetched from a peer."),
     SHARED_RESULTS_MISSED("Batches of replies whose result this node lacked, and asked for again."),

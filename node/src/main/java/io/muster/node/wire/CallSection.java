@@ -2,26 +2,92 @@ package io.muster.node.wire;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Limits;
+import io.muster.protocol.MalformedException;
 import io.muster.protocol.Payload;
+import io.muster.protocol.Status;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** A run of {@link Envelopes} of one kind for one group, as it goes from a relay to a primary. Its bytes must not change. */
-public record CallSection(int group, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
+/**
+ * A run of {@link Envelopes} of one kind for one group, as it goes from a relay to a primary. Its bytes must not change.
+ *
+ * @param rest if there is any, the run is an offer: the start of one bulk call, which stays at its home until it is pulled
+ */
+public record CallSection(
+        int group, Envelopes.Kind kind, @Nullable Rest rest, byte[] bytes, int offset, int length) {
+    /** From this length on, a call may be refused for its size, by an entry that holds only its offer. */
+    public static final int REFUSABLE_BYTES = 1 << 20;
+
+    /** So that a method which needs no room finds more arguments in such an entry than it takes. */
+    private static final int REFUSABLE_ARGUMENT_BYTES = 4 * Limits.MAX_NAME_BYTES;
+
+    /** Enough for the numbers that name a restore's batch. */
+    private static final int OFFERED_ARGUMENT_BYTES = 32;
+
+    private static final byte[] OFFER_NOTED = Status.LATER.result("the call is in a line that moves");
+
+    /** What an offer leaves out, and whether the whole call can only free room. */
+    public record Rest(int bytes, boolean onlyFrees) {}
+
+    public CallSection(int group, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
+        this(group, kind, null, bytes, offset, length);
+    }
+
     public static CallSection read(ByteReader in) {
         int group = in.natural();
         Envelopes.Kind kind = Envelopes.Kind.read(in);
+        Rest rest = in.bool() ? new Rest(in.natural(), in.bool()) : null;
         int length = in.count();
-        return new CallSection(group, kind, in.array(), in.skip(length), length);
+        return new CallSection(group, kind, rest, in.array(), in.skip(length), length);
+    }
+
+    /** How much of the call its offer leaves out. */
+    public static int restOf(CallView call, int callLength) {
+        boolean isRefusable = Envelopes.HEADER_BYTES + callLength >= REFUSABLE_BYTES;
+        return Math.max(0, call.argumentsLength() - (isRefusable ? REFUSABLE_ARGUMENT_BYTES : OFFERED_ARGUMENT_BYTES));
+    }
+
+    /** A primary's answer to an offer that it has already, and is getting to. */
+    public static byte[] offerNoted() {
+        return OFFER_NOTED.clone();
+    }
+
+    public static boolean isOfferNoted(byte[] reply, int offset, int length) {
+        return Arrays.equals(reply, offset, offset + length, OFFER_NOTED, 0, OFFER_NOTED.length);
+    }
+
+    public boolean isOffer() {
+        return rest != null;
+    }
+
+    public boolean onlyFrees() {
+        return rest != null && rest.onlyFrees;
+    }
+
+    public int wholeLength() {
+        return length + (rest == null ? 0 : rest.bytes);
+    }
+
+    /** A reader that is at the first call. */
+    public Envelopes first() {
+        Envelopes run = new Envelopes().wrap(bytes, offset, length);
+        if (!run.next()) {
+            throw new MalformedException("a run of calls is empty");
+        }
+        return run;
     }
 
     /** The calls between these places in the array. */
     public CallSection slice(int from, int to) {
-        return new CallSection(group, kind, bytes, from, to - from);
+        return new CallSection(group, kind, from == to ? null : rest, bytes, from, to - from);
     }
 
     /** The same calls, fit to be kept for long. */
     public CallSection compact() {
         ByteReader kept = Payload.of(bytes, offset, length).compact().reader();
-        return new CallSection(group, kind, kept.array(), kept.position(), length);
+        return new CallSection(group, kind, rest, kept.array(), kept.position(), length);
     }
 
     public int count() {
@@ -35,12 +101,9 @@ public record CallSection(int group, Envelopes.Kind kind, byte[] bytes, int offs
         return count;
     }
 
-    public void write(ByteWriter out) {
-        writeAddress(out).varint(length).raw(bytes, offset, length);
-    }
-
     /** What comes before the length and the envelopes. */
     public ByteWriter writeAddress(ByteWriter out) {
-        return out.varint(group).varint(kind.code());
+        out.varint(group).varint(kind.code()).bool(rest != null);
+        return rest == null ? out : out.varint(rest.bytes).bool(rest.onlyFrees);
     }
 }

@@ -3,6 +3,7 @@ package io.muster.node.wire;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.LittleEndian;
+import io.muster.protocol.Payload;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,17 @@ public final class EnvelopeWriter {
 
     /** A call's bytes, whose header ends where its operation begins. They may be cut before its arguments. */
     @SuppressWarnings("ArrayRecordComponent")
-    public record Call(int origin, long tag, long fingerprint, byte[] bytes, int start, int operationStart, int end) {}
+    public record Call(int origin, long tag, long fingerprint, byte[] bytes, int start, int operationStart, int end) {
+        /** A run of this call alone. Its header is copied, but its operation must never change. */
+        public Payload envelope() {
+            ByteWriter headers = writeHeader(new ByteWriter()).raw(bytes, start, operationStart - start);
+            return Payload.join(headers.takePayload(), Payload.of(bytes, operationStart, end - operationStart));
+        }
+
+        private ByteWriter writeHeader(ByteWriter out) {
+            return out.i32(end - start).i32(origin).i64(tag).i64(fingerprint);
+        }
+    }
 
     public EnvelopeWriter(int capacity) {
         out = new ByteWriter(capacity);
@@ -77,7 +88,7 @@ public final class EnvelopeWriter {
     public void addWhole(Call call) {
         int length = call.end - call.start;
         envelopeStart = mayBeListed(call) ? out.size() : NONE;
-        out.i32(length).i32(call.origin).i64(call.tag).i64(call.fingerprint).raw(call.bytes, call.start, length);
+        call.writeHeader(out).raw(call.bytes, call.start, length);
         operationEnd = out.size();
         operationStart = operationEnd - (call.end - call.operationStart);
         rowCount = 0;

@@ -6,6 +6,7 @@ import io.muster.node.status.PathCounters;
 import io.muster.node.wire.EnvelopeWriter;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.Payload;
 import io.muster.protocol.Values;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +14,7 @@ class CallBatchesTest {
     /** A primary drops the retries that have a record, and logs each of the others after any call. */
     @Test
     void equalRetriesCanEachLeaveTheirRun() {
-        CallBatches batches = new CallBatches(0, new PathCounters());
+        CallBatches batches = new CallBatches(new ScriptedHome(1 << 20), 0, Payload.BULK_BYTES, new PathCounters());
         ByteWriter apart = new ByteWriter();
         for (int worker = 1; worker <= 2; worker++) {
             PendingCall retry = add(worker);

@@ -158,7 +158,7 @@ class BadBytesTest extends Story {
                 .i64(1)
                 .i64(0)
                 .varint(0)
-                .raw(new byte[] {1, GROUP, 0, 3, -1, -1, -1})
+                .raw(new byte[] {1, GROUP, 0, 0, 3, -1, -1, -1})
                 .toArray();
         a.running().execute(() -> a.running().node().receive(b.id(), b.address(), packet));
         long applied = replicaOn(a).appliedIndex();

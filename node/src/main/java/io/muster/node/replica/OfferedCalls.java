@@ -1,0 +1,141 @@
+package io.muster.node.replica;
+
+import io.muster.node.pile.Pulls;
+import io.muster.node.status.PathEvent;
+import io.muster.node.wire.CallSection;
+import io.muster.node.wire.Envelopes;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
+import io.muster.protocol.Status;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedMap;
+
+/**
+ * The bulk calls that wait at their homes for this node's primaries. Each is pulled once its group has room for it, so none
+ * is read and then turned back. Homes and groups take turns.
+ */
+final class OfferedCalls {
+    private static final byte[] NOT_PULLED = Status.LATER.result("the call's primary could not fetch it");
+
+    /** The others pass a home whose call has taken this long. */
+    private static final long SLOW_PULL_MILLIS = 250;
+
+    private final NodeView view;
+    private final ReplicaOutbox outbox;
+    private final LongCalls longCalls;
+    private final SequencedMap<Caller, Queue<Offer>> lines = new LinkedHashMap<>();
+
+    /** The calls that have yet to be applied, and how far the group had applied its log when each was last offered. */
+    private final Map<OfferId, Long> known = new HashMap<>();
+
+    private final List<Arriving> arriving = new ArrayList<>();
+
+    private record Caller(int home, GroupReplica group, Primary primary) {
+        boolean isStillServed() {
+            return group.ledTerm() != 0 && group.primary() == primary;
+        }
+    }
+
+    private record OfferId(Caller caller, int origin, long tag) {}
+
+    private record Offer(OfferId id, CallSection start) {}
+
+    private record Arriving(OfferId id, int bytes, long askedAt) {}
+
+    OfferedCalls(NodeView view, ReplicaOutbox outbox, LongCalls longCalls) {
+        this.view = view;
+        this.outbox = outbox;
+        this.longCalls = longCalls;
+    }
+
+    void add(int home, CallSection start, GroupReplica group, Primary primary) {
+        Envelopes call = start.first();
+        OfferId id = new OfferId(new Caller(home, group, primary), call.origin(), call.tag());
+        Long before = known.put(id, group.appliedIndex());
+        if (before == null) {
+            lines.computeIfAbsent(id.caller, _ -> new ArrayDeque<>()).add(new Offer(id, start.compact()));
+        } else if (group.appliedIndex() > before || primary.queuedBytes() == 0) {
+            outbox.replies().send(id.origin, id.tag, CallSection.offerNoted());
+        }
+    }
+
+    /** Forgets the offers of past terms, whose homes turn to the next primary. */
+    void tick() {
+        known.keySet().removeIf(id -> !id.caller.isStillServed());
+    }
+
+    /** Asks for calls until so many bytes are on their way. */
+    void pull(long mostBytes) {
+        for (boolean hasTaken = true; hasTaken && !lines.isEmpty(); ) {
+            hasTaken = false;
+            for (Caller caller : List.copyOf(lines.keySet())) {
+                Queue<Offer> line = Objects.requireNonNull(lines.get(caller));
+                if (!caller.isStillServed()) {
+                    lines.remove(caller);
+                } else if (caller.primary.isReadyFor(line.element().start) && mayAsk(caller.home, mostBytes)) {
+                    hasTaken = true;
+                    take(line.remove());
+                    lines.remove(caller);
+                    if (!line.isEmpty()) {
+                        lines.put(caller, line);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Only one slow home's calls go uncounted, so what may arrive at once stays bounded. */
+    private boolean mayAsk(int home, long mostBytes) {
+        boolean isAnySlow = !arriving.isEmpty() && view.now() - arriving.getFirst().askedAt >= SLOW_PULL_MILLIS;
+        int slowHome = isAnySlow ? arriving.getFirst().id.caller.home : home;
+        long bytes = 0;
+        for (Arriving call : arriving) {
+            bytes += home == slowHome || call.id.caller.home != slowHome ? call.bytes : 0;
+        }
+        return bytes < mostBytes;
+    }
+
+    private void take(Offer offer) {
+        OfferId id = offer.id;
+        Caller caller = id.caller;
+        if (caller.primary.answersFromRecord(offer.start)
+                || !longCalls.admit(offer.start, caller.group, caller.primary)) {
+            known.remove(id);
+            return;
+        }
+        Arriving call = new Arriving(id, offer.start.wholeLength(), view.now());
+        arriving.add(call);
+        outbox.pulls()
+                .ask(
+                        caller.home,
+                        Pulls.Service.CALL,
+                        new ByteWriter().i32(id.origin).i64(id.tag).toArray(),
+                        envelope -> {
+                            arriving.remove(call);
+                            onPulled(offer, envelope);
+                        },
+                        () -> {
+                            arriving.remove(call);
+                            known.remove(id);
+                            outbox.replies().send(id.origin, id.tag, NOT_PULLED);
+                        });
+    }
+
+    private void onPulled(Offer offer, Payload envelope) {
+        outbox.counters().count(PathEvent.CALLS_PULLED);
+        Caller caller = offer.id.caller;
+        if (caller.isStillServed() && offer.start.kind().isRead()) {
+            known.remove(offer.id);
+            caller.group.asPrimary(primary -> primary.read(envelope.reader()));
+        } else if (caller.isStillServed()) {
+            caller.group.asPrimary(primary -> primary.log(envelope, () -> known.remove(offer.id)));
+        }
+    }
+}

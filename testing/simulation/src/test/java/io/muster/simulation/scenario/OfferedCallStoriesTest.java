@@ -1,0 +1,146 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.node.status.PathEvent.CALLS_PULLED;
+import static io.muster.simulation.cluster.SimulatedNetwork.oneWay;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.node.env.Lane;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.cluster.SimulatedNetwork.Packet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** Large calls that cannot be combined wait at their homes, D and E, until their primary pulls them. */
+class OfferedCallStoriesTest extends CombiningStory {
+    private static final int BYTES = 200 << 10;
+    private static final int QUEUED_BYTES = 1 << 20;
+    private static final byte[] ITEM = new byte[BYTES];
+
+    static {
+        new SplittableRandom(1).nextBytes(ITEM);
+    }
+
+    private final Machine d = cluster.machineOf(3);
+    private final Machine e = cluster.machineOf(4);
+
+    @Override
+    Setup setup() {
+        return new Setup(5).groups(1, 3).queuedBytes(QUEUED_BYTES);
+    }
+
+    @Test
+    void eachCrossesAFullLinkOnce() {
+        List<SimulatedClient> writers = workers(6, this::clientOnlyOf, d, e);
+        network.uplinks().limit(1 << 20);
+        long sent = d.bytesSent() + e.bytesSent();
+
+        assertThat(resultsOf(putByEach(writers))).doesNotHaveDuplicates().contains(12L);
+        assertThat(d.bytesSent() + e.bytesSent() - sent).isLessThan(13L * BYTES);
+        assertThat(counted(CALLS_PULLED)).isEqualTo(12);
+        assertThat(valueOf(writers.getFirst().muster().awaitAsync("queue", "q", "take")))
+                .isEqualTo(ITEM);
+    }
+
+    @Test
+    void aGroupThatCannotCommitLeavesThemAtTheirHomesWhichThenTakeTurns() {
+        List<SimulatedClient> early = workers(5, this::clientOnlyOf, d);
+        List<SimulatedClient> late = workers(5, this::clientOnlyOf, e);
+        SimulatedClient last = workers(1, this::clientOnlyOf, a).getFirst();
+        Cut uncommitted = network.hold(oneWay(a, b).or(oneWay(a, c)).and(packet -> packet.lane() != Lane.CONTROL));
+        var first = putByEach(early);
+        world.runFor(20 * MILLISECOND);
+        var second = putByEach(late);
+        world.runFor(20 * MILLISECOND);
+        var third = put(last);
+        world.runFor(1500 * MILLISECOND);
+        assertThat(counted(CALLS_PULLED)).isBetween(1L, (long) QUEUED_BYTES / BYTES);
+        uncommitted.heal();
+
+        assertThat(resultsOf(second)).contains(11L).doesNotContainAnyElementsOf(resultsOf(first));
+        assertThat((Long) valueOf(third)).isLessThan(9);
+        assertThat(counted(CALLS_PULLED)).isEqualTo(11);
+    }
+
+    @Test
+    void aCallThatHasRunIsNotPulledByTheNextPrimary() {
+        SimulatedClient writer = workers(1, this::clientOnlyOf, d).getFirst();
+        var put = put(writer);
+        assertThat(world.runUntil(() -> counted(CALLS_PULLED) == 1, SECOND)).isTrue();
+        Cut unanswered = network.drop(oneWay(a, d));
+        world.runFor(100 * MILLISECOND);
+        assertThat(put).isNotDone();
+        long sent = d.bytesSent();
+        a.crash();
+
+        assertThat(valueOf(put)).isEqualTo(1L);
+        assertThat(d.bytesSent() - sent).isLessThan(BYTES / 2);
+        unanswered.heal();
+        a.start();
+    }
+
+    @Test
+    void aCallThatWasOnItsWayToADeadPrimaryGoesToTheNext() {
+        SimulatedClient writer = workers(1, this::clientOnlyOf, d).getFirst();
+        Cut slow = network.hold(bulkFrom(d));
+        var put = put(writer);
+        within(SECOND, () -> slow.heldPackets() > 0);
+        restart(a);
+        slow.heal();
+
+        assertThat(valueOf(put)).isEqualTo(1L);
+        assertThat(valueOf(put(writer))).isEqualTo(2L);
+    }
+
+    @Test
+    void aSlowHomeHoldsUpAnotherOnlyBriefly() {
+        List<SimulatedClient> writers = workers(4, this::clientOnlyOf, d);
+        SimulatedClient other = workers(1, this::clientOnlyOf, e).getFirst();
+        Cut slow = network.hold(bulkFrom(d));
+        var held = putByEach(writers);
+        world.runFor(20 * MILLISECOND);
+
+        within(300 * MILLISECOND, put(other)::isDone);
+        slow.heal();
+        assertThat(resultsOf(held)).containsExactlyInAnyOrder(2L, 3L, 4L, 5L);
+    }
+
+    @Test
+    void theCallsOfAHomeThatDiesRunOnceThroughOthers() {
+        List<SimulatedClient> writers = workers(4, this::clientOf, d);
+        Cut slow = network.hold(bulkFrom(d));
+        var puts = putByEach(writers);
+        world.runFor(20 * MILLISECOND);
+        d.crash();
+
+        assertThat(resultsOf(puts)).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
+        slow.heal();
+        d.start();
+        assertThat(valueOf(put(writers.getFirst()))).isEqualTo(5L);
+    }
+
+    private Predicate<Packet> bulkFrom(Machine home) {
+        return oneWay(home, a).and(packet -> packet.lane() == Lane.BULK);
+    }
+
+    private List<Object> resultsOf(List<CompletableFuture<Object>> calls) {
+        within(MINUTE, () -> calls.stream().allMatch(CompletableFuture::isDone));
+        return calls.stream().map(CompletableFuture::resultNow).toList();
+    }
+
+    private static List<CompletableFuture<Object>> putByEach(List<SimulatedClient> writers) {
+        return writers.stream().map(OfferedCallStoriesTest::put).toList();
+    }
+
+    private static CompletableFuture<Object> put(SimulatedClient writer) {
+        return writer.muster().callAsync("queue", "q", "put", (Object) ITEM);
+    }
+}
