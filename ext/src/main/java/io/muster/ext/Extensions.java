@@ -79,15 +79,12 @@ public final class Extensions implements Extension {
 
     @Override
     public List<byte[]> mapsReadWhole(CallView call) {
-        return RedisCall.handles(call)
-                ? RedisScript.listedKeys(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()))
-                : List.of();
+        return RedisCall.handles(call) ? RedisScript.listedKeys(call.arguments()) : List.of();
     }
 
     @Override
     public boolean onlyFrees(CallView call) {
-        return RedisCall.handles(call)
-                && RedisScript.onlyFrees(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
+        return RedisCall.handles(call) && RedisScript.onlyFrees(call.arguments());
     }
 
     @Override

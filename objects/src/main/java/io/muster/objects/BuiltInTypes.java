@@ -30,4 +30,9 @@ public final class BuiltInTypes {
                 TaskSet.TYPE,
                 LiveAllreduce.TYPE);
     }
+
+    public static boolean onlyReads(String type, String method) {
+        return all().stream()
+                .anyMatch(known -> known.name().equals(type) && known.effectOf(method) == ObjectType.Effect.READS);
+    }
 }

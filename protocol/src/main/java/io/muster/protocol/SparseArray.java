@@ -31,7 +31,7 @@ public final class SparseArray {
     }
 
     void check() {
-        Values.checkSparse(layout.length(), indices, Array.getLength(values));
+        SparseLongs.checkIndices(layout.length(), indices, Array.getLength(values));
     }
 
     @Override

@@ -67,6 +67,11 @@ public final class Values {
         return out.toArray();
     }
 
+    /** The value of a successful result, or null for a failure. */
+    public static @Nullable Object in(byte[] result) {
+        return result[0] == Status.OK.code() ? read(new ByteReader(result, 1, result.length - 1)) : null;
+    }
+
     /** Throws {@link IllegalArgumentException} for half of a surrogate pair, which Java would turn into '?'. */
     public static byte[] utf8(String text) {
         for (int i = 0; i < text.length(); i++) {
@@ -143,20 +148,6 @@ public final class Values {
                     : new SparseDoubles(length, indices, readDoubles(in));
         } catch (IllegalArgumentException | ArithmeticException e) {
             throw new MalformedException("bad sparse vector: " + e.getMessage());
-        }
-    }
-
-    static void checkSparse(int length, int[] indices, int valueCount) {
-        if (length < 0 || indices.length != valueCount) {
-            throw new IllegalArgumentException(
-                    indices.length + " indices, " + valueCount + " values, length " + length);
-        }
-        int previous = -1;
-        for (int index : indices) {
-            if (index <= previous || index >= length) {
-                throw new IllegalArgumentException("indices must rise from 0 and stay below " + length + ": " + index);
-            }
-            previous = index;
         }
     }
 }

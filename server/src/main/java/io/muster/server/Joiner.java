@@ -14,7 +14,9 @@ import io.muster.server.net.StartFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,20 +61,14 @@ final class Joiner {
     /** One attempt, in which only the directory's own word counts, if it can give one without this node. Null if it did not answer. */
     @Nullable
     NodeIdentity joinIfAdmitted() {
-        try (Muster member = clientOf(members)) {
-            return askThrough(member, false);
-        } catch (MusterException _) {
-            return null;
-        }
+        return tryAsking(members, member -> askThrough(member, false)).orElse(null);
     }
 
     /** Whether the nodes that this one joins through are at least half of their cluster. False if none answers. */
     boolean knowsHalfTheCluster() {
-        try (Muster member = clientOf(members)) {
-            return 2 * members.size() >= mapOf(member).members().size();
-        } catch (MusterException _) {
-            return false;
-        }
+        return tryAsking(members, Joiner::mapOf)
+                .filter(map -> 2 * members.size() >= map.members().size())
+                .isPresent();
     }
 
     private NodeIdentity askThrough(Muster member, boolean mayGoByMap) {
@@ -114,19 +110,18 @@ final class Joiner {
         if (at == null || at.equals(address)) {
             return false;
         }
-        try (Muster member = clientOf(List.of(Address.parse(at)))) {
-            return mapOf(member).clusterId().equals(map.clusterId());
-        } catch (MusterException _) {
-            return false;
-        }
+        return tryAsking(List.of(Address.parse(at)), Joiner::mapOf)
+                .filter(its -> its.clusterId().equals(map.clusterId()))
+                .isPresent();
     }
 
     /** A mistyped or copied address must not give this node the id of another, whether that is running or stopped. */
     private void awaitBeingReached() {
-        for (int attempt = 0;
-                !listener.founders.isReachedAt(settings.location().address(), listener.prober());
-                attempt++) {
-            checkNobodyAnswersForUs();
+        Address own = settings.location().address();
+        for (int attempt = 0; !listener.founders.isReachedAt(own, listener.prober()); attempt++) {
+            if (tryAsking(List.of(own), Joiner::mapOf).isPresent()) {
+                throw new StartFailure("another node is running at the advertised address " + address);
+            }
             if (Integer.bitCount(attempt) <= 1) {
                 LOG.warn(
                         "Waiting to take the place of the member at {}, as that address does not lead to this node."
@@ -137,13 +132,12 @@ final class Joiner {
         }
     }
 
-    private void checkNobodyAnswersForUs() {
-        try (Muster other = clientOf(List.of(settings.location().address()))) {
-            mapOf(other);
+    private <T> Optional<T> tryAsking(List<Address> nodes, Function<Muster, T> question) {
+        try (Muster node = clientOf(nodes)) {
+            return Optional.of(question.apply(node));
         } catch (MusterException _) {
-            return;
+            return Optional.empty();
         }
-        throw new StartFailure("another node is running at the advertised address " + address);
     }
 
     private static ClusterMap mapOf(Muster node) {

@@ -25,7 +25,6 @@ import io.muster.state.namespace.StoredObject;
 import io.muster.state.records.Envelope;
 import io.muster.state.types.TypeTable;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -193,9 +192,8 @@ public class UserCalls implements CallHook {
     }
 
     private boolean waits(CallView question) {
-        ByteReader in = new ByteReader(question.bytes(), question.argumentsOffset(), question.argumentsLength());
         try {
-            return deployments.waits(question.type().toString(), next(in, String.class));
+            return deployments.waits(question.type().toString(), next(question.arguments(), String.class));
         } catch (MalformedException e) {
             throw new Refusal(Status.BAD_ARGUMENT, "bad arguments for '" + question.method() + "': " + e.getMessage());
         }
@@ -204,8 +202,7 @@ public class UserCalls implements CallHook {
     /** The answer may come after later changes. It is still right, as the state was current during the call. */
     private void answer(UserType code, byte[] state, String method, Envelope envelope, Replies replies) {
         CallView call = envelope.call();
-        byte[] arguments = Arrays.copyOfRange(
-                call.bytes(), call.argumentsOffset(), call.argumentsOffset() + call.argumentsLength());
+        byte[] arguments = call.arguments().raw(call.argumentsLength());
         int origin = envelope.origin();
         long tag = envelope.tag();
         boolean taken = programs.outage() == null

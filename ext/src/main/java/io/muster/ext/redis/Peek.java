@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version is the same in two peeks only if the script's keys did not change in between
  */
-@SuppressWarnings("ArrayRecordComponent")
 public record Peek(long version, byte[] reply) {
     public static final String METHOD = "peek";
 
@@ -22,7 +21,7 @@ public record Peek(long version, byte[] reply) {
         if (scriptsResult.length > MOST_BYTES) {
             return Values.result(null);
         }
-        Object parts = Values.read(new ByteReader(scriptsResult, 1, scriptsResult.length - 1));
+        Object parts = Values.in(scriptsResult);
         return Values.result(List.of(version, ((List<?>) Objects.requireNonNull(parts)).get(1)));
     }
 

@@ -17,7 +17,6 @@ import io.muster.state.apply.Dispatcher;
 import io.muster.state.apply.ObjectHost;
 import io.muster.state.apply.Purpose;
 import io.muster.state.apply.RoomVerdict;
-import io.muster.state.core.NameBytes;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.namespace.NamespaceState;
@@ -53,8 +52,7 @@ public final class RedisCall implements Keyspace {
     }
 
     public static boolean handles(CallView call) {
-        return NameBytes.equal(
-                TYPE, call.bytes(), call.type().offset(), call.type().length());
+        return call.type().is(TYPE);
     }
 
     /** Leaves the result in the host. Returns false, having done nothing, if there is no room for the call. */
@@ -114,8 +112,7 @@ public final class RedisCall implements Keyspace {
     public void read(CallView call) {
         RedisScript script = scriptOf(call);
         if (script != null) {
-            boolean peeks = NameBytes.equal(
-                    PEEK, call.bytes(), call.method().offset(), call.method().length());
+            boolean peeks = call.method().is(PEEK);
             host.complete(peeks ? peek(script, dispatcher.namespaces.snapshots.changes()) : script.run(this));
         }
     }
@@ -124,7 +121,7 @@ public final class RedisCall implements Keyspace {
     private @Nullable RedisScript scriptOf(CallView call) {
         RedisScript script;
         try {
-            script = RedisScript.read(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
+            script = RedisScript.read(call.arguments());
         } catch (MalformedException e) {
             // A primary logs only the start of a long call for which there is no room.
             host.complete(

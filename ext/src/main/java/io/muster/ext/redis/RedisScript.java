@@ -47,7 +47,6 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
     private static final byte[] LEFT_OUT =
             "-NOREPLY the transaction ran, but this reply is past its 16 MiB\r\n".getBytes(UTF_8);
 
-    @SuppressWarnings("ArrayRecordComponent")
     public record Step(RedisCommand command, byte[][] words) {}
 
     public boolean onlyReads() {

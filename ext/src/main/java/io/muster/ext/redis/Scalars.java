@@ -22,7 +22,6 @@ public final class Scalars {
     private static final int DECIMAL_PLACES = 17;
 
     /** Valid UTF-8 on its way into an object. Decoding and encoding it again took a third of a large SET's time. */
-    @SuppressWarnings("ArrayRecordComponent")
     record Text(byte[] bytes) {}
 
     private Scalars() {}

@@ -71,7 +71,7 @@ public final class WaveCall {
     /** Leaves the result in the host. */
     public static void apply(
             Dispatcher group, NamespaceState space, CallView call, long key, boolean full, Replies replies) {
-        ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        ByteReader in = call.arguments();
         try {
             WaveCall step = new WaveCall(group, space, key, full, replies, in);
             group.host.complete(step.apply(call.method().toString()));

@@ -7,7 +7,6 @@ import io.muster.ext.redis.RedisError;
 import io.muster.ext.redis.Resp;
 import io.muster.ext.redis.Scalars;
 import io.muster.objects.BuiltInTypes;
-import io.muster.objects.core.ObjectType.Effect;
 import io.muster.objects.values.Footprint;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * from other clients is written to its connection, kept in a named client's record, or given back.
  */
 final class AnyCall {
-    static final String KEYWORD = "muster.call";
 
     final CallTarget target;
 
@@ -51,7 +49,7 @@ final class AnyCall {
         this.connection = connection;
         byte[][] words = request.words;
         if (request.target == null) {
-            throw RedisError.arity(KEYWORD);
+            throw RedisError.arity(CallTarget.KEYWORD);
         }
         target = request.target;
         int at = target.typeAt();
@@ -66,8 +64,7 @@ final class AnyCall {
         }
         String type = target.type();
         String method = target.method();
-        onlyReads = BuiltInTypes.all().stream()
-                .anyMatch(known -> known.name().equals(type) && known.effectOf(method) == Effect.READS);
+        onlyReads = BuiltInTypes.onlyReads(type, method);
 
         outlivesWaitLimit = (type.equals("barrier") && method.equals("await") && words.length > at + 4)
                 || (type.equals("allreduce") && method.matches("reduce|allgather|broadcast"));

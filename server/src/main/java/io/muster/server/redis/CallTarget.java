@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param typeAt the place of the type's word, which follows the options
  */
 record CallTarget(int typeAt, String type, String method) {
+    static final String KEYWORD = "muster.call";
+
     private static final Set<String> OPTIONS = Set.of("namespace", "client", "seq", "waitlimit");
     private static final Set<String> TAKING_ITEMS = Set.of("take", "poll", "receive");
 

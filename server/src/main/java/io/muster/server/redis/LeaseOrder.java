@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param client null unless it is named
  * @param termMillis how long a grant that goes to the client is to last
  */
-@SuppressWarnings("ArrayRecordComponent")
 record LeaseOrder(
         long namespace,
         byte @Nullable [] client,
@@ -33,8 +32,7 @@ record LeaseOrder(
     static LeaseOrder of(long namespace, byte @Nullable [] client, long sequence, ByteReader operation) {
         CallView call = new CallView().wrapOperation(operation.array(), operation.position(), operation.remaining());
         String method = call.method().toString();
-        Arguments arguments =
-                new Arguments(method, new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
+        Arguments arguments = new Arguments(method, call.arguments());
         boolean acquires = method.equals("acquire");
         if (client != null && acquires) {
             throw new Refusal(Status.BAD_ARGUMENT, LeaseCalls.NAMED_ACQUIRE);

@@ -58,19 +58,11 @@ final class RedisCaller implements Connection {
 
     /** Whoever the results are for. */
     interface Owner {
-        Owner NOBODY = new Owner() {
-            @Override
-            public boolean hasRoomForReply(int bytes) {
-                return true;
-            }
-
-            @Override
-            public void afterAnswer() {}
-        };
+        Owner NOBODY = _ -> true;
 
         boolean hasRoomForReply(int bytes);
 
-        void afterAnswer();
+        default void afterAnswer() {}
     }
 
     /**
@@ -256,18 +248,25 @@ final class RedisCaller implements Connection {
         }
     }
 
-    /** Its floor passes every earlier call, so none may be under way. */
+    /** Its floor passes every earlier call, so none may be under way. It has a caller of its own, which outlives the connection. */
     private void sendReceipt() {
-        if (owed != null) {
-            ByteWriter out = new ByteWriter().u8(Frames.CALL).varint(0);
-            writeHeader(out, false, owed.namespace(), CallHeader.NO_WAIT_LIMIT);
-            ReceiptSession.send(
-                    host,
-                    Objects.requireNonNull(role),
-                    out.raw(owed.operation()).toArray());
-            numbers.release(sequence);
-            owed = null;
+        Receipt receipt = owed;
+        if (receipt == null) {
+            return;
         }
+        owed = null;
+        RedisCaller sender = inSameRole(Owner.NOBODY, numbers);
+        Future<?> deadline = after(Receipt.PATIENCE_MILLIS, sender::close);
+        sender.call(
+                out -> {
+                    sender.writeHeader(out, false, receipt.namespace(), CallHeader.NO_WAIT_LIMIT);
+                    out.raw(receipt.operation());
+                    numbers.release(sender.sequence);
+                },
+                (_, _) -> {
+                    deadline.cancel(false);
+                    sender.close();
+                });
     }
 
     private void attempt() {

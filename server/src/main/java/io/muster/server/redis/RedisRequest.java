@@ -32,7 +32,7 @@ final class RedisRequest {
         this.words = words;
         this.weight = weight;
         keyword = Scalars.keyword(words[0]);
-        target = keyword.equals(AnyCall.KEYWORD) ? CallTarget.of(words) : null;
+        target = keyword.equals(CallTarget.KEYWORD) ? CallTarget.of(words) : null;
         RedisCommand command = RedisCommand.named(keyword);
         int found = NO_SLOT;
         RedisError refusal = null;

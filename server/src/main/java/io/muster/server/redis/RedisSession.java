@@ -271,7 +271,7 @@ final class RedisSession {
         if (transaction != null) {
             transaction.add(request);
             reply().status("QUEUED");
-        } else if (request.keyword.equals(AnyCall.KEYWORD)) {
+        } else if (request.keyword.equals(CallTarget.KEYWORD)) {
             connectionCommands.requireAuthentication();
             lastCall = new AnyCall(request, clusterId, caller, reply(), connection);
             callBytes = request.weight;

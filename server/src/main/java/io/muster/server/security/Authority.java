@@ -35,7 +35,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /** One cluster's certificate authority. It signs for nodes and nobody else. */
-final class Authority {
+record Authority(PrivateKey key, X509Certificate certificate) {
     static final String SIGNATURE = "SHA256withECDSA";
 
     private static final Duration LIFE = Duration.ofDays(30 * 365);
@@ -45,14 +45,6 @@ final class Authority {
 
     private static final List<String> USUAL_NAMES = List.of(Tls.NODE_NAME, "localhost", "127.0.0.1", "::1");
     private static final Pattern HOST_NAME = Pattern.compile("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
-
-    final PrivateKey key;
-    final X509Certificate certificate;
-
-    Authority(PrivateKey key, X509Certificate certificate) {
-        this.key = key;
-        this.certificate = certificate;
-    }
 
     static Authority create() throws IOException, GeneralSecurityException {
         KeyPair keys = newKeys();

@@ -12,7 +12,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Everything that secures one cluster, in a folder for each kind of holder. Only the owner can read any of it. */
@@ -37,14 +36,14 @@ public record CredentialsFolder(Path root) {
         return root.resolve("authority");
     }
 
-    /** If this is a node's folder: an operator's credentials, for commands that run beside the node. */
-    public static Optional<Credentials> operatorIn(Path folder) {
+    /** Reads any holder's folder. A node's gives an operator's credentials, for commands that run beside the node. */
+    public static Credentials readAny(Path folder) {
         Path tokens = folder.resolve(Tokens.OPERATORS_FILE);
         try {
             return Files.exists(tokens)
-                    ? Optional.of(Credentials.of(
-                            folder.resolve(AUTHORITY_FILE), Tokens.read(tokens).first()))
-                    : Optional.empty();
+                    ? Credentials.of(
+                            folder.resolve(AUTHORITY_FILE), Tokens.read(tokens).first())
+                    : Credentials.read(folder);
         } catch (IOException | GeneralSecurityException e) {
             throw new IllegalArgumentException("cannot read an operator's token from " + folder + ": " + e, e);
         }
@@ -67,9 +66,9 @@ public record CredentialsFolder(Path root) {
         for (Path folder : holders().toList()) {
             Files.createDirectory(
                     folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            write(folder, AUTHORITY_FILE, Pem.of(authority.certificate));
+            write(folder, AUTHORITY_FILE, Pem.of(authority.certificate()));
         }
-        write(authority(), AUTHORITY_KEY_FILE, Pem.of(authority.key));
+        write(authority(), AUTHORITY_KEY_FILE, Pem.of(authority.key()));
         writeNode(certificate);
         writeToken(worker(), Tokens.WORKERS_FILE);
         writeToken(operator(), Tokens.OPERATORS_FILE);

@@ -2,7 +2,6 @@ package io.muster.state.compat;
 
 import io.muster.objects.core.Arguments;
 import io.muster.objects.values.Refusal;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Position;
@@ -70,8 +69,7 @@ public final class Fences {
         }
         String method = call.method().toString();
         try {
-            Arguments arguments =
-                    new Arguments(method, new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
+            Arguments arguments = new Arguments(method, call.arguments());
             String name = arguments.text("NAME");
             long floor = arguments.integer("FLOOR", 1, Position.LIMIT - 1);
             long ballot = arguments.integer("BALLOT", 0, Integer.MAX_VALUE);

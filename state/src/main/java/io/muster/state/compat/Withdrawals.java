@@ -110,7 +110,7 @@ public record Withdrawals(GroupNamespaces namespaces, ObjectChanges host) {
     }
 
     public byte[] applyLapse(CallView call, Replies replies) {
-        ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        ByteReader in = call.arguments();
         try {
             if (Values.read(in) instanceof Long generation
                     && Values.read(in) instanceof Long key
