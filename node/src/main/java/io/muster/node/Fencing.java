@@ -1,9 +1,7 @@
 package io.muster.node;
 
 import io.muster.node.route.SystemCalls;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.Operation;
-import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.Divergence;
 import io.muster.state.api.GroupState;
@@ -44,13 +42,9 @@ final class Fencing {
         }
         List<?> arguments = List.of(divergence.type(), divergence.version(), divergence.method());
         calls.call(Operation.RANGE_TYPE, Long.toString(slot), "$fence", arguments, true, result -> {
-            ByteReader in = new ByteReader(result);
-            boolean done = Status.of(in.u8()) == Status.OK;
-            fenceFrom(
-                    done && Values.read(in) instanceof Map<?, ?> group && group.get("end") instanceof Long end
-                            ? end
-                            : slot,
-                    divergence);
+            long next =
+                    Values.in(result) instanceof Map<?, ?> group && group.get("end") instanceof Long end ? end : slot;
+            fenceFrom(next, divergence);
         });
     }
 }

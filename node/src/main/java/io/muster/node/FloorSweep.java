@@ -3,9 +3,7 @@ package io.muster.node;
 import io.muster.node.replica.GroupReplica;
 import io.muster.node.replica.Replicas;
 import io.muster.node.route.SystemCalls;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.Operation;
-import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.ResultHolder;
 import io.muster.state.apply.Floors;
@@ -34,28 +32,21 @@ final class FloorSweep {
         nextAt = now + EVERY_MILLIS;
         for (GroupReplica group : List.copyOf(groups.all())) {
             if (group.hasState() && !group.isBusy()) {
-                int start = group.state().start();
+                String start = Integer.toString(group.state().start());
                 group.state().view().nextHolders().forEach(holder -> ask(start, holder));
             }
         }
     }
 
     /** A call that fails is made again by a later search. */
-    private void ask(int start, ResultHolder holder) {
+    private void ask(String start, ResultHolder holder) {
         underWay++;
         String slot = Integer.toString(holder.slotOfCheckpoint());
         List<?> client = List.of(holder.generation(), holder.name());
         calls.call(Operation.RANGE_TYPE, slot, Floors.ASK_METHOD, client, false, result -> {
-            ByteReader in = new ByteReader(result);
-            if (Status.of(in.u8()) == Status.OK && Values.read(in) instanceof Long floor && floor > holder.floor()) {
+            if (Values.in(result) instanceof Long floor && floor > holder.floor()) {
                 List<?> arguments = List.of(holder.generation(), holder.name(), floor);
-                calls.call(
-                        Operation.RANGE_TYPE,
-                        Integer.toString(start),
-                        Floors.RAISE_METHOD,
-                        arguments,
-                        true,
-                        _ -> underWay--);
+                calls.call(Operation.RANGE_TYPE, start, Floors.RAISE_METHOD, arguments, true, _ -> underWay--);
             } else {
                 underWay--;
             }

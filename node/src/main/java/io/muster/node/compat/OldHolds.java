@@ -253,6 +253,6 @@ public final class OldHolds {
     }
 
     private static ByteReader argumentsOf(CallView call) {
-        return new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        return call.arguments();
     }
 }

@@ -124,38 +124,18 @@ public record NodeSettings(
     }
 
     public NodeSettings withStateLimit(LongSupplier value) {
-        return new NodeSettings(
-                timing,
-                value,
-                keptLogBytes,
-                queuedBytes,
-                deferredEntryBytes,
-                snapshotAfterBytes,
-                bulkLogBytes,
-                diskReserveBytes,
-                auditMillis,
-                forgetAfterMillis,
-                junctions,
-                housekeeping);
+        return with(timing, value, housekeeping);
     }
 
     public NodeSettings withTiming(Timing value) {
-        return new NodeSettings(
-                value,
-                stateLimit,
-                keptLogBytes,
-                queuedBytes,
-                deferredEntryBytes,
-                snapshotAfterBytes,
-                bulkLogBytes,
-                diskReserveBytes,
-                auditMillis,
-                forgetAfterMillis,
-                junctions,
-                housekeeping);
+        return with(value, stateLimit, housekeeping);
     }
 
     public NodeSettings withHousekeeping(HousekeepingSettings value) {
+        return with(timing, stateLimit, value);
+    }
+
+    private NodeSettings with(Timing timing, LongSupplier stateLimit, HousekeepingSettings housekeeping) {
         return new NodeSettings(
                 timing,
                 stateLimit,
@@ -168,6 +148,6 @@ public record NodeSettings(
                 auditMillis,
                 forgetAfterMillis,
                 junctions,
-                value);
+                housekeeping);
     }
 }

@@ -322,7 +322,7 @@ public final class Epochs implements Peers.Header {
         return new Rank(
                 own.firstEpoch(),
                 verdicts.supporters(),
-                !ownTicket.isStopping() && verdicts.isEstablished(),
+                !ownTicket.isStopping() && replicas.isDiskProven(),
                 verdicts.isRecognised(),
                 own.epoch());
     }

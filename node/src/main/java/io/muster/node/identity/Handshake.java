@@ -45,7 +45,6 @@ sealed interface Handshake {
     record RejoinVote(long claimant, long askedAt, long highestEpoch, List<GroupVote> groups) implements Handshake {}
 
     /** What the map of a node that asked to start over lacks. It gets no gossip while it is refused. */
-    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record MapChanges(byte[] changes) implements Handshake {}
 
     /** Another process of the claimant's node has just answered. */

@@ -30,17 +30,13 @@ final class LocalEpoch {
         this.store = store;
         this.random = random;
         DiskHistory before = savedIn(contents.records());
-        byte[] writes = contents.records().get(WRITES_KEY);
-        if (before == null || writes == null) {
+        if (before == null || !contents.records().containsKey(WRITES_KEY)) {
             history = DiskHistory.startingAt(Epoch.after(0, random));
         } else {
-            history =
-                    before.followedBy(Epoch.after(before.current().number(), random), new ByteReader(writes).varint());
+            history = before.followedBy(Epoch.after(before.current().number(), random), writesIn(contents.records()));
         }
-        byte[] first = contents.records().get(FIRST_EPOCH_KEY);
-        firstEpoch = first == null ? 0 : new ByteReader(first).varint();
-        byte[] trusted = contents.records().get(TRUSTED_IN_KEY);
-        trustedIn = trusted == null ? 0 : new ByteReader(trusted).varint();
+        firstEpoch = numberIn(contents.records(), FIRST_EPOCH_KEY);
+        trustedIn = numberIn(contents.records(), TRUSTED_IN_KEY);
         begin();
     }
 
@@ -52,7 +48,11 @@ final class LocalEpoch {
 
     /** How far the folder got in its last epoch. */
     static long writesIn(Map<Integer, byte[]> records) {
-        byte[] saved = records.get(WRITES_KEY);
+        return numberIn(records, WRITES_KEY);
+    }
+
+    private static long numberIn(Map<Integer, byte[]> records, int key) {
+        byte[] saved = records.get(key);
         return saved == null ? 0 : new ByteReader(saved).varint();
     }
 

@@ -146,15 +146,13 @@ final class Verdicts {
     }
 
     int supporters() {
-        return (int) partners().stream().filter(KnownPeer::acceptsUs).count();
+        return (int) contacts.allBut(self, replicas.partners()).stream()
+                .filter(KnownPeer::acceptsUs)
+                .count();
     }
 
     boolean isRecognised() {
         return recognised;
-    }
-
-    boolean isEstablished() {
-        return replicas.isDiskProven();
     }
 
     @Nullable
@@ -170,7 +168,7 @@ final class Verdicts {
         Member member = map.get().member(peer.id);
         return map.get().hasRemoved(peer.id)
                 || (member != null && member.formerAddress().equals(origin.address()))
-                || (peer.history != null && isEstablished());
+                || (peer.history != null && replicas.isDiskProven());
     }
 
     private void publish() {
@@ -183,9 +181,5 @@ final class Verdicts {
                 hasRunBefore && clock.now() - startedAt < LISTENING_MILLIS,
                 files.isCopy(),
                 hasRunBefore && files.wasRecorded()));
-    }
-
-    private List<KnownPeer> partners() {
-        return contacts.allBut(self, replicas.partners());
     }
 }

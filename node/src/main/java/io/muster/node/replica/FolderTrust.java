@@ -1,6 +1,9 @@
 package io.muster.node.replica;
 
 import io.muster.node.identity.FolderEvidence;
+import io.muster.node.identity.GroupRecord;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.storage.Store;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -12,12 +15,28 @@ import org.slf4j.LoggerFactory;
 public final class FolderTrust {
     private static final Logger LOG = LoggerFactory.getLogger(FolderTrust.class);
 
-    private final IntactSlots intact;
-    private final MarkedSlots marked;
+    private static final int INTACT_KEY = -2;
+    private static final int INTACT_FORMAT = 1;
+    private static final int MARKED_KEY = -114;
+
+    private final Store store;
     private final BooleanSupplier isAnyTrusted;
 
+    /**
+     * The slots that this disk has held in a sound replica since it was last blank or damaged. If a group in them has no
+     * record here, the node has only missed the split that made it, and has lost nothing. Counting it as lost would leave
+     * the group stuck for good once one other disk really was lost.
+     */
+    private final SlotRanges intact;
+
+    /**
+     * The slots that marked replicas have held under the disk's present lineage. The disk has forgotten nothing of a group in
+     * them, even if it missed the split that made the group, and the parent has since moved away.
+     */
+    private final SlotRanges marked;
+
     /** The slots that trusted replicas have held in this run. */
-    private final SlotRanges proven = new SlotRanges();
+    private final SlotRanges proven = new SlotRanges(_ -> {});
 
     private @Nullable Set<Integer> excusedWitnesses;
     private FolderEvidence evidence = FolderEvidence.NONE;
@@ -26,14 +45,31 @@ public final class FolderTrust {
     private boolean hasAskedOperator;
 
     FolderTrust(Store store, BooleanSupplier isAnyTrusted) {
-        intact = new IntactSlots(store);
-        marked = new MarkedSlots(store);
+        this.store = store;
+        intact = new SlotRanges(ranges ->
+                save(INTACT_KEY, new ByteWriter().varint(INTACT_FORMAT).raw(ranges)));
+        marked = new SlotRanges(
+                ranges -> save(MARKED_KEY, new ByteWriter().i64(store.lineage()).raw(ranges)));
         this.isAnyTrusted = isAnyTrusted;
     }
 
     void load(Store.Contents contents) {
-        intact.load(contents);
-        marked.load(contents);
+        byte[] saved = contents.records().get(INTACT_KEY);
+        if (contents.damaged()) {
+            intact.clear();
+        } else if (saved != null) {
+            ByteReader in = new ByteReader(saved);
+            GroupRecord.expectFormat(in, INTACT_FORMAT, "the list of intact slots");
+            intact.load(in);
+        }
+        ByteReader in = new ByteReader(contents.records().getOrDefault(MARKED_KEY, new byte[0]));
+        if (in.hasMore() && in.i64() == store.lineage()) {
+            marked.load(in);
+        }
+    }
+
+    private void save(int key, ByteWriter record) {
+        store.saveRecord(key, record.toArray());
     }
 
     void excuse(Set<Integer> absent) {

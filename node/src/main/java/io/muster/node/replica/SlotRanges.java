@@ -5,39 +5,46 @@ import io.muster.protocol.ByteWriter;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** A set of groups' ranges. They come from splits, so two that overlap lie one inside the other. */
 final class SlotRanges {
     private final NavigableMap<Integer, Integer> endByStart = new TreeMap<>();
+    private final Consumer<byte[]> saving;
+
+    SlotRanges(Consumer<byte[]> saving) {
+        this.saving = saving;
+    }
 
     boolean contains(int slot) {
         return covers(slot, slot + 1);
     }
 
-    /** Returns whether the set grew. */
-    boolean add(int start, int end) {
-        if (covers(start, end)) {
-            return false;
+    /** Saves the set if it grows. */
+    void add(int start, int end) {
+        if (!covers(start, end)) {
+            endByStart.subMap(start, end).clear();
+            endByStart.put(start, end);
+            save();
         }
-        endByStart.subMap(start, end).clear();
-        endByStart.put(start, end);
-        return true;
     }
 
     void clear() {
         endByStart.clear();
+        save();
     }
 
-    /** Reads what {@link #write} wrote. */
-    void addFrom(ByteReader in) {
+    /** Reads what was saved. */
+    void load(ByteReader in) {
         while (in.hasMore()) {
-            add(in.natural(), in.natural());
+            endByStart.put(in.natural(), in.natural());
         }
     }
 
-    ByteWriter write(ByteWriter out) {
+    private void save() {
+        ByteWriter out = new ByteWriter();
         endByStart.forEach((start, end) -> out.varint(start).varint(end));
-        return out;
+        saving.accept(out.toArray());
     }
 
     private boolean covers(int start, int end) {

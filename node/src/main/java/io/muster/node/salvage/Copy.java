@@ -27,7 +27,7 @@ record Copy(
                         loaded.state().start() == group && loaded.recency().equals(recency))
                 .map(StoredReplicas.Loaded::state)
                 .findFirst()
-                .orElseThrow(() -> new SalvageFailure(folder.name() + " changed while it was read"));
+                .orElseThrow(() -> new SalvageFailure(folder.name + " changed while it was read"));
         if (toSlot < end) {
             state.splitOff(toSlot);
         }

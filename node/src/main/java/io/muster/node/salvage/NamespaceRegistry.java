@@ -2,7 +2,6 @@ package io.muster.node.salvage;
 
 import io.muster.node.wire.SystemCall;
 import io.muster.placement.directory.SystemTypes;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
@@ -13,7 +12,6 @@ import io.muster.state.core.Room;
 import io.muster.state.records.Envelope;
 import io.muster.state.snapshot.Reconciliation;
 import java.util.List;
-import java.util.Objects;
 
 /** Brings the directory's namespaces into line with the other groups', which may be from earlier or later. */
 final class NamespaceRegistry implements Replies {
@@ -36,10 +34,8 @@ final class NamespaceRegistry implements Replies {
             directory.allow(Room.UNLIMITED);
             directory.advance(elapsedMillis, directory.clusterTime(), Replies.NONE);
             directory.apply(new Envelope(new CallView().wrap(bytes, 0, bytes.length), 0, 0), false, reply);
-            ByteReader in = new ByteReader(reply.result);
-            if (Status.of(in.u8()) == Status.OK) {
-                return ((List<?>) Objects.requireNonNull(Values.read(in)))
-                        .stream().map(String::valueOf).toList();
+            if (Values.in(reply.result) instanceof List<?> names) {
+                return names.stream().map(String::valueOf).toList();
             }
         }
         throw new SalvageFailure("the cluster was being restored when it stopped: restore that backup again instead");

@@ -63,8 +63,8 @@ public final class Salvage {
         findOldCopies();
         for (SurveyedFolder folder : folders) {
             folder.survey(states, reconciliation::noteTypesOf);
-            copies.addAll(folder.copies());
-            folder.damage().forEach(damage -> remarks.add(folder.name() + " is damaged: " + damage + "."));
+            copies.addAll(folder.copies);
+            folder.damage.forEach(damage -> remarks.add(folder.name + " is damaged: " + damage + "."));
         }
         findOutvoted(Set.of(chosenFiles));
         if (copies.isEmpty()) {
@@ -72,7 +72,7 @@ public final class Salvage {
                     ("no folder holds any data that can be read. " + String.join(" ", remarks)).strip());
         }
         map = folders.stream()
-                .map(folder -> folder.identity().map())
+                .map(folder -> folder.identity.map())
                 .max(Comparator.comparingLong(ClusterMap::version))
                 .orElseThrow();
     }
@@ -124,10 +124,10 @@ public final class Salvage {
         }
         SurveyedFolder folder = new SurveyedFolder(name, remains, identity);
         folders.add(folder);
-        String first = folders.getFirst().identity().map().clusterId();
+        String first = folders.getFirst().identity.map().clusterId();
         if (!first.equals(identity.map().clusterId())) {
             throw new SalvageFailure("the folders are of different clusters: "
-                    + folders.getFirst().name() + " is of " + first + ", and " + name + " of "
+                    + folders.getFirst().name + " is of " + first + ", and " + name + " of "
                     + identity.map().clusterId());
         }
     }
@@ -136,9 +136,9 @@ public final class Salvage {
     private void refuseTwoUpgrades() {
         for (SurveyedFolder earlier : folders) {
             for (SurveyedFolder later : folders) {
-                if (Upgrade.wasGivenUp(earlier.records(), later.identity().node(), later.records())) {
-                    throw new SalvageFailure(earlier.name()
-                            + " is from an upgrade after which version 0.1.0 went on with " + later.name()
+                if (Upgrade.wasGivenUp(earlier.records, later.identity.node(), later.records)) {
+                    throw new SalvageFailure(earlier.name
+                            + " is from an upgrade after which version 0.1.0 went on with " + later.name
                             + ", so they hold different histories. Leave out the folders of the one that you gave up");
                 }
             }
@@ -150,14 +150,11 @@ public final class Salvage {
             folders.stream()
                     .filter(witness -> !folder.hasGaps()
                             && OldCopies.isExposedBy(
-                                    witness.records(),
-                                    witness.identity().map(),
-                                    folder.identity().node(),
-                                    folder.records()))
+                                    witness.records, witness.identity.map(), folder.identity.node(), folder.records))
                     .findFirst()
                     .ifPresent(witness -> {
                         oldCopies.add(folder);
-                        remarks.add(folder.name() + " is an old copy: " + witness.name()
+                        remarks.add(folder.name + " is an old copy: " + witness.name
                                 + " has seen its node's disk at a later point.");
                     });
         }
@@ -166,14 +163,14 @@ public final class Salvage {
     private void findOutvoted(Set<String> chosenFiles) {
         Set<String> missing = new TreeSet<>(chosenFiles);
         for (SurveyedFolder folder : folders) {
-            folder.outvoted().forEach((file, copy) -> {
+            folder.outvoted.forEach((file, copy) -> {
                 outvoted.add(copy);
                 copies.add(copy);
                 missing.remove(file);
                 if (chosenFiles.contains(file)) {
                     chosen.add(copy);
                 }
-                remarks.add(folder.name() + " keeps " + file + ", a copy of group " + copy.group()
+                remarks.add(folder.name + " keeps " + file + ", a copy of group " + copy.group()
                         + " that its peers outvoted. "
                         + (chosenFiles.contains(file)
                                 ? "It is taken, and lacks the calls since."
@@ -235,7 +232,7 @@ public final class Salvage {
     /** Of several folders of one node, any that is not known to be old may be the one that it last ran on. */
     private boolean holdsOfAll(int node, Predicate<SurveyedFolder> test) {
         List<SurveyedFolder> own = folders.stream()
-                .filter(folder -> folder.identity().node() == node && !oldCopies.contains(folder))
+                .filter(folder -> folder.identity.node() == node && !oldCopies.contains(folder))
                 .toList();
         return !own.isEmpty() && own.stream().allMatch(test);
     }

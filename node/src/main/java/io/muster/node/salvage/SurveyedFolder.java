@@ -15,13 +15,16 @@ import java.util.function.Consumer;
 
 /** One node's folder, and the copies that it turns out to hold when each is loaded. */
 final class SurveyedFolder {
-    private final String name;
+    final String name;
+    final NodeIdentity identity;
+    final Map<Integer, byte[]> records;
+    final List<Copy> copies = new ArrayList<>();
+    final List<String> damage = new ArrayList<>();
+
+    /** The copies that the node kept when its peers outvoted them, by the names of their files. */
+    final Map<String, Copy> outvoted = new TreeMap<>();
+
     private final SalvageReader remains;
-    private final NodeIdentity identity;
-    private final Map<Integer, byte[]> records;
-    private final List<Copy> copies = new ArrayList<>();
-    private final Map<String, Copy> outvoted = new TreeMap<>();
-    private final List<String> damage = new ArrayList<>();
     private final Set<Integer> soundGroups = new HashSet<>();
     private final Set<Integer> provenGroups = new HashSet<>();
 
@@ -33,34 +36,9 @@ final class SurveyedFolder {
         records.putAll(remains.nodeRecords());
     }
 
-    String name() {
-        return name;
-    }
-
-    NodeIdentity identity() {
-        return identity;
-    }
-
-    Map<Integer, byte[]> records() {
-        return records;
-    }
-
     /** If so, its records need not show how far it had got. */
     boolean hasGaps() {
         return remains.hasGaps();
-    }
-
-    List<Copy> copies() {
-        return copies;
-    }
-
-    /** Those that the node kept when its peers outvoted them, by the names of their files. */
-    Map<String, Copy> outvoted() {
-        return outvoted;
-    }
-
-    List<String> damage() {
-        return damage;
     }
 
     /** Whether the folder has all that its node acknowledged of the group, given that it is no old copy. */

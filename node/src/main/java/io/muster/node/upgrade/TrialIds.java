@@ -3,7 +3,6 @@ package io.muster.node.upgrade;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** One trial for each of some nodes. */
@@ -18,10 +17,6 @@ final class TrialIds {
 
     void put(int node, long trial) {
         byNode.put(node, trial);
-    }
-
-    Set<Integer> nodes() {
-        return byNode.keySet();
     }
 
     ByteWriter write(ByteWriter out) {
