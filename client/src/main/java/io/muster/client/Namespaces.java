@@ -106,15 +106,7 @@ public final class Namespaces {
     }
 
     public CompletableFuture<Boolean> dropAsync(Namespace namespace) {
-        return caller.submit(caller.request(
-                        Kind.CHANGE,
-                        Boolean.class::cast,
-                        "$namespaces",
-                        "all",
-                        "drop",
-                        namespace.name(),
-                        namespace.generation())
-                .onlyIn(namespace.clusterId()));
+        return callIn(namespace, Boolean.class::cast, "drop", namespace.name(), namespace.generation());
     }
 
     /** Returns all namespaces. */
@@ -131,16 +123,14 @@ public final class Namespaces {
     }
 
     private CompletableFuture<NamespaceLimits> callAbout(Namespace namespace, String method, long limit) {
-        return caller.submit(caller.request(
-                        Kind.CHANGE,
-                        rows -> limitsIn(rows).get(0),
-                        "$namespaces",
-                        "all",
-                        method,
-                        namespace.name(),
-                        namespace.generation(),
-                        limit)
-                .onlyIn(namespace.clusterId()));
+        return callIn(
+                namespace, rows -> limitsIn(rows).get(0), method, namespace.name(), namespace.generation(), limit);
+    }
+
+    private <T> CompletableFuture<T> callIn(
+            Namespace where, Function<Object, T> convert, String method, Object... arguments) {
+        return caller.submit(caller.request(Kind.CHANGE, convert, "$namespaces", "all", method, arguments)
+                .onlyIn(where.clusterId()));
     }
 
     private List<NamespaceLimits> limitsIn(Object rows) {

@@ -21,6 +21,7 @@ import io.muster.state.core.Slots;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,10 +70,9 @@ public final class Housekeeper {
         suspicions = new Suspicions(settings, gossip::isInReach);
         balancer = new Balancer(settings);
         inventory = new Inventory(settings);
-        holdingsReporter = new HoldingsReporter(
-                node, settings, message -> gossip.tellDirectory(message, own -> receive(node.id(), own)));
-        failureDetector = new FailureDetector(
-                node, settings, message -> gossip.tellDirectory(message, own -> receive(node.id(), own)));
+        Consumer<GossipMessage> directory = message -> gossip.tellDirectory(message, own -> receive(node.id(), own));
+        holdingsReporter = new HoldingsReporter(node, settings, directory);
+        failureDetector = new FailureDetector(node, settings, directory);
     }
 
     /** Call it at least once a pulse, and every 20 to 50 ms while {@link #isPlanning()}. */

@@ -4,7 +4,6 @@ import io.muster.cli.common.ClusterView;
 import io.muster.cli.common.CommandFailure;
 import io.muster.cli.common.Polling;
 import io.muster.cli.common.Survey;
-import io.muster.client.Credentials;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.placement.map.ClusterMap;
@@ -86,9 +85,6 @@ final class DrainOnStop {
 
     private Muster.Builder client() {
         Muster.Builder client = Muster.builder().addresses(List.of(address));
-        Path folder = credentials;
-        return folder == null
-                ? client
-                : client.credentials(CredentialsFolder.operatorIn(folder).orElseGet(() -> Credentials.read(folder)));
+        return credentials == null ? client : client.credentials(CredentialsFolder.readAny(credentials));
     }
 }

@@ -1,7 +1,6 @@
 package io.muster.cli.backup;
 
 import io.muster.protocol.ByteReader;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -32,12 +31,7 @@ final class ChunkSlices {
         ByteBuffer chunk =
                 ByteBuffer.allocate(earlier.stream().mapToInt(Extent::length).sum() + slice.length - 1);
         for (Extent extent : earlier) {
-            ByteBuffer part = chunk.slice(chunk.position(), extent.length);
-            while (part.hasRemaining()) {
-                if (file.read(part, extent.position + part.position()) < 0) {
-                    throw new EOFException();
-                }
-            }
+            SpillFile.readFully(file, extent.position, chunk.slice(chunk.position(), extent.length));
             chunk.position(chunk.position() + extent.length);
         }
         earlier.clear();

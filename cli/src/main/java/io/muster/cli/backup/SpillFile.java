@@ -39,7 +39,9 @@ final class SpillFile implements Unpacker.Spill, Closeable {
     @Override
     public byte[] get(long place) {
         try {
-            return read(place + Integer.BYTES, read(place, Integer.BYTES).getInt(0))
+            int length =
+                    readFully(file, place, ByteBuffer.allocate(Integer.BYTES)).getInt(0);
+            return readFully(file, place + Integer.BYTES, ByteBuffer.allocate(length))
                     .array();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read a temporary file: " + e.getMessage(), e);
@@ -51,8 +53,8 @@ final class SpillFile implements Unpacker.Spill, Closeable {
         file.close();
     }
 
-    private ByteBuffer read(long place, int length) throws IOException {
-        ByteBuffer buffer = ByteBuffer.allocate(length);
+    /** Fills a fresh buffer, and leaves the file's own position alone. */
+    static ByteBuffer readFully(FileChannel file, long place, ByteBuffer buffer) throws IOException {
         while (buffer.hasRemaining()) {
             if (file.read(buffer, place + buffer.position()) < 0) {
                 throw new EOFException("it is cut short");

@@ -56,25 +56,17 @@ public final class ClusterOptions {
     }
 
     private GivenAddresses given() {
-        try {
-            return GivenAddresses.parse(nodes);
-        } catch (IllegalArgumentException e) {
-            throw CommandFailure.wrongUsage(String.valueOf(e.getMessage()));
-        }
+        return CommandFailure.readUsage(() -> GivenAddresses.parse(nodes));
     }
 
     /** Read once, since a command may make thousands of clients. */
     public synchronized Optional<Credentials> credentials() {
-        try {
-            if (credentials == null) {
-                Path given = folder;
-                credentials = given != null
-                        ? CredentialsFolder.operatorIn(given).orElseGet(() -> Credentials.read(given))
-                        : Credentials.fromEnvironment().orElse(null);
-            }
-            return Optional.ofNullable(credentials);
-        } catch (IllegalArgumentException e) {
-            throw CommandFailure.wrongUsage(String.valueOf(e.getMessage()));
+        Path given = folder;
+        if (credentials == null) {
+            credentials = given == null
+                    ? CommandFailure.readUsage(Credentials::fromEnvironment).orElse(null)
+                    : CommandFailure.readUsage(() -> CredentialsFolder.readAny(given));
         }
+        return Optional.ofNullable(credentials);
     }
 }

@@ -10,6 +10,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.Locale;
+import java.util.function.Supplier;
 
 /** Ends a command with one line on stderr and an exit status. */
 public final class CommandFailure extends RuntimeException {
@@ -38,6 +39,15 @@ public final class CommandFailure extends RuntimeException {
     public static void requireUsage(boolean holds, String otherwise) {
         if (!holds) {
             throw wrongUsage(otherwise);
+        }
+    }
+
+    /** Takes an {@link IllegalArgumentException} for the user's mistake. */
+    public static <T> T readUsage(Supplier<T> reading) {
+        try {
+            return reading.get();
+        } catch (IllegalArgumentException e) {
+            throw wrongUsage(String.valueOf(e.getMessage()));
         }
     }
 

@@ -7,7 +7,6 @@ import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import io.muster.client.OutcomeUnknownException;
 import io.muster.objects.BuiltInTypes;
-import io.muster.objects.core.ObjectType;
 import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Limits;
@@ -235,8 +234,7 @@ public final class CallCommand implements Callable<Integer> {
     }
 
     private boolean onlyReads() {
-        return BuiltInTypes.all().stream()
-                .anyMatch(known -> known.name().equals(type) && known.effectOf(method) == ObjectType.Effect.READS);
+        return BuiltInTypes.onlyReads(type, method);
     }
 
     private @Nullable Object[] arguments() throws IOException {

@@ -16,8 +16,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -68,12 +67,9 @@ public final class DemoCommand implements Callable<Integer> {
 
     private static void killPrimary(LocalCluster cluster, String tasks) {
         Survey survey = new Survey(cluster.addresses(), cluster::client, Survey.USUAL_TIMEOUT);
-        AtomicReference<@Nullable String> address = new AtomicReference<>();
-        Polling.await(Duration.ofMinutes(1), Duration.ofMillis(50), () -> {
-            survey.tryTake().ifPresent(view -> address.set(view.locate(tasks).primary()));
-            return address.get() != null;
-        });
-        NodeProcess primary = Optional.ofNullable(address.get())
+        Supplier<Optional<String>> address =
+                () -> survey.tryTake().map(view -> view.locate(tasks).primary());
+        NodeProcess primary = Polling.find(Duration.ofMinutes(1), Duration.ofMillis(50), address)
                 .map(cluster::nodeAt)
                 .orElseThrow(() -> CommandFailure.noAnswer("the tasks' group has no primary to kill"));
         progress("    killing node %d (pid %d), the primary of the level's tasks, with SIGKILL"

@@ -71,23 +71,19 @@ public final class ForestCommand implements Callable<Integer> {
 
     private int workersOfPart(int total) {
         Matcher fraction = Pattern.compile("([0-9]{1,6})/([0-9]{1,6})").matcher(part);
-        if (!fraction.matches()) {
-            throw CommandFailure.wrongUsage("--part must be I/N, such as 0/4, not " + part);
-        }
+        CommandFailure.requireUsage(fraction.matches(), "--part must be I/N, such as 0/4, not " + part);
         int index = Integer.parseInt(fraction.group(1));
         int parts = Integer.parseInt(fraction.group(2));
         if (index >= parts || parts > total) {
             throw CommandFailure.wrongUsage("--part I/N needs I below N, and N at most --workers, not " + part);
         }
-        if (parts > 1 && namespace == null) {
-            throw CommandFailure.wrongUsage("--part needs --namespace, where the parts meet");
-        }
+        CommandFailure.requireUsage(parts == 1 || namespace != null, "--part needs --namespace, where the parts meet");
         return Math.ceilDiv(total - index, parts);
     }
 
     private Namespace findOrCreate(Muster muster, String name) {
         if (name.contains("/")) {
-            return parseToken(name);
+            return CommandFailure.readUsage(() -> Namespace.parse(name));
         }
         Namespace created;
         try {
@@ -109,14 +105,6 @@ public final class ForestCommand implements Callable<Integer> {
             muster.namespaces().drop(created);
             throw CommandFailure.refused("the namespace " + created.name() + " has been dropped, so this part is late."
                     + " To begin another run under that name, first run `muster namespace create`");
-        }
-    }
-
-    private static Namespace parseToken(String token) {
-        try {
-            return Namespace.parse(token);
-        } catch (IllegalArgumentException e) {
-            throw CommandFailure.wrongUsage(String.valueOf(e.getMessage()));
         }
     }
 }

@@ -126,9 +126,7 @@ public final class LocalCommand {
             @Mixin Folder folder,
             @Option(names = "--nodes", paramLabel = "K", required = true, description = "How many to add.") int count)
             throws IOException {
-        if (count < 1) {
-            throw CommandFailure.wrongUsage("--nodes must be 1 or more, not " + count);
-        }
+        CommandFailure.requireUsage(count >= 1, "--nodes must be 1 or more, not " + count);
         LocalCluster cluster = LocalCluster.open(folder.path);
         cluster.add(count);
         report(cluster);

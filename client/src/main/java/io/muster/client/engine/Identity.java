@@ -7,7 +7,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Who the cluster is told is calling, and so under what a call's result is recorded. */
-@SuppressWarnings("ArrayRecordComponent") // They are never compared.
 sealed interface Identity {
     /** Writes the header of the body's operation with this index. */
     void write(ByteWriter out, int flags, long namespace, long limitMillis, CallBody body, int index);
@@ -87,42 +86,36 @@ sealed interface Identity {
         }
     }
 
+    sealed interface Named extends Identity {
+        byte[] client();
+
+        @Override
+        default int nameBytes() {
+            return client().length;
+        }
+    }
+
     /** A named client's calls, numbered from {@code first} on. Each that can be the first to run has the context. */
-    record Numbered(byte[] client, long first, long floor, long turn, long context) implements Identity {
+    record Numbered(byte[] client, long first, long floor, long turn, long context) implements Named {
         @Override
         public void write(ByteWriter out, int flags, long namespace, long limitMillis, CallBody body, int index) {
             long own = context != 0 && body.isInFirstStage(index) ? context : 0;
             var number = new CallNumber(first + index, floor, turn, body.isBesideNext(index), own);
             CallHeader.numbered(out, flags, namespace, limitMillis, client, number);
         }
-
-        @Override
-        public int nameBytes() {
-            return client.length;
-        }
     }
 
-    record Keyed(byte[] client, byte[] step) implements Identity {
+    record Keyed(byte[] client, byte[] step) implements Named {
         @Override
         public void write(ByteWriter out, int flags, long namespace, long limitMillis, CallBody body, int index) {
             CallHeader.step(out, flags, namespace, limitMillis, client, step);
         }
-
-        @Override
-        public int nameBytes() {
-            return client.length;
-        }
     }
 
-    record Chosen(byte[] client, long number) implements Identity {
+    record Chosen(byte[] client, long number) implements Named {
         @Override
         public void write(ByteWriter out, int flags, long namespace, long limitMillis, CallBody body, int index) {
             CallHeader.named(out, flags, namespace, limitMillis, client, number, 0);
-        }
-
-        @Override
-        public int nameBytes() {
-            return client.length;
         }
     }
 }

@@ -3,6 +3,7 @@ package io.muster.client.engine;
 import io.muster.client.DidNotHappenException;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
 import io.muster.protocol.NdArray;
 import io.muster.protocol.Operation;
@@ -91,10 +92,8 @@ public final class Operations {
     }
 
     static List<@Nullable Object> argumentsOf(byte[] operation) {
-        ByteReader in = new ByteReader(operation);
-        for (int name = 0; name < 3; name++) {
-            in.skip(in.count());
-        }
+        ByteReader in =
+                new CallView().wrapOperation(operation, 0, operation.length).arguments();
         List<@Nullable Object> arguments = new ArrayList<>();
         while (in.hasMore()) {
             arguments.add(Values.read(in));

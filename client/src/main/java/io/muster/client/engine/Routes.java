@@ -5,16 +5,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Which node is meant to lead each range of slots. A wrong entry only costs a hop. */
-final class Routes {
+record Routes(int[] starts, String[] primaries) {
     static final Routes NONE = new Routes(new int[0], new String[0]);
-
-    private final int[] starts;
-    private final String[] primaries;
-
-    private Routes(int[] starts, String[] primaries) {
-        this.starts = starts;
-        this.primaries = primaries;
-    }
 
     static Routes read(ByteReader in) {
         String[] addresses = new String[in.count()];

@@ -116,9 +116,7 @@ public final class Directory implements LiveObject {
     public void restore(ByteReader part) {
         byte[] encoded = part.blob();
         map = encoded.length == 0 ? null : ClusterMap.decode(encoded);
-        for (int left = part.count(); left > 0; left--) {
-            earlyJoins.put(part.varint(), Member.read(part));
-        }
+        earlyJoins.putAll(part.map(ByteReader::varint, Member::read));
     }
 
     @Override

@@ -37,14 +37,11 @@ final class DroppedNames {
     }
 
     void write(ByteWriter out) {
-        out.varint(oldestFirst.size());
-        oldestFirst.forEach(out::i64);
+        out.list(oldestFirst, out::i64);
     }
 
     void restore(ByteReader in) {
-        for (int left = in.count(); left > 0; left--) {
-            oldestFirst.add(in.i64());
-        }
+        oldestFirst.addAll(in.list(ByteReader::i64));
     }
 
     private static long hash(String name) {

@@ -162,10 +162,8 @@ final class NamespaceDirectory implements LiveObject {
                 .forEach(each ->
                         saved.text(each.name()).varint(each.generation()).varint(each.expiresAt()));
         saved.varint(drops.size());
-        drops.forEach((generation, drop) -> {
-            saved.varint(generation).bool(drop.sealed).varint(drop.waiters.size());
-            drop.waiters.forEach(saved::varint);
-        });
+        drops.forEach(
+                (generation, drop) -> saved.varint(generation).bool(drop.sealed).list(drop.waiters, saved::varint));
         quotas.forEach((generation, quota) -> saved.varint(generation).varint(quota));
         if (!droppedNames.isEmpty()) {
             droppedNames.write(saved.varint(DROPPED_NAMES));
@@ -189,9 +187,7 @@ final class NamespaceDirectory implements LiveObject {
             Drop drop = new Drop();
             drops.put(part.varint(), drop);
             drop.sealed = part.bool();
-            for (int waiters = part.count(); waiters > 0; waiters--) {
-                drop.waiters.add(part.varint());
-            }
+            drop.waiters.addAll(part.list(ByteReader::varint));
         }
         while (part.hasMore()) {
             long generation = part.varint();
@@ -433,7 +429,7 @@ final class NamespaceDirectory implements LiveObject {
                 .toArray();
     }
 
-    private static long[] toArray(Collection<Long> numbers) {
+    static long[] toArray(Collection<Long> numbers) {
         return numbers.stream().mapToLong(Long::longValue).toArray();
     }
 

@@ -132,10 +132,6 @@ public final class NamespaceQuotas {
         return zipped;
     }
 
-    private static long[] toArray(Set<Long> generations) {
-        return generations.stream().mapToLong(Long::longValue).toArray();
-    }
-
     /** Watches one group, apart from the others, so that one without a primary holds none of them up. */
     private final class Probe {
         private final RepeatedCall repeatedCall = new RepeatedCall(node, Operation.RANGE_TYPE);
@@ -162,7 +158,8 @@ public final class NamespaceQuotas {
                 repeatedCall.call(start, "over-quota", List.of(QuotaSteps.list(told)), true, _ -> believedOver = told);
             } else if (!answered || node.nowMillis() >= lookedAtMillis + periodMillis) {
                 lookedAtMillis = node.nowMillis();
-                repeatedCall.call(start, "usage", List.of(toArray(quotas.keySet())), false, this::take);
+                repeatedCall.call(
+                        start, "usage", List.of(NamespaceDirectory.toArray(quotas.keySet())), false, this::take);
             }
         }
 

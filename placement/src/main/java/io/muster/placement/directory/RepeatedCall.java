@@ -1,7 +1,6 @@
 package io.muster.placement.directory;
 
 import io.muster.placement.map.LocalNode;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.nio.charset.StandardCharsets;
@@ -42,17 +41,11 @@ public final class RepeatedCall {
         running = true;
         node.call(type, name, method, arguments, logged, result -> {
             running = false;
-            ByteReader in = new ByteReader(result);
-            Status status = Status.of(in.u8());
-            if (status == Status.OK) {
-                onSuccess.accept(Values.read(in));
+            if (Status.of(result[0]) == Status.OK) {
+                onSuccess.accept(Values.in(result));
             } else {
-                LOG.debug(
-                        "{} {} failed with {}: {}",
-                        type,
-                        method,
-                        status,
-                        new String(in.raw(in.remaining()), StandardCharsets.UTF_8));
+                String message = new String(result, 1, result.length - 1, StandardCharsets.UTF_8);
+                LOG.debug("{} {} failed with {}: {}", type, method, Status.of(result[0]), message);
                 pause(PAUSE_MILLIS);
             }
         });

@@ -81,9 +81,7 @@ final class RunHistories {
     }
 
     void restore(ByteReader in) {
-        for (int left = in.count(); left > 0; left--) {
-            byGeneration.put(in.varint(), new Run(in.text(), in.varint(), in.blob()));
-        }
+        byGeneration.putAll(in.map(ByteReader::varint, _ -> new Run(in.text(), in.varint(), in.blob())));
     }
 
     private void put(long generation, Run run) {

@@ -5,7 +5,6 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
 import io.muster.state.core.Slots;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,8 +19,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster's members and groups at one version. Immutable. Each entry carries the version in which it last changed,
  * so any map can give the changes since any older one without keeping a history.
+ *
+ * @param groups in rising order of id, the directory last. Their ranges cover every slot once.
  */
-public final class ClusterMap {
+public record ClusterMap(Header header, List<Member> membersAndRemoved, List<GroupPlacement> groups) {
     /** Replicas of each group, where there are that many nodes. */
     public static final int REPLICAS = 3;
 
@@ -47,14 +48,9 @@ public final class ClusterMap {
             int nextNodeId,
             boolean planned) {}
 
-    private final Header header;
-    private final List<Member> members;
-    private final List<GroupPlacement> groups;
-
-    private ClusterMap(Header header, List<Member> members, List<GroupPlacement> groups) {
-        this.header = header;
-        this.members = Collections.unmodifiableList(members);
-        this.groups = Collections.unmodifiableList(groups);
+    public ClusterMap {
+        membersAndRemoved = Collections.unmodifiableList(membersAndRemoved);
+        groups = Collections.unmodifiableList(groups);
     }
 
     /** A first map with equal ranges on the given voters. The planner leaves it alone until the members change. */
@@ -111,7 +107,7 @@ public final class ClusterMap {
     public ClusterMap withAddresses(IntFunction<@Nullable String> found) {
         return new ClusterMap(
                 header,
-                members.stream()
+                membersAndRemoved.stream()
                         .map(member ->
                                 member.at(Objects.requireNonNullElse(found.apply(member.id()), member.address())))
                         .toList(),
@@ -129,7 +125,7 @@ public final class ClusterMap {
                         h.forgottenThrough(),
                         h.nextNodeId(),
                         h.planned()),
-                members,
+                membersAndRemoved,
                 groups);
     }
 
@@ -140,14 +136,14 @@ public final class ClusterMap {
 
     /** The members in rising order of id, without those that were removed. */
     public List<Member> members() {
-        return members.stream()
+        return membersAndRemoved.stream()
                 .filter(member -> member.state() != Member.State.REMOVED)
                 .toList();
     }
 
     /** Those that were given up for dead or removed lately, the latest first. */
     public List<Member> formerMembers() {
-        return members.stream()
+        return membersAndRemoved.stream()
                 .filter(member -> !member.isLive())
                 .sorted(Comparator.comparingLong(Member::changedAt).reversed())
                 .toList();
@@ -155,13 +151,13 @@ public final class ClusterMap {
 
     /** A member, or one that was removed lately. */
     public @Nullable Member member(int node) {
-        int at = indexOf(members, Member::id, node);
-        return at < 0 ? null : members.get(at);
+        int at = indexOf(membersAndRemoved, Member::id, node);
+        return at < 0 ? null : membersAndRemoved.get(at);
     }
 
     /** The member that took this address last. */
     public @Nullable Member memberAt(String address) {
-        return members.stream()
+        return membersAndRemoved.stream()
                 .filter(member -> member.state() != Member.State.REMOVED
                         && member.address().equals(address))
                 .max(Comparator.comparing(Member::isLive).thenComparingLong(Member::changedAt))
@@ -217,7 +213,7 @@ public final class ClusterMap {
     }
 
     public List<String> describeAside() {
-        return members.stream()
+        return membersAndRemoved.stream()
                 .filter(member -> isAside(member.id()))
                 .map(member -> "node " + member.id() + " at " + member.address() + " " + member.aside().description)
                 .toList();
@@ -234,18 +230,13 @@ public final class ClusterMap {
             return false;
         }
         List<Integer> aside =
-                members.stream().map(Member::id).filter(this::isAside).toList();
+                membersAndRemoved.stream().map(Member::id).filter(this::isAside).toList();
         return verdict == Member.Aside.NO
                 || (aside.size() < Math.max(1, activeMembers().size() / MEMBERS_FOR_EACH_ASIDE)
                         && groups.stream()
                                 .map(GroupPlacement::nodes)
                                 .filter(nodes -> nodes.contains(member.id()))
                                 .allMatch(nodes -> Collections.disjoint(nodes, aside)));
-    }
-
-    /** Every group in rising order of id, the directory last. Their ranges cover every slot once. */
-    public List<GroupPlacement> groups() {
-        return groups;
     }
 
     public @Nullable GroupPlacement group(int id) {
@@ -282,7 +273,7 @@ public final class ClusterMap {
     public boolean isSettled() {
         return header.planned()
                 && groups.stream().allMatch(GroupPlacement::isSettled)
-                && members.stream().noneMatch(member -> member.state() == Member.State.DRAINING);
+                && membersAndRemoved.stream().noneMatch(member -> member.state() == Member.State.DRAINING);
     }
 
     public byte[] encode() {
@@ -299,29 +290,8 @@ public final class ClusterMap {
         return new ClusterMap(header, List.of(), List.of()).withEntries(header, in);
     }
 
-    @Override
-    public boolean equals(@Nullable Object other) {
-        return other instanceof ClusterMap map
-                && header.equals(map.header)
-                && members.equals(map.members)
-                && groups.equals(map.groups);
-    }
-
-    @Override
-    public int hashCode() {
-        return header.hashCode();
-    }
-
-    public Header header() {
-        return header;
-    }
-
-    public List<Member> membersAndRemoved() {
-        return members;
-    }
-
     public List<Member> activeMembers() {
-        return members.stream()
+        return membersAndRemoved.stream()
                 .filter(member -> member.state() == Member.State.ACTIVE)
                 .toList();
     }
@@ -341,14 +311,12 @@ public final class ClusterMap {
         ByteWriter out = new ByteWriter().u8(FORMAT).text(header.clusterId()).varint(header.version());
         out.varint(header.rosterVersion()).varint(header.decidedAt()).varint(header.forgottenThrough());
         out.varint(header.nextNodeId()).bool(header.planned()).varint(since);
-        List<Member> newMembers =
-                members.stream().filter(member -> member.changedAt() > since).toList();
-        out.varint(newMembers.size());
-        newMembers.forEach(member -> member.write(out));
-        List<GroupPlacement> newGroups =
-                groups.stream().filter(group -> group.changedAt() > since).toList();
-        out.varint(newGroups.size());
-        newGroups.forEach(group -> group.write(out));
+        out.list(
+                membersAndRemoved.stream()
+                        .filter(each -> each.changedAt() > since)
+                        .toList(),
+                each -> each.write(out));
+        out.list(groups.stream().filter(each -> each.changedAt() > since).toList(), each -> each.write(out));
         return out.toArray();
     }
 
@@ -382,18 +350,14 @@ public final class ClusterMap {
 
     /** This map with entries added or replaced. Each collection is in rising order of id. */
     ClusterMap with(Header newer, Collection<Member> newMembers, Collection<GroupPlacement> newGroups) {
-        List<Member> listed = merge(members, newMembers, Member::id);
+        List<Member> listed = merge(membersAndRemoved, newMembers, Member::id);
         listed.removeIf(
                 member -> member.state() == Member.State.REMOVED && member.changedAt() <= newer.forgottenThrough());
         return new ClusterMap(newer, listed, merge(groups, newGroups, GroupPlacement::id));
     }
 
     private ClusterMap withEntries(Header newer, ByteReader in) {
-        Member[] newMembers = new Member[in.count()];
-        Arrays.setAll(newMembers, _ -> Member.read(in));
-        GroupPlacement[] newGroups = new GroupPlacement[in.count()];
-        Arrays.setAll(newGroups, _ -> GroupPlacement.read(in));
-        ClusterMap map = with(newer, List.of(newMembers), List.of(newGroups));
+        ClusterMap map = with(newer, in.list(Member::read), in.list(GroupPlacement::read));
         map.checkRanges();
         return map;
     }

@@ -4,7 +4,6 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
 import io.muster.state.core.Slots;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -143,13 +142,10 @@ public record GroupPlacement(
     }
 
     static void writeNodes(ByteWriter out, List<Integer> nodes) {
-        out.varint(nodes.size());
-        nodes.forEach(out::varint);
+        out.list(nodes, node -> out.varint(node));
     }
 
     static List<Integer> readNodes(ByteReader in) {
-        Integer[] nodes = new Integer[in.count()];
-        Arrays.setAll(nodes, _ -> in.upTo(Member.MAX_ID));
-        return List.of(nodes);
+        return in.list(_ -> in.upTo(Member.MAX_ID));
     }
 }

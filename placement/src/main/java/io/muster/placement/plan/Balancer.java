@@ -102,11 +102,7 @@ public final class Balancer {
     }
 
     private long rateOf(List<GroupPlacement> groups) {
-        long rate = 0;
-        for (GroupPlacement group : groups) {
-            rate += rateOf(group);
-        }
-        return rate;
+        return groups.stream().mapToLong(this::rateOf).sum();
     }
 
     private long rateOf(GroupPlacement group) {

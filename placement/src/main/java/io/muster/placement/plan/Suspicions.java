@@ -18,10 +18,10 @@ import java.util.function.IntPredicate;
 public final class Suspicions {
     private static final int MASS_PERCENT = 10;
 
-    private record RecoveryResponse(Map<Integer, Long> millisByNode, long heardAt) {}
+    private record Report(Map<Integer, Long> millisByNode, long heardAt) {}
 
     private final HousekeepingSettings settings;
-    private final Map<Integer, RecoveryResponse> byWatcher = new TreeMap<>();
+    private final Map<Integer, Report> byWatcher = new TreeMap<>();
     private final IntPredicate isInReach;
     private long patientUntil;
 
@@ -32,7 +32,7 @@ public final class Suspicions {
     }
 
     public void record(int watcher, Map<Integer, Long> millisByNode, long now) {
-        byWatcher.put(watcher, new RecoveryResponse(millisByNode, now));
+        byWatcher.put(watcher, new Report(millisByNode, now));
     }
 
     /**
@@ -40,19 +40,18 @@ public final class Suspicions {
      * and most of those that are not under suspicion themselves.
      */
     NavigableMap<Integer, Long> suspects(IntFunction<List<Integer>> watchersOf, ClusterMap map, long now) {
-        byWatcher.values().removeIf(recoveryResponse -> now - recoveryResponse.heardAt() > settings.suspectMillis());
+        byWatcher.values().removeIf(report -> now - report.heardAt() > settings.suspectMillis());
         Set<Integer> accused = new TreeSet<>();
         byWatcher
                 .values()
-                .forEach(recoveryResponse ->
-                        accused.addAll(recoveryResponse.millisByNode().keySet()));
+                .forEach(report -> accused.addAll(report.millisByNode().keySet()));
         NavigableMap<Integer, Long> suspects = new TreeMap<>();
         for (int node : accused) {
             List<Integer> watchers = watchersOf.apply(node);
             List<Long> silences = watchers.stream()
                     .map(byWatcher::get)
                     .filter(Objects::nonNull)
-                    .map(recoveryResponse -> recoveryResponse.millisByNode().get(node))
+                    .map(report -> report.millisByNode().get(node))
                     .filter(Objects::nonNull)
                     .sorted(Comparator.reverseOrder())
                     .toList();
