@@ -1,9 +1,12 @@
 package io.muster.ext;
 
+import io.muster.ext.compat.OldOutcome;
 import io.muster.ext.deployed.CodeThread;
 import io.muster.ext.deployed.Program;
 import io.muster.ext.deployed.Programs;
 import io.muster.ext.deployed.UserCalls;
+import io.muster.ext.deployed.UserObject;
+import io.muster.ext.deployed.UserOutcome;
 import io.muster.ext.deployed.UserType;
 import io.muster.ext.redis.RedisCall;
 import io.muster.ext.redis.RedisScript;
@@ -73,6 +76,12 @@ public final class Extensions implements Extension {
                     return super.apply(space, call, key, full, replies);
                 }
                 return true;
+            }
+
+            @Override
+            protected @Nullable UserOutcome translateOld(
+                    UserOutcome logged, UserObject object, UserType code, long id) {
+                return new OldOutcome(logged, object, code, group.namespaces.clocks.oldNumbers, id).translate();
             }
         };
     }

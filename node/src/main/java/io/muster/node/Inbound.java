@@ -1,6 +1,8 @@
 package io.muster.node;
 
 import io.muster.node.combine.PileReceiver;
+import io.muster.node.compat.upgrade.ClusterUpgrade;
+import io.muster.node.compat.upgrade.UpgradeMessage;
 import io.muster.node.env.NodeClock;
 import io.muster.node.env.Ticker;
 import io.muster.node.flow.RoomReport;
@@ -17,8 +19,6 @@ import io.muster.node.replica.Replicas;
 import io.muster.node.route.Relays;
 import io.muster.node.route.ResultCache;
 import io.muster.node.route.Router;
-import io.muster.node.upgrade.ClusterUpgrade;
-import io.muster.node.upgrade.UpgradeMessage;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.PullMessage;
 import io.muster.placement.Housekeeper;

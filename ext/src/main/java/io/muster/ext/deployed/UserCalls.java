@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * them. Which objects are due an outcome is not replicated: a new primary finds them by their waiters. The code
  * itself runs on the {@code CodeThread}, on copies, so no call is waited for here.
  */
-public class UserCalls implements CallHook {
+public abstract class UserCalls implements CallHook {
     /** Objects and groups take turns on the code thread, so one entry's worth is kept short. */
     private static final long NANOS_PER_ENTRY = 10_000_000;
 
@@ -312,10 +312,10 @@ public class UserCalls implements CallHook {
             StoredObject stored = mayChange ? find(address) : null;
             if (stored != null && stored.live instanceof UserObject object) {
                 UserType code = deployments.named(object.typeName());
-                long id = OldNumbers.idOf(generation, address.key());
+
                 UserOutcome outcome = host.rules().hasExactNumbers()
                         ? (logged.fits(object, code) ? logged : null)
-                        : new OldOutcome(logged, object, code, namespaces.clocks.oldNumbers, id).translate();
+                        : translateOld(logged, object, code, OldNumbers.idOf(generation, address.key()));
                 if (outcome != null) {
                     if (host.rules().hasCheckableOutcomes()) {
                         check(outcome, object, code);
@@ -331,6 +331,10 @@ public class UserCalls implements CallHook {
             markDue(address);
         }
     }
+
+    /** An earlier release's outcome in this replay's numbers, or null if it is to be dropped. */
+    protected abstract @Nullable UserOutcome translateOld(
+            UserOutcome logged, UserObject object, UserType code, long id);
 
     /** Checks only look for mistakes, so a node that is behind with them leaves some out. */
     private void check(UserOutcome outcome, UserObject object, UserType code) {

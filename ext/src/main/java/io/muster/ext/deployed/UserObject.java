@@ -50,7 +50,7 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
     private long triedWith;
     private @Nullable Calls calls;
 
-    /** Since the last outcome. Like the rest of what {@link OldOutcome} goes by, it is not replicated. */
+    /** Since the last outcome. Like the rest of what {@code OldOutcome} goes by, it is not replicated. */
     private boolean hasWithdrawn;
 
     /** Apart, because most objects have none. */
@@ -84,7 +84,7 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
         return state;
     }
 
-    long revision() {
+    public long revision() {
         return revision;
     }
 
@@ -98,7 +98,7 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
     }
 
     /** A waiter that earlier code has tried can be withdrawn while this code is trying it. */
-    boolean mayHaveLostUntriedCall(UserType code) {
+    public boolean mayHaveLostUntriedCall(UserType code) {
         return hasWithdrawn && triedWith != code.stamp();
     }
 
@@ -115,20 +115,20 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
         return calls == null ? List.of() : calls.alike.values();
     }
 
-    NavigableSet<Long> numbers() {
+    public NavigableSet<Long> numbers() {
         return calls().requests.navigableKeySet();
     }
 
-    List<UserOutcome.Ending> unmatchedEndings() {
+    public List<UserOutcome.Ending> unmatchedEndings() {
         return calls().unmatchedEndings;
     }
 
-    boolean has(long number) {
+    public boolean has(long number) {
         return calls != null && calls.requests.containsKey(number);
     }
 
     /** A call's method as text, and then its arguments. */
-    byte[] request(long number) {
+    public byte[] request(long number) {
         return Objects.requireNonNull(calls().requests.get(number)).array();
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record UserOutcome(long revision, long stamp, List<Ending> endings, byte @Nullable [] state, long triedThrough) {
     /** Whether a replica should get the same result by running the call. */
-    record Ending(long call, byte[] result, boolean checkable) {}
+    public record Ending(long call, byte[] result, boolean checkable) {}
 
     public static UserOutcome read(ByteReader in) {
         long revision = in.varint();
@@ -53,7 +53,7 @@ public record UserOutcome(long revision, long stamp, List<Ending> endings, byte 
         return revision == object.revision() && stamp == code.stamp() && endsOnlyCallsOf(object);
     }
 
-    boolean endsOnlyCallsOf(UserObject object) {
+    public boolean endsOnlyCallsOf(UserObject object) {
         return endings.stream().allMatch(ending -> object.has(ending.call));
     }
 }

@@ -72,7 +72,7 @@ public record UserType(String name, long version, byte[] jar, long hash, Map<Str
     }
 
     /** Differs whenever a call could end differently. */
-    long stamp() {
+    public long stamp() {
         return Hashes.chain(hash, isFenced() ? ~version : version);
     }
 

@@ -2,7 +2,7 @@ package io.muster.ext.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.muster.objects.map.LiveMap;
+import io.muster.ext.redis.compat.OldEstimates;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
@@ -126,54 +126,15 @@ public final class WaveCall {
         if (group.host.rules().holdsByDataBytes()) {
             return haveShortReplies(steps, object -> object.live.dataBytes()) && reservesRoom(steps) && lock(content);
         }
-        HoldEvidence evidence = group.foreseenHolds.getOrDefault(id, HoldEvidence.NONE);
-        if (haveShortReplies(steps, WaveCall::leastOldEstimate)
-                && !haveShortReplies(steps, WaveCall::mostOldEstimate)) {
-            noteEstimate(evidence);
-        }
-        return (evidence == HoldEvidence.GRANTED || haveShortReplies(steps, object -> oldEstimate(object, evidence)))
+        OldEstimates estimates =
+                new OldEstimates(group.foreseenHolds.getOrDefault(id, HoldEvidence.NONE), MOST_SHOWN_BYTES);
+        long slotId = OldNumbers.idOf(space.generation, Slots.firstKey(slot));
+        return estimates.grant(size -> haveShortReplies(steps, size), group.namespaces.clocks.oldNumbers, slotId)
                 && lock(content);
     }
 
     private boolean lock(byte[] content) {
         return add(LOCK, content, PATIENCE_MILLIS, wave.settle(slot));
-    }
-
-    /**
-     * A map's heap depended on its history. Where the log leaves a doubt, this errs on the large side, since a lock
-     * that never was would put off calls that were confirmed.
-     */
-    private static long oldEstimate(StoredObject object, HoldEvidence evidence) {
-        if (object.bytes() > MOST_SHOWN_BYTES || !(object.live instanceof LiveMap map)) {
-            return object.bytes();
-        }
-        long bytes = object.bytes() + map.bytesMoreIfMerged();
-        return switch (evidence) {
-            case REFUSED -> Long.MAX_VALUE;
-            case UNENDED -> map.hasLayeredSum() ? 4 * bytes : bytes;
-            case NONE, GIVEN_UP, GRANTED -> bytes;
-        };
-    }
-
-    private static long leastOldEstimate(StoredObject object) {
-        return object.live instanceof LiveMap map ? Math.min(object.bytes(), map.dataBytes()) / 2 : object.bytes();
-    }
-
-    /** A sum's layers can cancel, and so be gone once it has been saved. Other values change by a few bytes each. */
-    private static long mostOldEstimate(StoredObject object) {
-        if (!(object.live instanceof LiveMap map)) {
-            return object.bytes();
-        }
-        long more = map.bytesMoreIfMerged();
-        return (more > 0 || map.hasLayeredSum() ? 4 : 2) * (object.bytes() + more);
-    }
-
-    private void noteEstimate(HoldEvidence evidence) {
-        OldNumbers numbers = group.namespaces.clocks.oldNumbers;
-        numbers.noteEstimate();
-        if (evidence != HoldEvidence.GRANTED && evidence != HoldEvidence.REFUSED) {
-            numbers.noteGuess(OldNumbers.idOf(space.generation, Slots.firstKey(slot)));
-        }
     }
 
     /** Held commands must run, so this is their only check. Those that fail it go alone, and can then be put off. */

@@ -8,7 +8,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
 import io.muster.replication.Entry;
 import io.muster.state.core.Room;
-import io.muster.storage.UpgradedFrom;
+import io.muster.storage.compat.UpgradedFrom;
 
 /** The entries that a primary proposes. Each starts with its kind. */
 public final class Commands {

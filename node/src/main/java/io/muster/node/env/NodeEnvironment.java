@@ -2,8 +2,8 @@ package io.muster.node.env;
 
 import io.muster.placement.map.Member;
 import io.muster.state.api.GroupState;
-import io.muster.storage.FolderTrial;
 import io.muster.storage.Store;
+import io.muster.storage.compat.FolderTrial;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;

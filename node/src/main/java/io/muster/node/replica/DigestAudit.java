@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * One that is outvoted leaves, and its peers refill an empty one. It may be the only right one, so its state is first written
  * where {@code salvage} finds it.
  */
-final class DigestAudit {
+public final class DigestAudit {
     private static final Logger LOG = LoggerFactory.getLogger(DigestAudit.class);
     private static final long ASK_EVERY_MILLIS = 1000;
 
@@ -137,12 +137,12 @@ final class DigestAudit {
     }
 
     /** Whether any two replicas have differed since all the voters last agreed. */
-    boolean differs() {
+    public boolean differs() {
         return differs;
     }
 
     /** Whether all the members have been found equal in this run. */
-    boolean hasAgreed() {
+    public boolean hasAgreed() {
         return hasAgreed;
     }
 

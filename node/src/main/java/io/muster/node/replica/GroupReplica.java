@@ -33,7 +33,7 @@ public final class GroupReplica implements ReplicaView {
     public final int id;
     public final Replica replica;
     final GroupHost host;
-    final DigestAudit audit;
+    public final DigestAudit audit;
     final LeadershipNotices notices;
     final RoomOffer offer = new RoomOffer();
     final EntryApplier applier;

@@ -4,7 +4,7 @@ import io.muster.node.env.NodeClock;
 import io.muster.node.env.NodeSettings;
 import io.muster.placement.map.ClusterMap;
 import io.muster.state.api.GroupState;
-import io.muster.storage.FolderTrial;
+import io.muster.storage.compat.FolderTrial;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;

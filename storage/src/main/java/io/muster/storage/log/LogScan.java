@@ -1,7 +1,7 @@
 package io.muster.storage.log;
 
 import io.muster.protocol.ByteReader;
-import io.muster.storage.UpgradedFrom;
+import io.muster.storage.compat.UpgradedFrom;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FilePosition;

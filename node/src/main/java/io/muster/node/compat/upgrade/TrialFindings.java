@@ -1,5 +1,7 @@
-package io.muster.node.replica;
+package io.muster.node.compat.upgrade;
 
+import io.muster.node.replica.GroupReplica;
+import io.muster.node.replica.Replicas;
 import io.muster.node.status.Absence;
 import io.muster.state.api.HalfDoneWorkers;
 import java.util.Collections;

@@ -1,10 +1,9 @@
-package io.muster.storage.upgrade;
+package io.muster.storage.compat;
 
 import static java.util.Objects.requireNonNull;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Payload;
-import io.muster.storage.FolderTrial;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FilePosition;

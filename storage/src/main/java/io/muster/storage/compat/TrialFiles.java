@@ -1,4 +1,4 @@
-package io.muster.storage.upgrade;
+package io.muster.storage.compat;
 
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;

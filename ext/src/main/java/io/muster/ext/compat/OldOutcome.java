@@ -1,5 +1,8 @@
-package io.muster.ext.deployed;
+package io.muster.ext.compat;
 
+import io.muster.ext.deployed.UserObject;
+import io.muster.ext.deployed.UserOutcome;
+import io.muster.ext.deployed.UserType;
 import io.muster.objects.core.ObjectType.Effect;
 import io.muster.protocol.ByteReader;
 import io.muster.state.core.OldNumbers;
@@ -15,10 +18,9 @@ import org.jspecify.annotations.Nullable;
  * are tried in arrival order, and an untried one goes only by a delete, or a withdrawal around a deploy. Otherwise the
  * highest number in an outcome is that of an untried call, and every call up to there that cannot wait has ended.
  */
-record OldOutcome(UserOutcome logged, UserObject object, UserType code, OldNumbers numbers, long id) {
+public record OldOutcome(UserOutcome logged, UserObject object, UserType code, OldNumbers numbers, long id) {
     /** The outcome in the replay's numbers, or null if it is to be dropped. */
-    @Nullable
-    UserOutcome translate() {
+    public @Nullable UserOutcome translate() {
         if (logged.stamp() != code.stamp()) {
             return null;
         }

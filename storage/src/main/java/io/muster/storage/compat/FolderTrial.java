@@ -1,4 +1,4 @@
-package io.muster.storage;
+package io.muster.storage.compat;
 
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
-package io.muster.node.upgrade;
+package io.muster.node.compat.upgrade;
 
+import io.muster.node.compat.upgrade.UpgradeMessage.Poll;
+import io.muster.node.compat.upgrade.UpgradeMessage.Report;
 import io.muster.node.status.UpgradeStatus;
-import io.muster.node.upgrade.UpgradeMessage.Poll;
-import io.muster.node.upgrade.UpgradeMessage.Report;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
 import java.util.Collection;

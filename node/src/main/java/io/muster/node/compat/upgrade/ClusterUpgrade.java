@@ -1,16 +1,15 @@
-package io.muster.node.upgrade;
+package io.muster.node.compat.upgrade;
 
+import io.muster.node.compat.upgrade.UpgradeMessage.Greeting;
+import io.muster.node.compat.upgrade.UpgradeMessage.Poll;
+import io.muster.node.compat.upgrade.UpgradeMessage.Report;
 import io.muster.node.env.Lane;
 import io.muster.node.env.Network;
 import io.muster.node.env.NodeClock;
 import io.muster.node.env.NodeEnvironment;
 import io.muster.node.link.Peers;
 import io.muster.node.link.Topic;
-import io.muster.node.replica.TrialFindings;
 import io.muster.node.status.UpgradeStatus;
-import io.muster.node.upgrade.UpgradeMessage.Greeting;
-import io.muster.node.upgrade.UpgradeMessage.Poll;
-import io.muster.node.upgrade.UpgradeMessage.Report;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;

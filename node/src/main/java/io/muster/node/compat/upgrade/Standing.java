@@ -1,6 +1,6 @@
-package io.muster.node.upgrade;
+package io.muster.node.compat.upgrade;
 
-import io.muster.storage.FolderTrial;
+import io.muster.storage.compat.FolderTrial;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,2 +1,2 @@
 /** Keeps an earlier release's folder as it was, until the cluster has committed its upgrade. */
-package io.muster.storage.upgrade;
+package io.muster.storage.compat;

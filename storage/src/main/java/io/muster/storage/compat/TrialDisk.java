@@ -1,4 +1,4 @@
-package io.muster.storage.upgrade;
+package io.muster.storage.compat;
 
 import static io.muster.protocol.Invariants.invariant;
 

@@ -1,4 +1,4 @@
-package io.muster.node.upgrade;
+package io.muster.node.compat.upgrade;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
