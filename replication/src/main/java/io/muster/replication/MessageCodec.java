@@ -31,10 +31,7 @@ public final class MessageCodec {
     private static final int COPY = 8;
     private static final int ADMISSION = 9;
 
-    /** Nodes of an earlier build read any code but 0 as fit. */
-    private static final List<Fitness> FITNESS_BY_CODE =
-            List.of(Fitness.UNFIT, Fitness.FIT, Fitness.SLOW, Fitness.HAMPERED);
-
+    private static final List<Fitness> FITNESS_BY_CODE = List.of(Fitness.values());
     private static final List<Trust> STANDINGS = List.of(Trust.values());
 
     private MessageCodec() {}
@@ -70,8 +67,7 @@ public final class MessageCodec {
                 out.u8(RECOVERY_REQUEST)
                         .i64(m.life())
                         .varint(m.membershipVersion())
-                        .bool(m.asVoter())
-                        .u8(0);
+                        .bool(m.asVoter());
             case RecoveryResponse m -> {
                 m.last().write(out.u8(RECOVERY_RESPONSE).i64(m.life()));
                 m.committed().write(out.u8(STANDINGS.indexOf(m.standing())));
@@ -117,11 +113,7 @@ public final class MessageCodec {
             case VOTE -> new Vote(term, in.bool(), in.varint(), in.bool());
             case TAKE_OVER -> new TakeOver(term);
             case ADMISSION -> new Admission(term, in.i64());
-            case RECOVERY_REQUEST -> {
-                RecoveryRequest recoveryRequest = new RecoveryRequest(term, in.i64(), in.varint(), in.bool());
-                in.u8(); // Spare, but nodes of an earlier build send and expect it.
-                yield recoveryRequest;
-            }
+            case RECOVERY_REQUEST -> new RecoveryRequest(term, in.i64(), in.varint(), in.bool());
             case RECOVERY_RESPONSE ->
                 new RecoveryResponse(
                         term,

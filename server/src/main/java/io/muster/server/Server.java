@@ -8,8 +8,6 @@ import io.muster.node.env.NodeEnvironment;
 import io.muster.node.env.NodeSettings;
 import io.muster.node.identity.NodeIdentity;
 import io.muster.node.replica.FailedStarts;
-import io.muster.objects.BuiltInTypes;
-import io.muster.objects.core.ObjectType;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.placement.map.HousekeepingSettings;
 import io.muster.placement.map.Member;
@@ -39,7 +37,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGeneratorFactory;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,8 +76,7 @@ public final class Server implements PeerNetwork.Receiver {
         Member self = sidePorts
                 .advertise(settings.location())
                 .asMember(identity.node(), identity.map().member(identity.node()));
-        List<ObjectType> types = Stream.concat(BuiltInTypes.all().stream(), SystemTypes.all().stream())
-                .toList();
+
         byte[] seed = new byte[32];
         new SecureRandom().nextBytes(seed);
         NodeEnvironment environment = new NodeEnvironment(
@@ -95,7 +91,7 @@ public final class Server implements PeerNetwork.Receiver {
                 System::currentTimeMillis,
                 RandomGeneratorFactory.of("Xoshiro256PlusPlus").create(seed),
                 new GroupStates(
-                        types,
+                        SystemTypes.withBuiltIn(),
                         GroupStates.DEFAULT_FORGET_AFTER_MILLIS,
                         new Extensions(
                                 new CodeProcess()::load, new CodeThread(Fatal.worker("deployed-code"), nodeThread))));

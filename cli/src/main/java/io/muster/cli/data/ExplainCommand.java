@@ -3,7 +3,6 @@ package io.muster.cli.data;
 import io.muster.cli.common.InspectionOptions;
 import io.muster.cli.common.Json;
 import io.muster.client.Muster;
-import io.muster.client.MusterException;
 import io.muster.client.Namespace;
 import io.muster.protocol.TaskCalls;
 import io.muster.server.monitor.ExplainedRound;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,8 +50,6 @@ public final class ExplainCommand implements Runnable {
             return ExplainedRound.ask(
                             muster, token == null ? namespace : token.name(), token == null ? 0 : token.generation())
                     .join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof MusterException refusal ? refusal : e;
         }
     }
 

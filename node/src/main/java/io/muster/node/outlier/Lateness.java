@@ -1,7 +1,5 @@
 package io.muster.node.outlier;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
 import java.util.Collection;
 import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
@@ -20,14 +18,6 @@ record Lateness(int late, int veryLate) {
     static Lateness mean(Collection<Lateness> all, boolean withoutWorst) {
         int count = all.size() - (withoutWorst ? 1 : 0);
         return new Lateness(meanOfLeast(count, all, Lateness::late), meanOfLeast(count, all, Lateness::veryLate));
-    }
-
-    static Lateness read(ByteReader in) {
-        return new Lateness(in.u8(), in.u8());
-    }
-
-    ByteWriter write(ByteWriter out) {
-        return out.u8(late).u8(veryLate);
     }
 
     private static int percentOver(long limit, long[] trips) {

@@ -2,6 +2,7 @@ package io.muster.node.outlier;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.RecordCodec;
 import java.util.Collection;
 import java.util.function.Predicate;
 
@@ -15,17 +16,11 @@ import java.util.function.Predicate;
  * @param clients how many the sender has, or -1 if it takes none
  */
 record Testimony(Score bare, Score padded, long peakBytes, long syncMillis, int clients) {
+    private static final RecordCodec<Testimony> CODEC = new RecordCodec<>(Testimony.class);
+
     /** How late the receiver was, and how late the sender's other neighbours were. */
     record Score(Lateness ofYou, Lateness ofOthers) {
         static final Score PROMPT = new Score(new Lateness(0, 0), new Lateness(0, 0));
-
-        private static Score read(ByteReader in) {
-            return new Score(Lateness.read(in), Lateness.read(in));
-        }
-
-        private ByteWriter write(ByteWriter out) {
-            return ofOthers.write(ofYou.write(out));
-        }
     }
 
     static boolean mostSay(Collection<Testimony> heard, Predicate<Testimony> claim) {
@@ -33,10 +28,10 @@ record Testimony(Score bare, Score padded, long peakBytes, long syncMillis, int 
     }
 
     static Testimony read(ByteReader in) {
-        return new Testimony(Score.read(in), Score.read(in), in.varint(), in.varint(), (int) in.signed());
+        return CODEC.read(in);
     }
 
     void write(ByteWriter out) {
-        padded.write(bare.write(out)).varint(peakBytes).varint(syncMillis).signed(clients);
+        CODEC.write(out, this);
     }
 }

@@ -1,8 +1,5 @@
 package io.muster.node.status;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
-
 /** A replica that a running node does not keep up, and why. */
 public record Absence(int group, Cause cause) {
     private static final String KEEPS_FILES = " Its files are kept.";
@@ -36,15 +33,5 @@ public record Absence(int group, Cause cause) {
     public String describe() {
         return (isLeftOut() ? "runs without group " : "stays behind in group ") + group + ", because "
                 + cause.explanation;
-    }
-
-    @SuppressWarnings("EnumOrdinal")
-    void write(ByteWriter out) {
-        out.varint(group).varint(cause.ordinal());
-    }
-
-    @SuppressWarnings("EnumOrdinal")
-    static Absence read(ByteReader in) {
-        return new Absence(in.natural(), Cause.values()[in.upTo(Cause.values().length - 1)]);
     }
 }

@@ -1,8 +1,5 @@
 package io.muster.node.status;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -15,21 +12,5 @@ public record CredentialStatus(long expiresAtSeconds, boolean expired, boolean r
 
     public boolean hasCertificate() {
         return expiresAtSeconds != 0;
-    }
-
-    void write(ByteWriter out) {
-        out.varint(expiresAtSeconds).bool(expired).bool(reloadFailing).varint(warnings.size());
-        warnings.forEach(out::text);
-    }
-
-    static CredentialStatus read(ByteReader in) {
-        long expiresAtSeconds = in.varint();
-        boolean expired = in.bool();
-        boolean reloadFailing = in.bool();
-        List<String> warnings = new ArrayList<>();
-        for (int left = in.count(); left > 0; left--) {
-            warnings.add(in.text());
-        }
-        return new CredentialStatus(expiresAtSeconds, expired, reloadFailing, warnings);
     }
 }

@@ -1,8 +1,5 @@
 package io.muster.node.status;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
-import io.muster.replication.Membership;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -26,14 +23,5 @@ public record FaultyLinks(List<Integer> peers, boolean givesWay) {
                                 peers.stream().map(String::valueOf).collect(Collectors.joining(", ")),
                                 peers.size() == 1 ? "it" : "them",
                                 givesWay ? ", so it gives up its primaries and clients" : ""));
-    }
-
-    void write(ByteWriter out) {
-        Membership.writeNodes(out, peers);
-        out.bool(givesWay);
-    }
-
-    static FaultyLinks read(ByteReader in) {
-        return new FaultyLinks(Membership.readNodes(in), in.bool());
     }
 }

@@ -2,13 +2,10 @@ package io.muster.node.status;
 
 import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
-import io.muster.replication.Membership;
+import io.muster.protocol.RecordCodec;
 import io.muster.storage.disk.FileNames;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -43,6 +40,7 @@ public record NodeStatus(
         List<Absence> absences,
         String codeOutage,
         UpgradeStatus upgrade) {
+    private static final RecordCodec<NodeStatus> CODEC = new RecordCodec<>(NodeStatus.class);
 
     /** Whether it is short of memory or disk, and so refuses growth. */
     public boolean full() {
@@ -122,96 +120,10 @@ public record NodeStatus(
     }
 
     public byte[] encode() {
-        ByteWriter out = new ByteWriter().varint(node).varint(mapVersion).varint(replicas.size());
-        replicas.forEach(report -> write(out, report));
-        pressure.write(out);
-        credentials.write(out);
-        for (PathEvent event : PathEvent.values()) {
-            out.varint(count(event));
-        }
-        out.varint(logBytes).varint(logBytesWritten).varint(digestsCompared).varint(digestMismatches);
-
-        out.varint(outvotedCopies.size());
-        outvotedCopies.forEach(out::text);
-        Membership.writeNodes(out, unreachedPartners);
-        faultyLinks.write(out);
-        out.bool(slowDisk).varint(absences.size());
-        absences.forEach(absence -> absence.write(out));
-        return upgrade.write(out.text(codeOutage)).toArray();
+        return CODEC.encode(this);
     }
 
     public static NodeStatus decode(byte[] bytes) {
-        ByteReader in = new ByteReader(bytes);
-        int node = in.natural();
-        long mapVersion = in.varint();
-        List<ReplicaReport> replicas = new ArrayList<>();
-        for (int left = in.count(); left > 0; left--) {
-            replicas.add(readReport(in));
-        }
-        return new NodeStatus(
-                node,
-                mapVersion,
-                replicas,
-                Pressure.read(in),
-                CredentialStatus.read(in),
-                readEvents(in),
-                in.varint(),
-                in.varint(),
-                in.varint(),
-                in.varint(),
-                Stream.generate(in::text).limit(in.count()).toList(),
-                Membership.readNodes(in),
-                FaultyLinks.read(in),
-                in.bool(),
-                Stream.generate(() -> Absence.read(in)).limit(in.count()).toList(),
-                in.text(),
-                UpgradeStatus.read(in));
-    }
-
-    private static Map<PathEvent, Long> readEvents(ByteReader in) {
-        Map<PathEvent, Long> events = new EnumMap<>(PathEvent.class);
-        for (PathEvent event : PathEvent.values()) {
-            events.put(event, in.varint());
-        }
-        return events;
-    }
-
-    private static void write(ByteWriter out, ReplicaReport report) {
-        out.varint(report.group()).signed(report.end()).varint(report.term()).signed(report.primary());
-        out.varint(report.membershipVersion());
-        Membership.writeNodes(out, report.voters());
-        Membership.writeNodes(out, report.learners());
-        Membership.writeNodes(out, report.lagging());
-        Membership.writeNodes(out.bool(report.recovering()), report.waitingFor());
-        out.bool(report.lost())
-                .bool(report.copied())
-                .bool(report.restoring())
-                .bool(report.differs())
-                .varint(report.appliedIndex())
-                .varint(report.calls());
-        out.varint(report.objects()).varint(report.waiters()).varint(report.bytes());
-    }
-
-    private static ReplicaReport readReport(ByteReader in) {
-        return new ReplicaReport(
-                in.natural(),
-                (int) in.signed(),
-                in.varint(),
-                (int) in.signed(),
-                in.varint(),
-                Membership.readNodes(in),
-                Membership.readNodes(in),
-                Membership.readNodes(in),
-                in.bool(),
-                Membership.readNodes(in),
-                in.bool(),
-                in.bool(),
-                in.bool(),
-                in.bool(),
-                in.varint(),
-                in.varint(),
-                in.varint(),
-                in.varint(),
-                in.varint());
+        return CODEC.read(new ByteReader(bytes));
     }
 }

@@ -1,7 +1,5 @@
 package io.muster.node.status;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -59,14 +57,5 @@ public record Pressure(
             warnings.add("has been holding or turning back calls for " + heldBackSeconds + " s");
         }
         return warnings;
-    }
-
-    void write(ByteWriter out) {
-        out.varint(stateBytes).varint(stateLimitBytes).bool(diskLow);
-        out.varint(heldBackCalls).varint(heldBackSeconds).varint(refusedCalls).varint(recentlyRefusedCalls);
-    }
-
-    static Pressure read(ByteReader in) {
-        return new Pressure(in.varint(), in.varint(), in.bool(), in.varint(), in.varint(), in.varint(), in.varint());
     }
 }

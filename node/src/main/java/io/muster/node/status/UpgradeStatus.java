@@ -1,8 +1,5 @@
 package io.muster.node.status;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
-
 /**
  * Where a node stands in its cluster's upgrade.
  *
@@ -16,13 +13,5 @@ public record UpgradeStatus(String problem, String notice) {
 
     public boolean isRefused() {
         return problem.contains(REFUSED);
-    }
-
-    ByteWriter write(ByteWriter out) {
-        return out.text(problem).text(notice);
-    }
-
-    static UpgradeStatus read(ByteReader in) {
-        return new UpgradeStatus(in.text(), in.text());
     }
 }

@@ -5,7 +5,6 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.PackedLongs;
 import io.muster.state.api.HotObject;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * What one node has been doing lately.
@@ -33,9 +32,7 @@ record Activity(List<long[]> periods, List<HotObject> hottest) {
         }
         ByteReader in = new ByteReader(bytes);
         return new Activity(
-                Stream.generate(() -> PackedLongs.read(in)).limit(in.count()).toList(),
-                Stream.generate(() -> new HotObject(in.varint(), in.text(), in.text(), in.varint()))
-                        .limit(in.count())
-                        .toList());
+                in.list(PackedLongs::read),
+                in.list(_ -> new HotObject(in.varint(), in.text(), in.text(), in.varint())));
     }
 }

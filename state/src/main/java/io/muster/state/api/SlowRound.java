@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * One round of a barrier or an allreduce, or one set of tasks, with what may explain its time.
@@ -84,14 +83,12 @@ public record SlowRound(
                 in.text(),
                 in.varint(),
                 in.signed(),
-                Stream.generate(() -> Objects.requireNonNullElse(Values.read(in), ""))
-                        .limit(in.count())
-                        .toList(),
+                in.list(_ -> Objects.requireNonNullElse(Values.read(in), "")),
                 in.signed(),
                 in.signed(),
                 in.signed(),
                 in.signed(),
-                readTroubles(in));
+                in.map(ByteReader::text, ByteReader::text));
     }
 
     public static byte[] encode(List<SlowRound> rounds) {
@@ -101,16 +98,7 @@ public record SlowRound(
     }
 
     public static List<SlowRound> decode(byte[] bytes) {
-        ByteReader in = new ByteReader(bytes);
-        return Stream.generate(() -> read(in)).limit(in.count()).toList();
-    }
-
-    private static Map<String, String> readTroubles(ByteReader in) {
-        Map<String, String> troubles = new TreeMap<>();
-        for (int left = in.count(); left > 0; left--) {
-            troubles.put(in.text(), in.text());
-        }
-        return troubles;
+        return new ByteReader(bytes).list(SlowRound::read);
     }
 
     private static String shortened(String name) {
