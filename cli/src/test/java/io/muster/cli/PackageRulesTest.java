@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class PackageRulesTest {
     private static final Pattern REFERENCE = Pattern.compile("\\b(io\\.muster(?:\\.[a-z]+)+)\\.[A-Z]\\w*");
@@ -23,6 +23,9 @@ class PackageRulesTest {
 
     /** Users import these from the client's own package, so they cannot move below the engine that makes them. */
     private static final Pattern CLIENTS_VALUES = Pattern.compile("io\\.muster\\.client\\.(\\w+Exception|Namespace)");
+
+    private static final List<String> STILL_TANGLED =
+            List.of("objects/rendezvous", "objects/vectors", "server/redis", "state/apply");
 
     @Test
     void noPackagesDependOnEachOther() throws IOException {
@@ -52,11 +55,11 @@ class PackageRulesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"node/entry", "node/flow", "node/relay", "node/replica"})
-    void noMoreThanEightClassesDependOnEachOther(String folder) throws IOException {
+    @MethodSource("packages")
+    void noMoreThanEightClassesDependOnEachOther(Path folder) throws IOException {
         Map<String, Set<String>> reaches = new TreeMap<>();
         for (Path source : sources()) {
-            if (source.getParent().endsWith(folder)) {
+            if (source.getParent().equals(folder)) {
                 String code = COMMENT_OR_TEXT.matcher(Files.readString(source)).replaceAll("");
                 reaches.put(
                         source.getFileName().toString().replace(".java", ""),
@@ -79,6 +82,14 @@ class PackageRulesTest {
         assertThat(sources().stream().map(Path::getFileName))
                 .filteredOn(name -> !name.endsWith("package-info.java"))
                 .doesNotHaveDuplicates();
+    }
+
+    static Stream<Path> packages() throws IOException {
+        return sources().stream()
+                .map(Path::getParent)
+                .distinct()
+                .filter(folder -> !folder.startsWith("../testing"))
+                .filter(folder -> STILL_TANGLED.stream().noneMatch(folder::endsWith));
     }
 
     private static List<Path> sources() throws IOException {

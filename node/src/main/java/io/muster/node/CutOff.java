@@ -5,7 +5,7 @@ import io.muster.node.outlier.Outliers;
 import io.muster.node.replica.GroupReplica;
 import io.muster.node.replica.Replicas;
 import io.muster.placement.map.ClusterMap;
-import io.muster.replication.Replica;
+import io.muster.replication.Membership;
 import io.muster.replication.Timing;
 import io.muster.state.core.Slots;
 import java.util.List;
@@ -74,7 +74,7 @@ final class CutOff {
         int balance = 0;
         for (GroupReplica group : groups.all()) {
             if (group.hasState()) {
-                balance += group.replica.leaderId() != Replica.NOBODY
+                balance += group.replica.leaderId() != Membership.NOBODY
                                 || couldElect(group.replica.log().membership().voters(), time)
                         ? -1
                         : 1;

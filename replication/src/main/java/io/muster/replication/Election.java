@@ -36,7 +36,7 @@ final class Election {
 
     Election(RaftState state) {
         this.state = state;
-        standSoon(Replica.NOBODY);
+        standSoon(Membership.NOBODY);
     }
 
     /** There is a leader, or a newer term. */

@@ -16,23 +16,23 @@ public record HardState(long term, int votedFor, long commit, long trustedLineag
     public static final long ALL_COMMITTED = Long.MAX_VALUE;
 
     /** A founding replica. It is suspect like any other, since a copy of its folder may come back later. */
-    public static final HardState FOUNDED = new HardState(LogPosition.BIRTH.term(), Replica.NOBODY, 0, 0, 0, false);
+    public static final HardState FOUNDED = new HardState(LogPosition.BIRTH.term(), Membership.NOBODY, 0, 0, 0, false);
 
     /** A replica made from nothing, which may have had an earlier life on this node. */
     public static HardState empty(long term) {
-        return new HardState(term, Replica.NOBODY, 0, 0, 0, true);
+        return new HardState(term, Membership.NOBODY, 0, 0, 0, true);
     }
 
     /** An empty replica on a node that is not known to have lost any of the group's data. */
     public static HardState unfilled() {
-        return new HardState(0, Replica.NOBODY, 0, 0, 0, false);
+        return new HardState(0, Membership.NOBODY, 0, 0, 0, false);
     }
 
     /** For a replica whose log starts at the position. */
     public HardState bornAt(LogPosition birth) {
         HardState born = term >= birth.term()
                 ? this
-                : new HardState(birth.term(), Replica.NOBODY, commit, trustedLineage, trustedAfter, lost);
+                : new HardState(birth.term(), Membership.NOBODY, commit, trustedLineage, trustedAfter, lost);
         return LegacyForces.isStandIn(birth) ? born.damaged() : born;
     }
 

@@ -36,7 +36,7 @@ public final class Leader {
     private boolean roundWanted;
     private boolean announceWanted;
     private long lastBeat = -1;
-    private int successor = Replica.NOBODY;
+    private int successor = Membership.NOBODY;
     private long handOverDeadline;
     private long nextHandOverAt;
     private long fitAt;
@@ -56,7 +56,7 @@ public final class Leader {
 
     /** False while handing over: the successor could never catch up with a growing log. */
     public boolean acceptsProposals() {
-        return successor == Replica.NOBODY;
+        return successor == Membership.NOBODY;
     }
 
     public void propose(byte[] command) {
@@ -177,7 +177,7 @@ public final class Leader {
             progress.fitness = Fitness.UNFIT;
         }
         if (node == successor) {
-            successor = Replica.NOBODY;
+            successor = Membership.NOBODY;
         }
     }
 
@@ -185,7 +185,7 @@ public final class Leader {
     boolean tick() {
         long now = state.host.now();
         if (now >= handOverDeadline) {
-            successor = Replica.NOBODY;
+            successor = Membership.NOBODY;
         }
         if (state.host.isFitToLead() && !state.host.isRefused()) {
             fitAt = now;

@@ -3,7 +3,6 @@ package io.muster.replication;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -27,6 +26,9 @@ public record Membership(
         long admittedLife,
         boolean isSwap,
         List<LogPosition> splits) {
+    /** In place of a node's id. */
+    public static final int NOBODY = -1;
+
     /** What a replica with no state knows. */
     public static final Membership UNKNOWN = new Membership(0, 0, List.of(), List.of(), 0, false, List.of());
 
@@ -113,9 +115,7 @@ public record Membership(
         out.varint(version).varint(planVersion).i64(isSwap ? admittedLife - 1 : admittedLife);
         writeNodes(out, voters);
         writeNodes(out, learners);
-        out.varint(splits.size());
-        splits.forEach(split -> split.write(out));
-        return out;
+        return out.list(splits, split -> split.write(out));
     }
 
     public static Membership read(ByteReader in) {
@@ -128,11 +128,13 @@ public record Membership(
             throw new MalformedException("a swap cannot have " + voters.size() + " voters");
         }
         return new Membership(
-                version, planVersion, voters, readNodes(in), isSwap ? life + 1 : life, isSwap, readSplits(in));
-    }
-
-    private static List<LogPosition> readSplits(ByteReader in) {
-        return Stream.generate(() -> LogPosition.read(in)).limit(in.count()).toList();
+                version,
+                planVersion,
+                voters,
+                readNodes(in),
+                isSwap ? life + 1 : life,
+                isSwap,
+                in.list(LogPosition::read));
     }
 
     public static void writeNodes(ByteWriter out, List<Integer> nodes) {
@@ -141,11 +143,7 @@ public record Membership(
     }
 
     public static List<Integer> readNodes(ByteReader in) {
-        List<Integer> nodes = new ArrayList<>();
-        for (int left = in.count(); left > 0; left--) {
-            nodes.add(in.natural());
-        }
-        return List.copyOf(nodes);
+        return in.list(ByteReader::natural);
     }
 
     private static <T> List<T> plus(List<T> list, T element) {

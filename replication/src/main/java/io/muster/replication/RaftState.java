@@ -120,13 +120,13 @@ final class RaftState {
     void enterTerm(long newTerm) {
         invariant(newTerm > term, "terms rise", term, newTerm);
         term = newTerm;
-        votedFor = Replica.NOBODY;
+        votedFor = Membership.NOBODY;
         save();
     }
 
     /** Gives this term's vote to the node, unless another has it. */
     boolean voteFor(int node) {
-        if (votedFor == Replica.NOBODY) {
+        if (votedFor == Membership.NOBODY) {
             votedFor = node;
             save();
         }

@@ -33,7 +33,7 @@ final class Recovery {
     private final Set<Integer> acquaintances = new TreeSet<>();
     private Membership committed = Membership.UNKNOWN;
     private long nextAskAt;
-    private int donor = Replica.NOBODY;
+    private int donor = Membership.NOBODY;
     private long donorHeardAt;
     private long copiedIndex;
     private long nextFetchAt;
@@ -100,7 +100,7 @@ final class Recovery {
         if (!hasEnoughWitnesses()) {
             return false;
         }
-        int best = Replica.NOBODY;
+        int best = Membership.NOBODY;
         LogPosition target = LogPosition.BIRTH;
         for (Map.Entry<Integer, RecoveryResponse> witness : responses.entrySet()) {
             if (!witness.getValue().last().isBefore(target)) {
@@ -111,7 +111,7 @@ final class Recovery {
         if (!state.log.last().isBefore(target)) {
             return state.durableIndex() >= Math.min(target.index(), state.log.lastIndex());
         }
-        copyFrom(hasLeader ? Replica.NOBODY : best);
+        copyFrom(hasLeader ? Membership.NOBODY : best);
         return false;
     }
 
@@ -181,11 +181,11 @@ final class Recovery {
             copiedIndex = 0;
             nextFetchAt = 0;
         }
-        if (donor != Replica.NOBODY && state.host.now() - donorHeardAt > DONOR_SILENCE_MILLIS) {
+        if (donor != Membership.NOBODY && state.host.now() - donorHeardAt > DONOR_SILENCE_MILLIS) {
             // It counts as not having answered, so that it is named as missing and the operator can excuse it.
             forget(donor);
-            donor = Replica.NOBODY;
-        } else if (donor != Replica.NOBODY && state.host.now() >= nextFetchAt) {
+            donor = Membership.NOBODY;
+        } else if (donor != Membership.NOBODY && state.host.now() >= nextFetchAt) {
             nextFetchAt = state.host.now() + 2 * ASK_EVERY_MILLIS;
             long after = Math.clamp(copiedIndex, state.commit(), state.log.lastIndex());
             state.host.send(donor, new Fetch(state.term(), state.life, after));

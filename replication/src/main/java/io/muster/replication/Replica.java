@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * #flush()} after each batch of them and whenever the disk has synced, and applies the log up to {@link #commit()}.
  */
 public final class Replica {
-    public static final int NOBODY = -1;
 
     private static final long HOUSEKEEPING_MILLIS = 1000;
 
@@ -69,9 +68,9 @@ public final class Replica {
         return leader;
     }
 
-    /** The node that is believed to lead, or {@link #NOBODY}. */
+    /** The node that is believed to lead, or {@link Membership#NOBODY}. */
     public int leaderId() {
-        return leader != null ? state.self : follower != null ? follower.leader : NOBODY;
+        return leader != null ? state.self : follower != null ? follower.leader : Membership.NOBODY;
     }
 
     public boolean isRecovering() {
@@ -135,8 +134,8 @@ public final class Replica {
         }
         state.enterTerm(term);
         election.withdraw();
-        if (leaderId() != NOBODY) {
-            loseLeader(NOBODY);
+        if (leaderId() != Membership.NOBODY) {
+            loseLeader(Membership.NOBODY);
         }
     }
 
@@ -155,7 +154,7 @@ public final class Replica {
             boolean first = nextHousekeepingAt == 0;
             nextHousekeepingAt = (host.now() / HOUSEKEEPING_MILLIS + 1) * HOUSEKEEPING_MILLIS;
             state.saveCommit();
-            if (leaderId() == NOBODY && !first) {
+            if (leaderId() == Membership.NOBODY && !first) {
                 askWhetherRemoved();
             }
         }
@@ -201,12 +200,12 @@ public final class Replica {
         if (recovery != null && !host.isSuspended() && recovery.step(follower != null)) {
             recovery = null;
             state.trust();
-            election.standSoon(NOBODY);
+            election.standSoon(Membership.NOBODY);
             if (follower != null) {
                 follower.oweAck();
             }
         }
-        if (leaderId() == NOBODY) {
+        if (leaderId() == Membership.NOBODY) {
             election.standIfDue();
             leadIfElected();
         }
@@ -277,7 +276,8 @@ public final class Replica {
     public HardState childState(long splitIndex, long childTerm) {
         HardState parent = hardState();
         boolean firstLife = state.isMarked() && splitIndex > parent.trustedAfter();
-        return new HardState(childTerm, NOBODY, 0, firstLife ? parent.trustedLineage() : 0, 0, parent.lost());
+        return new HardState(
+                childTerm, Membership.NOBODY, 0, firstLife ? parent.trustedLineage() : 0, 0, parent.lost());
     }
 
     /** For a replica that was just made from its parent's {@link #childState}. */
@@ -329,7 +329,7 @@ public final class Replica {
 
     private boolean isNewest(Membership committed) {
         long known = Math.max(newestMembershipSeen, state.log.membership().version());
-        return committed.version() > known || (leaderId() == NOBODY && committed.version() == known);
+        return committed.version() > known || (leaderId() == Membership.NOBODY && committed.version() == known);
     }
 
     /** It also makes an empty replica on a voter that has none, without which there may never be a majority. */
@@ -365,9 +365,9 @@ public final class Replica {
         boolean handingOver = leader != null && !leader.acceptsProposals();
         leader = null;
         follower = null;
-        if (former == NOBODY && handingOver) {
+        if (former == Membership.NOBODY && handingOver) {
             election.awaitSuccessor();
-        } else if (former == NOBODY) {
+        } else if (former == Membership.NOBODY) {
             election.awaitCandidate();
         } else {
             election.standSoon(former);

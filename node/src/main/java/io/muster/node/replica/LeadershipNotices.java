@@ -1,6 +1,7 @@
 package io.muster.node.replica;
 
 import io.muster.node.link.Leadership;
+import io.muster.replication.Membership;
 import io.muster.replication.Replica;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -18,7 +19,7 @@ final class LeadershipNotices {
     private final ReplicaView group;
     private final IntSet interested = new IntOpenHashSet();
     private long announcedTerm;
-    private int announcedPrimary = Replica.NOBODY;
+    private int announcedPrimary = Membership.NOBODY;
 
     LeadershipNotices(NodeView view, ReplicaOutbox outbox, ReplicaView group) {
         this.view = view;
@@ -50,7 +51,7 @@ final class LeadershipNotices {
     void tellAllOfNewPrimary() {
         int leaderId = group.raft().leaderId();
         if (leaderId == announcedPrimary
-                && (leaderId == Replica.NOBODY || group.raft().term() == announcedTerm)) {
+                && (leaderId == Membership.NOBODY || group.raft().term() == announcedTerm)) {
             return;
         }
         announcedPrimary = leaderId;
@@ -61,7 +62,7 @@ final class LeadershipNotices {
         }
         subscribe(view.self());
         tellAll();
-        if (leaderId != Replica.NOBODY && !leads) {
+        if (leaderId != Membership.NOBODY && !leads) {
             interested.clear();
         }
     }

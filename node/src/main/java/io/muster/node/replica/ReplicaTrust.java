@@ -48,7 +48,7 @@ public final class ReplicaTrust implements LocalReplicas {
 
     @Override
     public boolean isAnyServing() {
-        return replicas().anyMatch(replica -> replica.leaderId() != Replica.NOBODY);
+        return replicas().anyMatch(replica -> replica.leaderId() != Membership.NOBODY);
     }
 
     @Override

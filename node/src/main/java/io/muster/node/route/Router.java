@@ -6,7 +6,7 @@ import io.muster.node.link.Leadership;
 import io.muster.node.link.Peers;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ClusterMap;
-import io.muster.replication.Replica;
+import io.muster.replication.Membership;
 import io.muster.replication.Timing;
 import io.muster.state.core.Slots;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -106,7 +106,7 @@ public final class Router {
             route.usedAt = clock.now();
             if (route.primary == self) {
                 local.accept(self, calls);
-            } else if (route.primary != Replica.NOBODY) {
+            } else if (route.primary != Membership.NOBODY) {
                 junctions.sendCalls(route.primary, calls);
             } else {
                 check(route);
@@ -134,9 +134,9 @@ public final class Router {
         boolean firstHand = from == news.primary();
         if (from != self && news.term() > 0) {
             route.heardAt = clock.now();
-            route.leaderlessAt = news.primary() == Replica.NOBODY ? clock.now() : route.leaderlessAt;
+            route.leaderlessAt = news.primary() == Membership.NOBODY ? clock.now() : route.leaderlessAt;
         }
-        if (news.primary() != Replica.NOBODY
+        if (news.primary() != Membership.NOBODY
                 && (news.term() > route.term || (firstHand && news.term() == route.term))) {
             follow(route, news);
         } else if (from == route.primary && !firstHand && (news.term() >= route.term || news.term() == 0)) {
@@ -144,7 +144,7 @@ public final class Router {
         }
     }
 
-    /** The node that is thought to lead the slot's group, or {@link Replica#NOBODY}. A stale guess is put right soon. */
+    /** The node that is thought to lead the slot's group, or {@link Membership#NOBODY}. A stale guess is put right soon. */
     public int primaryOfSlot(int slot) {
         Route route = route(groupOf(slot));
         check(route);
@@ -171,7 +171,7 @@ public final class Router {
 
     private void searchWhere(Predicate<Route> isBroken) {
         routes.values().stream()
-                .filter(route -> route.primary != Replica.NOBODY && isBroken.test(route))
+                .filter(route -> route.primary != Membership.NOBODY && isBroken.test(route))
                 .toList()
                 .forEach(this::search);
     }
@@ -180,7 +180,7 @@ public final class Router {
         // A first guess that proves right has lost nothing, unless some replica knew no primary meanwhile.
         boolean wasRight = route.term == 0 && route.leaderlessAt == 0;
         boolean changed = route.primary != news.primary() || (route.term != news.term() && !wasRight);
-        if (route.primary != news.primary() && route.primary != Replica.NOBODY) {
+        if (route.primary != news.primary() && route.primary != Membership.NOBODY) {
             // Otherwise calls would meet a link that is still backing off when the old primary takes its group back.
             peers.giveUpOn(route.primary, confirmEvery());
             askAboutOtherGroupsOf(route.primary, route);
@@ -205,7 +205,7 @@ public final class Router {
     }
 
     private void search(Route route) {
-        route.primary = Replica.NOBODY;
+        route.primary = Membership.NOBODY;
         if (clock.now() - route.usedAt < confirmEvery() && route.doubtedSince == 0) {
             route.askedAt = 0;
             check(route);
@@ -218,7 +218,7 @@ public final class Router {
             route.doubtedSince = 0; // Nobody has been asking meanwhile.
         }
         route.usedAt = now;
-        boolean known = route.primary != Replica.NOBODY;
+        boolean known = route.primary != Membership.NOBODY;
         if (now - route.askedAt < searchEvery() || (known && now - route.confirmedAt < confirmEvery())) {
             return;
         }
@@ -267,7 +267,7 @@ public final class Router {
     private Stream<Integer> replicasOf(Route route) {
         return Stream.of(route.voters.stream(), map.nodesOf(route.group).stream(), Stream.of(route.primary))
                 .flatMap(nodes -> nodes)
-                .filter(node -> node != Replica.NOBODY)
+                .filter(node -> node != Membership.NOBODY)
                 .distinct();
     }
 
@@ -295,7 +295,7 @@ public final class Router {
         Route route = routes.get(group);
         if (route == null) {
             List<Integer> planned = map.nodesOf(group);
-            route = new Route(group, planned.isEmpty() ? Replica.NOBODY : planned.getFirst());
+            route = new Route(group, planned.isEmpty() ? Membership.NOBODY : planned.getFirst());
             routes.put(group, route);
         }
         return route;

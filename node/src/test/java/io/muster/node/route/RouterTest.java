@@ -14,7 +14,7 @@ import io.muster.node.wire.Envelopes;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
 import io.muster.protocol.ByteWriter;
-import io.muster.replication.Replica;
+import io.muster.replication.Membership;
 import io.muster.replication.Timing;
 import io.muster.state.core.Slots;
 import java.nio.charset.StandardCharsets;
@@ -96,7 +96,7 @@ class RouterTest {
     void whenThePrimaryStepsDownEveryReplicaIsAskedAndCallsWait() {
         tell(1, 5, 1);
         call();
-        tell(1, 5, Replica.NOBODY);
+        tell(1, 5, Membership.NOBODY);
         assertThat(call()).isEmpty();
         assertThat(askedNodes).containsExactlyElementsOf(VOTERS);
     }

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.identity.GroupRecord;
 import io.muster.replication.HardState;
-import io.muster.replication.Replica;
+import io.muster.replication.Membership;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
@@ -62,7 +62,7 @@ class RejoinStoriesTest extends Story {
         b.start();
         world.runFor(SECOND);
         b.running().store().erase(shared);
-        HardState lost = new HardState(0, Replica.NOBODY, 0, 0, 0, true);
+        HardState lost = new HardState(0, Membership.NOBODY, 0, 0, 0, true);
         b.running()
                 .store()
                 .saveRecord(shared, GroupRecord.of(GroupRecord.Base.NONE, lost).encode());
