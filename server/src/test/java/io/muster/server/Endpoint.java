@@ -13,7 +13,7 @@ import io.muster.node.relay.Role;
 import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.wire.CallSection;
-import io.muster.protocol.ByteWriter;
+import io.muster.node.wire.ReplyBatch;
 import io.muster.protocol.Values;
 import io.muster.server.client.ClientMemory;
 import io.muster.server.client.RelayHost;
@@ -239,7 +239,9 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
     /** The result is the call itself. */
     @Override
     public void callNode(byte[] call, Role role, int origin, long tag) {
-        byte[] batch = new ByteWriter().i64(tag).blob(Values.result(call)).toArray();
+        ReplyBatch replies = new ReplyBatch();
+        replies.add(tag, Values.result(call));
+        byte[] batch = replies.bytes().toArray();
         relay.onReplies(batch, 0, batch.length, afterEcho);
     }
 }

@@ -9,8 +9,8 @@ import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Role;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
+import io.muster.node.wire.ReplyBatch;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
@@ -377,7 +377,9 @@ class RedisConnectionTest {
     }
 
     private void answer(Forwarded call, byte[] result) {
-        byte[] batch = new ByteWriter().i64(call.tag).blob(result).toArray();
+        ReplyBatch replies = new ReplyBatch();
+        replies.add(call.tag, result);
+        byte[] batch = replies.bytes().toArray();
         node.host.thread().execute(() -> node.host.relay().onReplies(batch, 0, batch.length, () -> {}));
     }
 
