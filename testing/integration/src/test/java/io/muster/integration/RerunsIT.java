@@ -71,19 +71,20 @@ class RerunsIT {
 
     @Test
     void aCloneThatDiffersFromAnOriginalThatRanOnIsRefused() {
-        ClonedProcess snapshot = new ClonedProcess("worker");
-        try (Muster original = cluster.client().clientName("worker").connect();
-                Muster clone = cluster.client().clientName("worker").build(snapshot)) {
-            original.counter("start").incrementAndGet();
-            clone.counter("start").incrementAndGet();
-            original.counter("one way").incrementAndGet();
-            snapshot.wake();
+        for (int way = 0; way < 8; way++) { // So that some are in other groups.
+            String name = "worker-" + way;
+            ClonedProcess snapshot = new ClonedProcess(name);
+            try (Muster original = cluster.client().clientName(name).connect();
+                    Muster clone = cluster.client().clientName(name).build(snapshot)) {
+                original.counter("start").incrementAndGet();
+                clone.counter("start").incrementAndGet();
+                long result = original.counter("one way").incrementAndGet();
+                snapshot.wake();
 
-            for (int way = 0; way < 8; way++) { // So that some are in other groups.
                 assertThatThrownBy(clone.counter("another way " + way)::incrementAndGet)
                         .hasMessageContaining("is not the call that an earlier run made");
+                assertThat(clone.counter("one way").incrementAndGet()).isEqualTo(result);
             }
-            assertThat(clone.counter("one way").incrementAndGet()).isOne();
         }
     }
 

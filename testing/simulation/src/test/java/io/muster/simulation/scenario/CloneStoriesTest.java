@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import io.muster.simulation.cluster.ClientSocket;
-import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelResult;
 import java.util.ArrayList;
@@ -15,12 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Named clients that are cloned from a snapshot, with their turn and with clocks that show no gap. */
-class CloneStoriesTest extends CombiningStory {
-    @Override
-    Setup setup() {
-        return new Setup(3).groups(4, 3);
-    }
-
+class CloneStoriesTest extends TaskStory {
     @Test
     void aCloneThatDiffersFromAnOriginalThatRanOnIsRefused() {
         SimulatedClient original = original();
@@ -62,11 +56,9 @@ class CloneStoriesTest extends CombiningStory {
     }
 
     private void assertThatOnlyTheFirstChoosesTheWay(SimulatedClient first, SimulatedClient second) {
-        assertThat(add(first, "one way")).isEqualTo(ModelResult.ok(1L));
-        for (int way = 0; way < 8; way++) { // So that some are in other groups.
-            assertThat(add(second, "another way " + way).status()).isEqualTo(Status.DIVERGED);
-        }
-        assertThat(add(second, "one way")).isEqualTo(ModelResult.ok(1L));
+        assertThat(add(first, ON_A)).isEqualTo(ModelResult.ok(1L));
+        assertThat(add(second, ON_B).status()).isEqualTo(Status.DIVERGED);
+        assertThat(add(second, ON_A)).isEqualTo(ModelResult.ok(1L));
     }
 
     private SimulatedClient original() {
