@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import os
+import sys
 import weakref
 from collections.abc import Coroutine, Generator
 from contextlib import suppress
 from functools import partial, wraps
-from types import CoroutineType
+from types import CoroutineType, FrameType
 
 from ._engine.request import Options, Request
 from ._errors import MusterError
@@ -25,61 +26,72 @@ if TYPE_CHECKING:
 _HASTY = Options(deadline=1.0)
 
 
-class Block:
-    """Knows that a `with` statement is over even if a signal's exception cut its `__exit__` short.
+class Custody:
+    """Knows that nobody will end a lease, even if a signal's exception has cut `__enter__` or `__exit__` short."""
 
-    The statement looks up `__exit__` before it calls `__enter__`, and alone holds what it found until it ends.
-    """
+    #: A `with` statement looks up its exit before it enters, and alone holds what it found until it ends.
+    statement: Callable[[], object] | None = None
+    #: Whether its holder has read the delivery, and so may keep the lease without that.
+    is_known = False
 
-    looked_up: Callable[[], object] | None = None
-    _entered: Callable[[], object] | None = None
-
-    def enter(self) -> None:
-        if self.looked_up is not None and self.looked_up() is not None:
-            self._entered = self.looked_up
-
-    def is_over(self) -> bool:
-        return self._entered is not None and self._entered() is None
+    def is_over(self, delivery: Callable[[], object]) -> bool:
+        if self.statement is not None:
+            return self.statement() is None
+        return not self.is_known and delivery() is None
 
 
 class _WatchedExit:
-    def __init__(self, method: Callable[..., None]) -> None:
+    def __init__(self, method: Callable[..., Any]) -> None:
         self._method = method
 
-    def __get__(self, delivery: Delivery | None, _owner: object = None) -> Callable[..., None]:
-        if delivery is None:
+    def __get__(self, manager: Delivery | ComingDelivery | None, _owner: object = None) -> Callable[..., Any]:
+        if manager is None:
             return self._method
-        bound = partial(self._method, delivery)
-        delivery._block.looked_up = weakref.ref(bound)
+        bound = partial(self._method, manager)
+        if _begins_block(sys._getframe(1)):
+            manager._custody.statement = weakref.ref(bound)
         return bound
+
+
+def _begins_block(frame: FrameType) -> bool:
+    from opcode import opname
+
+    instruction = opname[frame.f_code.co_code[frame.f_lasti]]
+    return instruction.endswith("_WITH") or instruction == "LOAD_SPECIAL"
 
 
 class Delivery:
     """Something that is held under a lease. Use it in a `with` block, or pass `lease` to its object's methods."""
 
     def __init__(self, source: Target[Any], lease: int | None, value: Any) -> None:
-        #: The lease's number, or None if nothing came within the wait limit.
-        self.lease = lease
-        #: What a block gets: a queue's item, or a semaphore's lease.
-        self.value = value
+        self._lease = lease
+        self._value = value
         self._source = source
         self._pid = os.getpid()
         self._blocks = True
-        self._block = Block()
+        self._custody = Custody()
+
+    @property
+    def lease(self) -> int | None:
+        """The lease's number, or None if nothing came within the wait limit."""
+        self._custody.is_known = True
+        return self._lease
+
+    @property
+    def value(self) -> Any:
+        """What a block gets: a queue's item, or a semaphore's lease."""
+        self._custody.is_known = True
+        return self._value
 
     def __enter__(self) -> Any:
         if not self._blocks:
             raise TypeError("enter what an AsyncClient holds with `async with`")
-        self._block.enter()
         return self.value
 
     def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
         if self._is_own():
             with suppress(*([] if error is None else [MusterError])):
                 self._end(error)
-
-    if not TYPE_CHECKING:
-        __exit__ = _WatchedExit(__exit__)
 
     async def __aenter__(self) -> Any:
         if self._blocks:
@@ -90,6 +102,9 @@ class Delivery:
         if self._is_own():
             with suppress(*([] if error is None else [MusterError])):
                 await self._end(error)
+
+    if not TYPE_CHECKING:
+        __exit__, __aexit__ = _WatchedExit(__exit__), _WatchedExit(__aexit__)
 
     def _is_own(self) -> bool:
         """A forked child leaves its parent's block too, when it exits."""
@@ -109,6 +124,7 @@ class ComingDelivery(Coroutine[Any, Any, Delivery]):
 
     def __init__(self, coming: Coroutine[Any, Any, Delivery]) -> None:
         self._coming = self._await(coming)
+        self._custody = Custody()
 
     def __await__(self) -> Generator[Any, Any, Delivery]:
         return self._coming.__await__()
@@ -128,8 +144,12 @@ class ComingDelivery(Coroutine[Any, Any, Delivery]):
     async def __aexit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         await self._delivery.__aexit__(kind, error, traceback)
 
+    if not TYPE_CHECKING:
+        __aexit__ = _WatchedExit(__aexit__)
+
     async def _await(self, coming: Coroutine[Any, Any, Delivery]) -> Delivery:
         self._delivery = await coming
+        self._delivery._custody.statement = self._custody.statement
         self._delivery._blocks = False
         return self._delivery
 

@@ -6,8 +6,10 @@ import _thread  # Its names and time's are looked up late, since eventlet and ge
 import os
 import threading
 import time
+import weakref
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
+from functools import partial
 from time import monotonic
 
 from ._engine.leases import RENEW_EVERY, RENEWAL_TICK, LeaseName
@@ -71,9 +73,9 @@ class LeaseKeeper:
     def keeping(self, grant: Any) -> Any:
         """Passes on a grant, whose lease is held by now."""
         if isinstance(grant, Delivery):
-            name = LeaseName.in_call(grant._source._request("change", "release", grant.lease))
+            name = LeaseName.in_call(grant._source._request("change", "release", grant._lease))
             if (lease := self._held.get(name)) is not None:
-                lease.is_left = grant._block.is_over
+                lease.is_left = partial(grant._custody.is_over, weakref.ref(grant))
         if self._held and not self._claim:
             _thread.start_new_thread(self._run, ())  # Unlike a `Thread`, it starts in one step.
         return grant
