@@ -12,6 +12,7 @@ from conftest import eventually, fails_with
 
 import muster
 from muster import OutcomeUnknownError, Status
+from muster._wire.frames import Result
 
 
 def worker(run):
@@ -314,22 +315,14 @@ def original_and_clone(run, proxy):
         yield original, clone
 
 
-def test_a_clone_that_differs_from_an_original_that_ran_on_is_refused(original_and_clone):
-    original, clone = original_and_clone
-    assert original.counter("one way").add() == 1
-    for way in range(8):  # So that some are in other groups.
-        with diverges():
-            clone.counter(f"another way {way}").add()
-    assert clone.counter("one way").add() == 1
-
-
-def test_an_original_that_differs_from_a_clone_that_overtook_it_is_refused(original_and_clone):
-    original, clone = original_and_clone
-    assert clone.counter("one way").add() == 1
-    for way in range(8):
-        with diverges():
-            original.counter(f"another way {way}").add()
-    assert original.counter("one way").add() == 1
+@pytest.mark.parametrize("way", range(4))  # So that some are in other groups.
+@pytest.mark.parametrize("clone_is_first", [False, True])
+def test_of_a_clone_and_its_original_only_the_first_chooses_the_way(original_and_clone, clone_is_first, way):
+    first, second = original_and_clone[::-1] if clone_is_first else original_and_clone
+    assert first.counter("one way").add() == 1
+    with diverges():
+        second.counter(f"another way {way}").add()
+    assert second.counter("one way").add() == 1
 
 
 def test_a_worker_that_moves_while_its_connection_works_keeps_its_turn(run):
@@ -343,26 +336,76 @@ def test_a_worker_that_moves_while_its_connection_works_keeps_its_turn(run):
         assert program_of(mover).turn == 1
 
 
-def test_a_rerun_is_refused_at_a_receive_whose_item_was_released_before_another_call(run, client):
-    client.queue("jobs").put("too hard")
-    with worker(run) as first:
-        first.queue("jobs").release(first.queue("jobs").receive().lease)
-        assert first.counter("failures").add() == 1
-    with worker(run) as rerun, diverges():
-        rerun.queue("jobs").receive()
-    assert client.queue("jobs").poll() == "too hard"
-
-
-@pytest.mark.xfail(strict=True, reason="a release is not recorded")
 def test_a_rerun_gets_an_item_that_its_first_run_released(run, client):
     client.queue("jobs").put("too hard")
     for _ in range(2):
         with worker(run) as each:
-            each.queue("jobs").release(each.queue("jobs").receive().lease)
+            job = each.queue("jobs").receive()
+            assert job.value == "too hard"
+            each.queue("jobs").release(job.lease)
             assert each.counter("failures").add() == 1
+        client.queue("jobs").delete()
+    with worker(run) as taker, diverges():
+        taker.queue("jobs").take()
 
 
-@pytest.mark.xfail(strict=True, raises=muster.DidNotHappenError, reason="a refused take is not recorded")
+def test_a_rerun_gets_the_items_that_were_released_or_lost_among_those_that_were_confirmed(run, client):
+    def work(is_rerun):
+        seen = []
+        with worker(run) as each:
+            for fate in ("released", "confirmed", "lost", "confirmed", "released"):
+                each.step(f"before {len(seen)}").counter("steps").add()
+                job = each.queue("jobs").receive()
+                seen.append(job.value.pop())
+                if fate == "lost" and not is_rerun:
+                    client.queue("jobs").release(job.lease)
+                lost = fails_with(muster.DidNotHappenError, Status.LEASE_LOST)
+                with lost if fate == "lost" else contextlib.nullcontext():
+                    getattr(each.queue("jobs"), "release" if fate == "released" else "confirm")(job.lease)
+                if is_rerun:
+                    each.checkpoint(b"anywhere")
+            assert each.counter("ends").add() == 1
+        return seen
+
+    for name in "abc":
+        client.queue("jobs").put([name])
+    assert work(is_rerun=False) == work(is_rerun=True) == list("aabbc")
+    assert client.queue("jobs").size() == 1
+
+
+def test_the_rerun_of_a_worker_that_died_of_an_item_receives_it_afresh(run, client):
+    client.queue("jobs").put("job")
+    with pytest.raises(MemoryError), worker(run) as first, first.queue("jobs").receive():
+        raise MemoryError
+    with worker(run) as rerun, rerun.queue("jobs").receive() as job:
+        assert job == "job"
+    assert client.queue("jobs").size() == 0
+
+
+def test_a_run_cannot_pass_an_item_that_its_twin_confirmed_where_it_released_another(run, client):
+    for job in "ab":
+        client.queue("jobs").put(job)
+    with worker(run) as one, worker(run) as twin:
+        released = one.queue("jobs").receive()
+        with twin.queue("jobs").receive():
+            one.queue("jobs").release(released.lease)
+        with diverges():
+            one.counter("after").add()
+        assert one.queue("jobs").receive().value == "b"
+
+
+def test_a_checkpoint_that_was_repeated_does_not_supersede_a_reruns_equal_one(run):
+    with worker(run) as first:
+        engine = first._session.driver().engine
+        engine._answered = lambda call, _, now: type(engine)._answered(engine, call, Result(Status.FULL, ""), now)
+        for _ in range(3):
+            with pytest.raises(OutcomeUnknownError):
+                first.checkpoint(b"state")
+    with worker(run) as rerun, worker(run) as witness:
+        assert witness.resume() == b"state"
+        rerun.checkpoint(b"state")
+
+
 def test_a_rerun_gets_the_refusal_of_a_take_with_surplus_arguments(run):
     for _ in range(2):
         with worker(run) as each:
@@ -374,7 +417,6 @@ def test_a_rerun_gets_the_refusal_of_a_take_with_surplus_arguments(run):
             assert each.counter("after").add() == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a loop's end is not recorded")
 def test_a_rerun_passes_a_set_that_its_first_run_deleted(run):
     for _ in range(2):
         with worker(run) as each:
@@ -382,13 +424,23 @@ def test_a_rerun_passes_a_set_that_its_first_run_deleted(run):
             each.tasks("level", count=2).delete()
 
 
-def test_a_rerun_is_refused_at_a_loop_whose_set_has_been_deleted(run, client):
-    with worker(run) as first:
-        first.tasks("level", count=2).run(lambda task: task.counter("done").add(1))
-        first.tasks("level", count=2).delete()
-    with worker(run) as rerun, fails_with(muster.DidNotHappenError, Status.DELETED):
-        rerun.tasks("level", count=2).run(lambda task: task.counter("done").add(1))
-    assert client.counter("done").get() == 2
+def test_a_deleted_set_counts_as_done_only_for_a_named_worker_and_only_if_its_tasks_were(run, client):
+    done, unfinished = client.tasks("done", count=2), client.tasks("unfinished", count=2)
+    done.run(lambda task: task.counter("bodies").add(1))
+    unfinished.run(lambda task: task.leave())
+    for tasks in (done, done, unfinished):
+        tasks.delete()
+    with worker(run) as named:
+        named.tasks("done", count=2).run(lambda task: task.counter("bodies").add(1))
+        others = [
+            named.tasks("unfinished", count=2),
+            named.tasks("done", count=3),
+            named.tasks("done", count=2, job="new"),
+        ]
+        for tasks in (done, *others):
+            with fails_with(muster.DidNotHappenError, Status.DELETED):
+                tasks.run(lambda task: task.counter("bodies").add(1))
+    assert client.counter("bodies").get() == 2
 
 
 def test_listing_all_keys_is_the_call_without_arguments_that_other_clients_make(run, client):

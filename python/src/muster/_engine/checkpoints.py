@@ -6,6 +6,7 @@ from .._errors import OutcomeUnknownError, Status
 from .._typing import Any
 from .._wire import frames, primitives
 from .calls import Call
+from .numbered import RecordOfItem
 from .procedures import Course, RequestFailedError, misuse
 from .program import CheckpointPlace, InLine
 
@@ -39,9 +40,17 @@ class Checkpoint(_OnCheckpoint):
         keys = b"".join(key.to_bytes(8, "little") for key in sorted(self.keys or ()))
         if (size := len(state) + len(keys) + _OVERHEAD_BYTES) > primitives.MAX_PAYLOAD_BYTES:
             raise RequestFailedError(primitives.too_large("a checkpoint's size", size, primitives.MAX_PAYLOAD_BYTES))
-        last = program.last_checkpoint
+        yield from self._record_unconfirmed()
+        last = (
+            program.last_checkpoint
+            if program.last_checkpoint.number == program.next
+            else CheckpointPlace(program.next, 0)
+        )
         program.moves += 1
-        program.last_checkpoint = CheckpointPlace(program.next, last.serial + 1 if last.number == program.next else 1)
+        # A repeat keeps its serial. Otherwise its late copy would pass for a later checkpoint than a rerun's equal one.
+        if program.unanswered_store != (last, keys, state):
+            program.last_checkpoint = last._replace(serial=last.serial + 1)
+            program.unanswered_store = program.last_checkpoint, keys, bytes(state)
         call = Call(self.operation("store", *program.last_checkpoint, keys, state))
         result = yield from self.make(call)
         if result.status is Status.FULL:
@@ -51,7 +60,21 @@ class Checkpoint(_OnCheckpoint):
             raise RequestFailedError(OutcomeUnknownError(Status.SUPERSEDED, message))
         program.floor = program.next
 
+    def _record_unconfirmed(self) -> Course[None]:
+        program = self.program
+        try:
+            if program.unconfirmed is not None:
+                yield from RecordOfItem(self, program.unconfirmed).work()
+        except RequestFailedError as failed:
+            if getattr(failed.error, "status", None) is not Status.NO_ROOM:
+                raise
+            program.unconfirmed = (
+                None  # Only a checkpoint makes room, and no run that resumes from it comes to that item.
+            )
+
     def wind_up(self) -> None:
+        if self.request.error is None and not self.is_abandoned:
+            self.program.unanswered_store = None
         self.step_out()
 
     def may_have_happened(self) -> bool:
@@ -78,6 +101,7 @@ class Resume(_OnCheckpoint):
         program.last_checkpoint = CheckpointPlace(number, serial)
         self._hand_on({int.from_bytes(keys[at : at + 8], "little") for at in range(0, len(keys), 8)})
         program.doubt, program.is_lost = None, False
+        program.unanswered_store = program.unconfirmed = None
         program.given_up_steps.clear()
         program.drop_turn()
         return state

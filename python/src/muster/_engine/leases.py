@@ -43,7 +43,7 @@ class Lease:
 
     #: The call that removes its item, once there is one.
     confirm: Call | None = None
-    #: Whether the `with` block that held it is over.
+    #: Whether its holder can no longer end it.
     is_left: Callable[[], bool] | None = None
 
     def __init__(self, target: bytes, method: str, arguments: tuple[object, ...], now: float) -> None:
@@ -149,13 +149,18 @@ class Leasing(Procedure):
                     return
                 yield
 
+    def check_arguments(self) -> None:
+        effect = self.request.effect
+        usage = _USAGE.get(effect, "")
+        if not (effect == "acquire") <= len(self.request.arguments) <= len(usage.split()):
+            raise RequestFailedError(bad_argument(f"'{effect}' takes {usage or 'no arguments'}"))
+        self._ttl_millis()
+
     def _new_lease(self) -> Lease:
+        self.check_arguments()
         request = self.request
         method = {"acquire": "acquire", "poll": "try-receive"}.get(request.effect, "receive")
         permits = request.arguments[:1] if method == "acquire" else ()
-        usage = _USAGE.get(request.effect, "")
-        if not (method == "acquire") <= len(request.arguments) <= len(usage.split()):
-            raise RequestFailedError(bad_argument(f"'{request.effect}' takes {usage or 'no arguments'}"))
         lease = Lease(frames.target_of(request.operation), method, permits, self.procedures.now)
         lease.request.wait_limit_at = request.wait_limit_at
         return lease

@@ -10,7 +10,7 @@ from .calls import Call
 from .leases import TERM, HeldLeases, LeaseName, Leasing
 from .numbered import Numbered
 from .procedures import Course, Procedures, RequestFailedError
-from .program import Program, Recorded
+from .program import Program, Recorded, Unconfirmed
 from .request import Options, Request
 from .steps import Step
 from .timing import NEVER
@@ -23,6 +23,7 @@ _WITHOUT_ITEM: dict[Status, tuple[object, ...]] = {
     Status.DELETED: ("deleted",),
     Status.WRONG_TYPE: (0,),
 }
+_NOT_CONFIRMED_BEFORE = Result(Status.LEASE_LOST, "an earlier run of this client released or lost the item")
 _TWINS_ITEM = Result(
     Status.LEASE_LOST,
     "another run of this client has received something else here, so the item goes back to its queue: receive again",
@@ -33,8 +34,10 @@ class Received(NamedTuple):
     """An item whose confirm must have the identity that its `receive` had."""
 
     options: Options
-    #: Whether an earlier run has confirmed it.
+    #: Whether it is from an earlier run's record, and so has no lease.
     is_recorded: bool
+    #: None for a step, whose key can just be used again.
+    if_unconfirmed: Unconfirmed | None
 
     def identity(self) -> tuple[object, object]:
         return self.options.step, self.options.sequence
@@ -50,6 +53,7 @@ class _NamedTake(Recorded, Leasing):
         self._target = frames.target_of(request.operation)
 
     def work(self) -> Course[Any]:
+        self.check_arguments()
         yield from self.enter()
         result: Result | None = _NO_RECORD if self.cannot_have_record() else (yield from self._confirm(0))
         while result is not None and result.status is Status.LEASE_LOST:
@@ -63,7 +67,10 @@ class _NamedTake(Recorded, Leasing):
             is_poll = self.request.effect == "poll"
             return self.settle(result if is_poll else Result(Status.WAIT_LIMIT, "no item came within the wait limit"))
         if self.request.effect == "receive":
-            return self._hand_out(result.value, True)
+            return self._hand_out(result.value[:2], True)
+        if _is_unconfirmed(result.value):
+            message = f"an earlier run made a receive in place of {self.request.describe()}"
+            raise RequestFailedError(DidNotHappenError(Status.DIVERGED, message))
         self._given = LeaseName(self._target, result.value[0])
         return self.settle(result)[1]
 
@@ -109,7 +116,7 @@ class _NamedTake(Recorded, Leasing):
         """Even a recorded item is settled only by its confirm, so a checkpoint before that is alike in all runs."""
         self.request.good_until = NEVER  # It has left the line for good. Its confirm is its check.
         name = self._given = LeaseName(self._target, grant[0])
-        received = self.program.scopes[name] = Received(self.request.options, is_recorded)
+        received = self.program.scopes[name] = Received(self.request.options, is_recorded, self._if_unconfirmed(grant))
         for earlier, item in list(self.program.unanswered_confirms.items()):
             if item.identity() == received.identity():  # This one's confirm takes its place.
                 del self.program.unanswered_confirms[earlier]
@@ -118,6 +125,18 @@ class _NamedTake(Recorded, Leasing):
         if not is_recorded and self.lease is not None and self.lease.renews_at != NEVER:
             self._held[name] = self.lease
         return grant
+
+    def _if_unconfirmed(self, grant: list[Any]) -> Unconfirmed | None:
+        """Encodes the item before its caller can change it."""
+        if not isinstance(self, Numbered):
+            return None
+        try:
+            operation = self._operation([*grant[:2], False])
+        except DidNotHappenError as error:
+            if error.status is not Status.TOO_LARGE:
+                raise
+            return None
+        return Unconfirmed(self.program.next, set(self.keys or ()), grant[0], operation)
 
     def _confirm(self, *arguments: object) -> Course[Result]:
         """The number 0 only asks for the record."""
@@ -132,6 +151,8 @@ class _NamedTake(Recorded, Leasing):
 class _NamedConfirm(Recorded):
     """The caller's confirm of an item that it has received."""
 
+    _is_lost = False
+
     def __init__(self, request: Request[Any], procedures: Procedures, program: Program, received: Received) -> None:
         super().__init__(request, procedures, program)
         request.options = request.options._replace(step=received.options.step, sequence=received.options.sequence)
@@ -143,20 +164,25 @@ class _NamedConfirm(Recorded):
         target, number = self._lease
         result = yield from self.record(frames.operation(target, "confirm-take", (number,)))
         if result.status is Status.DELETED or (not result.status and (result.value or [0])[0] != number):
-            result = _TWINS_ITEM
+            raise RequestFailedError(DidNotHappenError(*_TWINS_ITEM))
+        if not result.status and _is_unconfirmed(result.value):
+            result = _NOT_CONFIRMED_BEFORE
         if result.status is Status.LEASE_LOST:
+            self._is_lost, self.program.doubt = True, None
             raise RequestFailedError(DidNotHappenError(*result))
         self.settle(result)
         return True
 
     def wind_up(self) -> Course[None]:
         super().wind_up()
+        if self._is_lost:
+            self.program.unconfirmed = None if self.is_in_doubt() else self._received.if_unconfirmed
         if self.is_in_doubt():
             self.program.unanswered_confirms[self._lease] = self._received
         else:
             self.program.unanswered_confirms.pop(self._lease, None)
         self.drop_all()
-        if not self.is_settled:
+        if not (self.is_settled or self._is_lost):
             release = Call(frames.operation(self._lease.target, "release", (self._lease.number,)))
             self.send(release)
             limit = self.procedures.now + TERM
@@ -165,6 +191,11 @@ class _NamedConfirm(Recorded):
 
     def operations(self) -> object:
         return frames.operation(self._lease.target, "confirm-take", ())
+
+
+def _is_unconfirmed(record: list[Any]) -> bool:
+    """Such a record has False after the lease and the item."""
+    return bool(record[2:])
 
 
 class NumberedTake(_NamedTake, Numbered):

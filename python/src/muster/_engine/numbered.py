@@ -9,8 +9,9 @@ from .._wire.frames import Result
 from . import outcomes
 from .calls import CUT_OFF, Call, ChainCall
 from .procedures import Course, RequestFailedError, misuse
-from .program import Recorded
+from .program import InLine, Recorded, Unconfirmed
 from .progress import ChainProgress
+from .request import Options, Request
 from .timing import NEVER, draw
 
 #: A run that has lost its turn lets its twin get on for up to this long, which doubles each time.
@@ -37,6 +38,8 @@ class Numbered(Recorded):
 
     def enter(self) -> Course[None]:
         yield from self.queue()
+        if self.program.unconfirmed is not None and not self._first:
+            yield from RecordOfItem(self, self.program.unconfirmed).work()
         self.program.drop_turn_if_broken(self.procedures.calls.breaks)
         self._first = self._first or self.program.next
         if self.request.links:
@@ -174,3 +177,25 @@ class Numbered(Recorded):
             "skip or add through unrecorded(), and give calls whose order can vary step keys"
         )
         return RequestFailedError(outcomes.failure(request, Result(Status.DIVERGED, message), False))
+
+
+class RecordOfItem(Numbered):
+    """Gives an unconfirmed item its number, as a part of the request that follows it."""
+
+    def __init__(self, follower: InLine, item: Unconfirmed) -> None:
+        super().__init__(Request("change", Options(), item.operation), follower.procedures, follower.program)
+        self._follower, self._item = follower, item
+        self._first, self.keys = item.number, item.keys
+
+    def make(self, call: Call) -> Course[Result]:
+        return self._follower.make(call)
+
+    def work(self) -> Course[None]:
+        program, item = self.program, self._item
+        if program.next == item.number:
+            result = yield from self.record(item.operation)
+            if not result.status and result.value and result.value[0] == item.lease:
+                self.settle(result)
+            else:
+                program.drop_turn()  # A twin has recorded something else, which this run has yet to receive.
+        program.unconfirmed = None

@@ -16,6 +16,10 @@ from .timing import NEVER
 T = TypeVar("T")
 
 _USUAL_DEADLINE = 30.0
+#: A named client's loop takes such a set for done, as its earlier run did.
+_DONE_AND_DELETED = Result(
+    Status.DELETED, "the tasks were done and then deleted, and cannot be begun again under this name in this namespace"
+)
 
 if TYPE_CHECKING:
     #: It yields whenever it must wait, and looks again each time that it is woken.
@@ -45,6 +49,7 @@ class Procedure:
     #: Whether its caller will never see the request's outcome, even if it has one.
     is_abandoned = False
     is_winding_up = False
+    is_for_named_loop = False
     wakes_at = NEVER
     course: Course[None] | None = None
 
@@ -107,6 +112,8 @@ class Procedure:
         """Takes a call that has ended, and fails the request if that failed."""
         assert call.result is not None
         if call.result.status:
+            if self.is_for_named_loop and call.result == _DONE_AND_DELETED:
+                return None if self.request.describe().endswith((" claim", " finish")) else False
             raise RequestFailedError(outcomes.failure(self.request, call.result, call.retry))
         return call.result.value
 

@@ -30,6 +30,18 @@ class CheckpointPlace(NamedTuple):
     serial: int
 
 
+class Unconfirmed(NamedTuple):
+    """What a rerun must be given at a receive whose item was released or lost.
+
+    It is recorded only if the run goes on, so that the rerun of a worker which died of an item receives afresh.
+    """
+
+    number: int
+    keys: set[int]
+    lease: int
+    operation: bytes
+
+
 class Program:
     """Its calls are numbered in one series. Only the run that has the name's latest turn may add to that."""
 
@@ -44,6 +56,9 @@ class Program:
         self.is_lost = False
         self.next = self.floor = 1
         self.last_checkpoint = CheckpointPlace(1, 0)
+        #: The place, keys and state of the last checkpoint, unless it is known to be stored.
+        self.unanswered_store: object = None
+        self.unconfirmed: Unconfirmed | None = None
         #: How often it has moved on, or has stored or loaded its place.
         self.moves = 0
         #: None until the run has begun. Under turn 0, a call only looks for its record.

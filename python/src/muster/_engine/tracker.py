@@ -142,8 +142,12 @@ class RequestTracker:
         is_step = options.step is not None or options.sequence
         if request.kind in ("checkpoint", "resume"):
             return (Checkpoint if request.kind == "checkpoint" else Resume)(request, procedures, program)
+        if request.is_clients_own:
+            own = self._without_record(request)
+            own.is_for_named_loop = True
+            return own
         # The system's objects are outside every namespace, where a named client's records would never be freed.
-        if request.kind in _UNRECORDED or request.is_clients_own or (request.system and not is_step):
+        if request.kind in _UNRECORDED or (request.system and not is_step):
             return self._without_record(request)
         if request.links:
             return self._for_chain(request, program)
@@ -187,6 +191,8 @@ class RequestTracker:
             self.held.pop(name, None)
             program.scopes.pop(name, None)
             program.unanswered_confirms.pop(name, None)
+        if request.effect == "release" and received is not None:
+            program.unconfirmed = received.if_unconfirmed or program.unconfirmed
         if request.effect != "confirm":
             if received is not None and received.is_recorded:
                 return _Answered(request, self._procedures)

@@ -296,6 +296,14 @@ class TasksTest {
         assertThat(contextOfNextCall()).isEqualTo(TurnCalls.keyOfAbortedTasks("t"));
     }
 
+    @Test
+    void aNamedWorkerTakesASetThatWasDoneAndThenDeletedForDone() {
+        var loop = ada.tasks("t", 3).runAsync(CompletableFuture::completedFuture);
+        cluster.next().refuse(Status.DELETED, TaskCalls.DONE_AND_DELETED);
+        assertThat(loop).isCompleted();
+        assertThat(contextOfNextCall()).isEqualTo(TurnCalls.keyOfFinishedTasks("t"));
+    }
+
     private long contextOfNextCall() {
         ada.counter("sum").getAsync();
         Received read = sent(1).get(0);

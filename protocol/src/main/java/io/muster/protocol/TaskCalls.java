@@ -17,6 +17,10 @@ public final class TaskCalls {
     /** What {@code finish} returns in place of false, if the parts are gone but an earlier copy may yet count. */
     public static final String MAY_COUNT = "may count";
 
+    /** The message of {@code DELETED} for a set that was done. A named client's loop ends as its earlier run's did. */
+    public static final String DONE_AND_DELETED =
+            "the tasks were done and then deleted, and cannot be begun again under this name in this namespace";
+
     public static final int MAX_TRACEBACK_BYTES = 8 << 10;
 
     private static final int COUNT_BITS = 31;

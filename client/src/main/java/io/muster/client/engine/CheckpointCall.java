@@ -5,6 +5,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Stores or loads a named client's state, with where it stands in its series. Neither uses a number. */
@@ -13,6 +14,7 @@ final class CheckpointCall extends Handler implements Line.Starter {
     private final Line line;
     private final Steps steps;
     private final Line.Entry entry;
+    private final NumberedCall itemsRecord;
     private @Nullable Call call;
 
     CheckpointCall(Request<?> request, Series series, Line line, Steps steps, OpenRequests open) {
@@ -21,6 +23,7 @@ final class CheckpointCall extends Handler implements Line.Starter {
         this.line = line;
         this.steps = steps;
         entry = new Line.Entry(request);
+        itemsRecord = new NumberedCall(request, series, calls);
     }
 
     @Override
@@ -30,17 +33,14 @@ final class CheckpointCall extends Handler implements Line.Starter {
 
     @Override
     public void start(long now) {
+        if (request.state != null && series.unconfirmed != null) {
+            itemsRecord.record(series.unconfirmed, this::recordedItem, now);
+            return;
+        }
         try {
             call = request.state == null
                     ? Call.unrecorded(operation(TurnCalls.LOAD), this::loaded)
-                    : Call.generated(
-                            operation(
-                                    TurnCalls.STORE,
-                                    series.next(),
-                                    series.nextSerial(),
-                                    line.keys.encode(),
-                                    request.state),
-                            this::stored);
+                    : Call.generated(series.nextStore(this::store), this::stored);
         } catch (DidNotHappenException e) { // It is too large. Its end must wait until the line has stopped moving.
             Result refusal = new Result(e.status(), String.valueOf(e.getMessage()));
             call = Call.unrecorded(Call.NOTHING, (nothing, then) -> leaveWith(refusal, then));
@@ -50,9 +50,27 @@ final class CheckpointCall extends Handler implements Line.Starter {
 
     @Override
     boolean abandon(long now) {
+        itemsRecord.cancel();
         calls.remove(call);
         leave(false, now);
         return call != null && call.mayHaveHappened();
+    }
+
+    /** Only a checkpoint makes room, and no run that resumes from it comes to that item. */
+    private void recordedItem(Result result, long now) {
+        if (result.status() == Status.NO_ROOM) {
+            series.settleUnconfirmed(false);
+        }
+        if (series.unconfirmed == null) {
+            start(now);
+        } else {
+            leaveWith(result, now);
+        }
+    }
+
+    private CallBody store(long serial) {
+        return operation(
+                TurnCalls.STORE, series.next(), serial, line.keys.encode(), Objects.requireNonNull(request.state));
     }
 
     private CallBody operation(String method, Object... arguments) {

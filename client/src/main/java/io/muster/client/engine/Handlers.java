@@ -2,6 +2,7 @@ package io.muster.client.engine;
 
 import io.muster.client.DidNotHappenException;
 import io.muster.protocol.BuiltInMethods;
+import io.muster.protocol.TaskCalls;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,8 @@ final class Handlers {
             return leasing.get().begin(request, LeaseTerms.of(operation));
         } else if (operation.effect.actsOnLease()) {
             return leasing.get().actOn(request, operation).orElseGet(() -> unnamed(request, true));
+        } else if (named != null && request.isAnonymous && operation.type.equals(TaskCalls.TYPE)) {
+            return new NamedLoopCall(request, open, arrivals);
         } else if (named == null || request.isAnonymous || (operation.isSystem && !isExplicit)) {
             // The system's objects are outside every namespace, where a named client's records would never be freed.
             return unnamed(request, request.kind != Request.Kind.READ);

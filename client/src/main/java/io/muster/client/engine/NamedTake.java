@@ -1,5 +1,6 @@
 package io.muster.client.engine;
 
+import io.muster.client.DidNotHappenException;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import java.util.List;
@@ -136,7 +137,12 @@ final class NamedTake extends LeaseRequest implements Line.Starter {
         long number = recorded == null ? NO_LEASE : (Long) recorded.get(0);
         giveBackAllBut(number, now);
         if (recorded != null && terms.isForCaller()) {
-            handOver(number, true, recorded, now);
+            handOver(number, true, recorded.subList(0, 2), now);
+            return;
+        }
+        if (recorded != null && UnconfirmedItem.isRecord(recorded)) {
+            end(new Result(Status.DIVERGED, "an earlier run made a receive in place of " + request.describe()));
+            place.leave(Place.Use.UNUSED, now);
             return;
         }
         if (recorded != null) {
@@ -150,9 +156,19 @@ final class NamedTake extends LeaseRequest implements Line.Starter {
     }
 
     private void handOver(long number, boolean isReplayed, @Nullable Object result, long now) {
-        received.add(terms, number, isReplayed, request.options);
+        received.add(terms, number, isReplayed, request.options, ifUnconfirmed(number, result));
         succeed(result);
         place.leave(Place.Use.UNUSED, now);
+    }
+
+    /** Encodes the item before its caller can change it. */
+    private Runnable ifUnconfirmed(long number, @Nullable Object result) {
+        Object item = ((List<?>) Objects.requireNonNull(result)).get(1);
+        try {
+            return place.ifUnconfirmed(number, terms.namedConfirm(List.of(number, item, false)));
+        } catch (DidNotHappenException tooLarge) {
+            return () -> {};
+        }
     }
 
     private void giveBackAllBut(long confirmedNumber, long now) {

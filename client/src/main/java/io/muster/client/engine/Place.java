@@ -19,6 +19,11 @@ interface Place {
     /** One at a time. */
     void send(CallBody body, Call.Listener listener, long now);
 
+    /** Returns what to run if the item that was received here is released or lost. A step's key can just be used again. */
+    default Runnable ifUnconfirmed(long lease, CallBody record) {
+        return () -> {};
+    }
+
     /** Forgets any call that is under way. */
     void leave(Use use, long now);
 

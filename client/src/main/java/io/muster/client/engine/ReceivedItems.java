@@ -9,6 +9,9 @@ import java.util.Map;
 
 /** The items that a named client's callers have received, and have yet to confirm under the identities of those requests. */
 final class ReceivedItems {
+    private static final Result NOT_CONFIRMED_BEFORE =
+            new Result(Status.LEASE_LOST, "an earlier run of this client released or lost the item");
+
     private final NamedClient client;
     private final OwnLeases leases;
     private final OpenRequests open;
@@ -23,10 +26,13 @@ final class ReceivedItems {
         /** Whether it is from an earlier run's record, and so has no lease. */
         final boolean isReplayed;
 
+        final Runnable ifUnconfirmed;
+
         /** False once its confirm has begun. It is still known after that, until the confirm has an outcome. */
         boolean isHeld = true;
 
-        Item(LeaseTerms terms, CallOptions identity, boolean isReplayed) {
+        Item(LeaseTerms terms, CallOptions identity, boolean isReplayed, Runnable ifUnconfirmed) {
+            this.ifUnconfirmed = ifUnconfirmed;
             this.terms = terms;
             this.identity = identity;
             this.isReplayed = isReplayed;
@@ -39,10 +45,10 @@ final class ReceivedItems {
         this.open = open;
     }
 
-    void add(LeaseTerms terms, long number, boolean isReplayed, CallOptions identity) {
+    void add(LeaseTerms terms, long number, boolean isReplayed, CallOptions identity, Runnable ifUnconfirmed) {
         // A receive at the place of a confirm that had no outcome takes that one's part.
         items.values().removeIf(item -> !item.isHeld && item.identity.hasIdentityOf(identity));
-        Item same = items.put(new Key(terms.object(), number), new Item(terms, identity, isReplayed));
+        Item same = items.put(new Key(terms.object(), number), new Item(terms, identity, isReplayed, ifUnconfirmed));
         if (same == null || !same.isHeld) {
             client.beginItem();
         }
@@ -53,6 +59,7 @@ final class ReceivedItems {
         Item item = items.remove(new Key(queue, number));
         if (item != null) {
             letGo(item);
+            item.ifUnconfirmed.run();
         }
         return item == null || !item.isReplayed;
     }
@@ -103,10 +110,16 @@ final class ReceivedItems {
             if (!result.isInDoubt()) {
                 items.remove(key, item);
             }
-            if (!result.isOk()) {
+            List<?> own = result.value() instanceof List<?> recorded
+                            && recorded.get(0).equals(key.number)
+                    ? recorded
+                    : null;
+            if (result.status() == Status.LEASE_LOST || (own != null && UnconfirmedItem.isRecord(own))) {
+                item.ifUnconfirmed.run();
+                super.answered(result.isOk() ? NOT_CONFIRMED_BEFORE : result, now);
+            } else if (!result.isOk()) {
                 super.answered(result, now);
-            } else if (result.value() instanceof List<?> recorded
-                    && recorded.get(0).equals(key.number)) {
+            } else if (own != null) {
                 succeed(true);
                 place.leaveAfter(result, now);
             } else {

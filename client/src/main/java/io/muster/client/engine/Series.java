@@ -3,6 +3,7 @@ package io.muster.client.engine;
 import static io.muster.client.engine.Time.MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,13 @@ final class Series {
 
     /** The last request, if it may have a record although it was not settled. */
     private @Nullable Doubt doubt;
+
+    /** The last store, unless it is known to have succeeded. */
+    private @Nullable CallBody unansweredStore;
+
+    /** It takes the next number as soon as anything follows it. */
+    @Nullable
+    UnconfirmedItem unconfirmed;
 
     private record Doubt(CallBody body, long context) {}
 
@@ -123,6 +131,7 @@ final class Series {
         next += numbersUsed;
         unseen = Math.max(0, unseen - numbersUsed);
         serial = 0;
+        unconfirmed = null;
         doubt = null;
     }
 
@@ -135,17 +144,41 @@ final class Series {
         doubt = new Doubt(body, context);
     }
 
-    long nextSerial() {
-        return ++serial;
+    void leaveUnconfirmed(long number, UnconfirmedItem item) {
+        if (number == next) {
+            unconfirmed = item;
+        }
+    }
+
+    /** If a twin has recorded something else, this run has yet to receive that. */
+    void settleUnconfirmed(boolean isRecorded) {
+        unconfirmed = null;
+        if (isRecorded) {
+            settle(1);
+        } else {
+            dropTurn();
+        }
+    }
+
+    /** A repeat keeps its serial. Otherwise its late copy would pass for a later checkpoint than a rerun's equal one. */
+    CallBody nextStore(LongFunction<CallBody> withSerial) {
+        if (unansweredStore == null || !unansweredStore.equals(withSerial.apply(serial))) {
+            unansweredStore = withSerial.apply(serial + 1);
+            serial++;
+        }
+        return unansweredStore;
     }
 
     void checkpointStored() {
         floor = next;
+        unansweredStore = null;
     }
 
     void resumeAt(long number, long savedSerial) {
         next = floor = number;
         serial = savedSerial;
+        unansweredStore = null;
+        unconfirmed = null;
         doubt = null;
         dropTurn();
     }

@@ -3,7 +3,7 @@ package io.muster.client.engine;
 import io.muster.protocol.Status;
 
 /** A request that is one call, under a generated id or unrecorded. */
-final class UnnamedCall extends Handler implements Call.Listener {
+class UnnamedCall extends Handler implements Call.Listener {
     private final GivenUpArrivals arrivals;
     private final Call call;
 

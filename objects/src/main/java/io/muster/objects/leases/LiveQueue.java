@@ -166,6 +166,12 @@ public final class LiveQueue extends Lessor {
             arguments.end();
             return CommonResults.NULL;
         }
+        if (arguments.at("LEASE").peek() == Values.LIST) { // An item that its receiver did not confirm.
+            byte[] unconfirmed = arguments.value("LEASE");
+            arguments.end();
+            call.requireFree(unconfirmed.length); // It frees nothing, so the reserve is not for it.
+            return call.reserveResult(unconfirmed);
+        }
         if (arguments.at("LEASE").peek() == Values.TEXT) {
             boolean wasDeleted = arguments.text("LEASE").equals(LeaseCalls.DELETED);
             arguments.end();

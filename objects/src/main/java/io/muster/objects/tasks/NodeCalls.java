@@ -41,8 +41,7 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
         while (arguments.hasMore()) {
             claims.add(Claim.read(arguments.integer("WORKER"), arguments));
         }
-        set.requireLive(wanted);
-        set.requireJob(TaskCalls.jobIn(countAndJob));
+        set.requireLive(wanted, TaskCalls.jobIn(countAndJob));
         Schedule live = set.joined ? set.schedule : new Schedule(wanted);
         call.reserve(live == null ? 0 : live.bytesFor(claims));
         set.join(wanted, live, call.now());

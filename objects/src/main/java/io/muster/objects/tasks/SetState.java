@@ -13,6 +13,7 @@ import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -90,7 +91,7 @@ final class SetState {
         return (int) arguments.integer("COUNT", 0, Integer.MAX_VALUE);
     }
 
-    void requireJob(long given) {
+    private void requireJob(long given) {
         if (joined && given != job) {
             throw new Refusal(
                     Status.FAILED,
@@ -98,6 +99,15 @@ final class SetState {
                             + ": give them all the same settings, or use another set");
         }
         job = given;
+    }
+
+    /** Other tasks than the set's own were never done. */
+    void requireLive(int wanted, long givenJob) {
+        if (isDoneAndDeleted() && (wanted != count || givenJob != job)) {
+            throw new Refusal(Status.DELETED, DELETED_MESSAGE);
+        }
+        requireLive(wanted);
+        requireJob(givenJob);
     }
 
     void requireLive(int wanted) {
@@ -186,10 +196,16 @@ final class SetState {
         return true;
     }
 
-    void delete(Context context) {
+    void delete(Invocation call) {
+        boolean wasDone =
+                joined && (isDone() || isDoneAndDeleted()) && call.rules().hasTurns();
         deleted = true;
-        abortMessage = DELETED_MESSAGE;
-        end(Status.DELETED.result(DELETED_MESSAGE), context);
+        abortMessage = wasDone ? TaskCalls.DONE_AND_DELETED : DELETED_MESSAGE;
+        end(Status.DELETED.result(abortMessage), call);
+    }
+
+    private boolean isDoneAndDeleted() {
+        return TaskCalls.DONE_AND_DELETED.equals(abortMessage);
     }
 
     void end(byte[] result, Context context) {

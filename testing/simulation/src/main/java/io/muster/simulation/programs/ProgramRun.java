@@ -204,9 +204,9 @@ public final class ProgramRun {
         });
     }
 
-    /** A receive and its confirm are together the same call as a take. */
+    /** A receive and its confirm stand for a take. All runs choose alike, since a receive also records a lost lease. */
     private CompletableFuture<@Nullable Object> sendAlone(ModelRequest request) {
-        if (!request.method().equals("take") || dice.chance(0.7)) {
+        if (!request.method().equals("take") || request.name().hashCode() % 3 != 0) {
             return SimulatedClient.submit(request, limitedView(), true);
         }
         SharedQueue queue = limitedView().queue(request.name());

@@ -1,0 +1,125 @@
+package io.muster.client.engine;
+
+import io.muster.protocol.Status;
+import io.muster.protocol.TurnCalls;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a call or chain under the next numbers of a {@link Series}. It gets the run its turn if that is needed. */
+final class NumberedCall implements Call.Listener {
+    private final Request<?> request;
+    private final Series series;
+    private final Calls calls;
+
+    /** Whether its request is the one that was left in doubt. */
+    boolean resumes;
+
+    private boolean mayHaveArrived;
+
+    /** If so, a wait that its copies find parked is its own, whose limit must not begin again. */
+    private boolean wasCutOff;
+
+    private CallBody body;
+    private long context;
+    private Call.Listener listener = NOBODY;
+    private @Nullable Call call;
+
+    NumberedCall(Request<?> request, Series series, Calls calls) {
+        this.request = request;
+        this.series = series;
+        this.calls = calls;
+        body = request.body;
+    }
+
+    /** One at a time. */
+    void send(CallBody sent, long itsContext, Call.Listener whom, long now) {
+        body = sent;
+        context = itsContext;
+        listener = whom;
+        if (series.hasBegun()) {
+            sendAfter(0, now);
+        } else {
+            askAboutTurn(turn -> series.begun((Long) turn), TurnCalls.BEGIN);
+        }
+    }
+
+    /** The item is owed no more once the listener hears a recorded status. */
+    void record(UnconfirmedItem item, Call.Listener whom, long now) {
+        Call.Listener settler = (result, then) -> {
+            if (result.status().isRecorded()) {
+                series.settleUnconfirmed(item.isIn(result));
+            }
+            whom.answered(result, then);
+        };
+        send(item.record(), item.context(), settler, now);
+    }
+
+    void cancel() {
+        calls.remove(call);
+    }
+
+    private void sendAfter(long pause, long now) {
+        series.dropTurnIfBroken();
+        Identity.Numbered identity = series.identityOf(body, context);
+        call = request.call(identity, body, this);
+        call.retry = resumes || mayHaveArrived;
+        call.replacesLimit = resumes || (identity.turn() == 0 && !wasCutOff);
+        calls.addAfter(call, pause, now);
+    }
+
+    @Override
+    public void answered(Result result, long now) {
+        if (result.status().isRecorded() || result.status() == Status.LEASE_LOST) {
+            listener.answered(result, now);
+        } else if (result.equals(Calls.CUT_OFF)) {
+            wasCutOff = true;
+            mayHaveArrived = Objects.requireNonNull(call).retry;
+            sendAfter(0, now);
+        } else if (result.status() == Status.NOT_YOURS) {
+            foundNoRecord((Identity.Numbered) Objects.requireNonNull(call).identity, now);
+        } else if (result.status() == Status.DIVERGED) {
+            diverge(now);
+        } else {
+            listener.answered(result.inDoubt(), now); // Another run may have made the call.
+        }
+    }
+
+    private void foundNoRecord(Identity.Numbered sent, long now) {
+        if (sent.turn() > 0) {
+            sendAfter(series.loseTurn(), now);
+        } else if (!series.hasTurn()) {
+            int earlier = body.stageStart();
+            askAboutTurn(
+                    answer -> series.tookOver(((long[]) answer)[0], earlier + ((long[]) answer)[1]),
+                    TurnCalls.TAKE_OVER,
+                    series.next() + earlier);
+        } else if (series.hasUnseenRecords(body)) {
+            diverge(now);
+        } else {
+            sendAfter(0, now);
+        }
+    }
+
+    private void askAboutTurn(Consumer<Object> use, String method, Object... arguments) {
+        CallBody question = Operations.of(TurnCalls.TYPE, series.name, method, arguments);
+        call = new Call(Identity.Unrecorded.LOGGED, question, (result, now) -> {
+            if (result.isOk()) {
+                use.accept(Objects.requireNonNull(result.value()));
+                sendAfter(0, now);
+            } else {
+                listener.answered(result.status() == Status.CONFLICT ? result : result.inDoubt(), now);
+            }
+        });
+        calls.add(call);
+    }
+
+    private void diverge(long now) {
+        series.dropTurn();
+        String message = "call " + (series.next() + body.stageStart()) + " of client '" + series.name + "', "
+                + request.describe() + ", is not the call that an earlier run made there. Every run must make the same "
+                + "calls in the same order: make reads that a run may skip or add through unrecorded(), and give calls "
+                + "whose order can vary step keys";
+        listener.answered(new Result(Status.DIVERGED, message), now);
+    }
+}
