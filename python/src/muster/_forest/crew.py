@@ -2,9 +2,14 @@
 
 from __future__ import annotations
 
+import importlib
+import pickle
+import zlib
 from collections.abc import Iterable, Iterator
 from functools import partial
 from typing import Any, Callable, NamedTuple, TypeVar
+
+import cloudpickle
 
 from .._run.run import Run
 
@@ -22,4 +27,20 @@ class Crew(NamedTuple):
         """Calls `function(common, item)` for each item, and sends `common` only once."""
         if self.run is None:
             return map(partial(function, common), items)
-        return self.run.executor.map(partial(function, self.run.share(common)), items)
+        results = self.run.executor.map(partial(_compressed_result, function, self.run.share(common)), items)
+        return (pickle.loads(zlib.decompress(result)) for result in results)
+
+    def begin_importing(self, module: str, most_workers: int) -> None:
+        """Importing takes a worker seconds, in which the driver can prepare and send the data."""
+        if self.run is not None:
+            for _ in range(min(self.size, most_workers)):
+                self.run.executor.submit(_import, module)
+
+
+def _import(module: str) -> None:
+    importlib.import_module(module)
+
+
+def _compressed_result(function: Callable[..., object], *arguments: object) -> bytes:
+    """A tree with many classes is mostly zeros."""
+    return zlib.compress(cloudpickle.dumps(function(*arguments)), level=1)

@@ -7,6 +7,7 @@ import io
 import pickle
 import threading
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from typing import Any, Callable
 
@@ -18,6 +19,7 @@ from .board import patiently
 #: Shorter data travels inside its call or result.
 LARGE_BYTES = 256 << 10
 _PART_BYTES = 2 << 20
+_PARTS_AT_ONCE = 4
 _CACHED_BYTES = 1 << 30
 
 _reading: ContextVar[Store] = ContextVar("the store whose pickle is being loaded")
@@ -62,7 +64,8 @@ class Store:
         stream, buffers = io.BytesIO(), []
 
         def keeps_inside(buffer: pickle.PickleBuffer) -> bool:
-            if buffer.raw().nbytes < LARGE_BYTES:
+            # Each buffer that is stored apart takes calls of its own, which sharing alone repays.
+            if buffer.raw().nbytes < (_PART_BYTES if owner else LARGE_BYTES):
                 return True
             buffers.append(buffer.raw())
             return False
@@ -102,20 +105,24 @@ class Store:
             if url:
                 _write_file(f"{url}/{name}", data)
             else:
-                for start in range(0, size, _PART_BYTES):
-                    patiently(self._part(name, start).set, bytes(data[start : start + _PART_BYTES]))
+                self._for_parts(name, size, lambda part, span: patiently(part.set, bytes(data[span])))
             patiently(self._index.set, name, [size, url, True])
         return [name, size, url]
 
     def _read(self, name: str, size: int, url: str | None) -> memoryview:
-        data, filled = memoryview(bytearray(size)), 0
+        data = memoryview(bytearray(size))
+
+        def fetch(part: Any, span: slice) -> int:
+            found = patiently(part.get) or b""
+            data[span][: len(found)] = found
+            return len(found)
+
         if url:
             files, path = _locate(f"{url}/{name}")
             with files.open(path, "rb") as file:
                 filled = file.readinto(data)
-        while not url and filled < size and (part := patiently(self._part(name, filled).get)):
-            data[filled : filled + len(part)] = part
-            filled += len(part)
+        else:
+            filled = sum(self._for_parts(name, size, fetch))
         if filled < size:
             raise EOFError(f"the run's data {name} has only {filled} of its {size} bytes in {url or 'the cluster'}")
         return data
@@ -140,6 +147,16 @@ class Store:
             for start in range(0, size, _PART_BYTES):
                 patiently(self._part(name, start).delete)
         patiently(self._index.remove, name)
+
+    def _for_parts(self, name: str, size: int, action: Callable[[Any, slice], Any]) -> list[Any]:
+        def on_part(start: int) -> Any:
+            return action(self._part(name, start), slice(start, start + _PART_BYTES))
+
+        pool = ThreadPoolExecutor(_PARTS_AT_ONCE)
+        try:
+            return list(pool.map(on_part, range(0, size, _PART_BYTES)))
+        finally:  # An interrupt must not wait for a cluster that is away.
+            pool.shutdown(wait=False, cancel_futures=True)
 
     def _part(self, name: str, start: int) -> Any:
         return self._client.value(f"run/data/{name}/{start // _PART_BYTES}")

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterator
 from functools import partial
 from typing import TYPE_CHECKING, Any, Callable
@@ -19,8 +20,8 @@ if TYPE_CHECKING:
 
 #: By default, a table with more cells is grown by levels, since each worker would have to hold it all.
 _MOST_CELLS_FOR_TREES = 64 << 20
-#: Trees on fewer rows are grown several to a call.
-_ROWS_PER_CALL = 50_000
+#: Trees that look at fewer cells in each level are grown several to a call.
+_CELLS_PER_CALL = 2_000_000
 
 
 class Training:
@@ -56,10 +57,18 @@ class Training:
     def _whole(self) -> Iterator[Any]:
         assert self._held is not None
         seeds = self._recipe.seeds
-        step = max(1, min(_ROWS_PER_CALL // self._summary.row_count, len(seeds) // self._crew.size))
-        batches = [seeds[first : first + step] for first in range(0, len(seeds), step)]
+        self._crew.begin_importing(_trees.__name__, len(seeds))
+        batches = self._batches(seeds)
         for trees in self._crew.map(_trees.grow_whole, (self._recipe, self._held, Lots.of(self._held)), batches):
             yield from trees
+
+    def _batches(self, seeds: tuple[int, ...]) -> Iterator[tuple[int, ...]]:
+        """They shrink towards the end, so that calls are few and yet the workers finish together."""
+        most = max(1, _CELLS_PER_CALL // (self._summary.row_count * self._recipe.max_features))
+        while seeds:
+            size = min(most, math.ceil(len(seeds) / 2 / self._crew.size))
+            yield seeds[:size]
+            seeds = seeds[size:]
 
     def _by_levels(self, on_pass: Callable[[int], object]) -> Iterator[Any]:
         from .._forest.levels import Levels
