@@ -91,11 +91,6 @@ public final class Block {
         return bodyAt() + whereBytes();
     }
 
-    /** Where the given values lie in the array's source, for reading them with no copy. */
-    public int valuesInSource() {
-        return bodyInSource + whereBytes();
-    }
-
     /**
      * At least the absolute value of every integer, where {@link Long#MAX_VALUE} stands for any more; 0 for floats. The
      * values are looked at only if their width would leave a sum no room.

@@ -114,7 +114,7 @@ public final class OldHolds {
             if (call.type().is(TYPE)
                     && call.method().toString().equals("hold")
                     && call.argumentsLength() >= Long.BYTES) {
-                ids.add(GroupState.holdId(argumentsOf(call).i64(), Slots.of(call)));
+                ids.add(GroupState.holdId(call.arguments().i64(), Slots.of(call)));
             }
         });
         return ids;
@@ -152,7 +152,7 @@ public final class OldHolds {
     }
 
     private void onStep(Envelope step, Format3Calls log) {
-        ByteReader in = argumentsOf(step.call());
+        ByteReader in = step.call().arguments();
         Slot slot = Slot.of(log, step);
         long id = GroupState.holdId(in.i64(), slot.number);
         in.varint(); // The wave's home.
@@ -250,9 +250,5 @@ public final class OldHolds {
             hold = hold.before;
         }
         return hold != null && doubtful.containsKey(hold.id) ? hold : null;
-    }
-
-    private static ByteReader argumentsOf(CallView call) {
-        return call.arguments();
     }
 }

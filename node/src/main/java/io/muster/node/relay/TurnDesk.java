@@ -4,7 +4,6 @@ import io.muster.node.tasks.BatcherPort;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallNumber;
 import io.muster.protocol.CallView;
@@ -62,8 +61,7 @@ final class TurnDesk {
     /** Keeps none of the call's bytes. It is answered through the port. */
     void accept(CallView call, long tag) {
         String method = call.method().toString();
-        Arguments arguments =
-                new Arguments(method, new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
+        Arguments arguments = new Arguments(method, call.arguments());
         byte[] name = call.name().toArray();
         underWay++;
         try {

@@ -63,7 +63,7 @@ public record RefusedParty(long party, long round) {
                 || !CONTRIBUTIONS.contains(call.method().toString())) {
             return null;
         }
-        RefusedParty refused = read(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
+        RefusedParty refused = read(call.arguments());
         if (refused == null) {
             return null;
         }

@@ -34,11 +34,6 @@ public record Key(byte[] bytes, int from, int to) implements Comparable<Key> {
         return to - from;
     }
 
-    /** Whether the array holds nothing else, as after {@link #copy}. */
-    public boolean hasOwnBytes() {
-        return length() == bytes.length;
-    }
-
     public Key copy() {
         return new Key(Arrays.copyOfRange(bytes, from, to), 0, length());
     }

@@ -89,7 +89,7 @@ public final class Floors {
     }
 
     byte[] run(CallView call) {
-        ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        ByteReader in = call.arguments();
         try {
             if (Values.readFlat(in) instanceof Long generation && Values.readFlat(in) instanceof byte[] name) {
                 if (call.isRead()) {

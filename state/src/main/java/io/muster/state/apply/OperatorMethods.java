@@ -30,7 +30,7 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
 
     byte[] run(CallView call, boolean full) {
         String method = call.method().toString();
-        ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        ByteReader in = call.arguments();
         Map<String, Object> result = new TreeMap<>(Map.of("end", loader.end()));
         try {
             if (hook.operate(call, in, result)) {
@@ -50,7 +50,7 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
 
     /** The answer to a copy of a batch that has been loaded, or null for any other call. */
     byte @Nullable [] answerToCopy(CallView call) {
-        ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        ByteReader in = call.arguments();
         try {
             return call.method().toString().equals("restore-load") && gate.hasLoaded(number(in), number(in))
                     ? Values.result(Map.of("end", loader.end()))

@@ -62,7 +62,7 @@ record RangeMethods(GroupNamespaces spaces, int slot, int end, OperatorMethods o
 
     private byte[] run(CallView call, boolean full, @Nullable Replies logged) {
         String method = call.method().toString();
-        ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        ByteReader in = call.arguments();
         try {
             return switch (method) {
                 case "seal", "drop", "over-quota" -> restrict(method, generations(in), logged);
