@@ -3,7 +3,7 @@
 Release 0.4.0 had 99,800 lines of Java, without tests and the `compat` packages. With the strict rules and the new data path
 there were 114,500. The aim was to take 6,000 from the half that is not the data path, and change nothing that users see.
 
-**That failed: 480 lines were deleted, and 1,900 were moved.** The other journal entries count what the data path lost.
+**That failed: 486 lines were deleted, and 1,895 were moved.** The other journal entries count what the data path lost.
 
 | Change | Deleted, net | Moved |
 |---|---|---|
@@ -13,7 +13,7 @@ there were 114,500. The aim was to take 6,000 from the half that is not the data
 | A folder's three sets of slots are one class, and a node's own methods are a table | 138 | |
 | Records and one codec for lists, in the map, the client and the commands | 118 | |
 | Redis receipts are ordinary calls; small helpers are shared | 59 | |
-| Unused methods and the rest | 12 | |
+| Unused methods and the rest | 18 | |
 
 The build also refuses a cycle of more than eight classes in a package. `PackageRulesTest` lists the exceptions.
 
