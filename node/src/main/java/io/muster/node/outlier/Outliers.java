@@ -73,6 +73,9 @@ public final class Outliers {
     private List<Integer> neighbours;
     private List<Integer> aside = List.of();
     private Map<Integer, Long> medianTrips = Map.of();
+    /** Once it is warm, or a neighbour is. A node that has restarted must say at once that it lacks clients. */
+    private boolean isWitness;
+
     private boolean isAsking;
     private long nextTimingAt;
     private long unpulsedAt;
@@ -190,7 +193,7 @@ public final class Outliers {
         }
         links.review(now);
         reviewStanding();
-        if (!hasWork || now < warmAt) {
+        if (!hasWork || !isWitness) {
             unpulsedAt = now;
             return;
         }
@@ -222,8 +225,9 @@ public final class Outliers {
         peakBytes = Math.max(bytes, peakBytes - peakBytes / 64);
         links.endPeriod();
         disk.judge(heard.values());
+        isWitness |= now >= warmAt || !heard.isEmpty();
+        Map<Integer, Score> padded = testify(nanos, takesClients ? spread.clients() : -1);
         if (now >= warmAt) {
-            Map<Integer, Score> padded = testify(nanos, takesClients ? spread.clients() : -1);
             score.judge(heard.values(), padded.values(), (int) (100 * stalledNanos / length), bytes, now);
             tellDirectory(score.verdict());
             LOG.debug("Moved {} bytes a second, stalled for {} ns, and heard {}", bytes, stalledNanos, heard);

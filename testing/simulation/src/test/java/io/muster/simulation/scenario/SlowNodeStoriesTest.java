@@ -124,7 +124,7 @@ class SlowNodeStoriesTest extends Story {
         within(3 * SECOND, () -> clientsOn(a) == 0);
         world.runFor(2 * SECOND);
         a.start();
-        world.runFor(20 * SECOND);
+        world.runFor(8 * SECOND);
         assertThat(clientsOn(a)).isBetween(9L, 30L);
     }
 
