@@ -29,10 +29,17 @@ final class ClientSpread {
             return;
         }
         int own = clients();
-        int theirs = theirClients + neighbours * relays.sumOverSessions(sessions -> sessions.invitedTo(address));
-        if (own - theirs > CHANCE_DEVIATIONS * Math.sqrt(own + theirs)) {
+        int invited = relays.sumOverSessions(sessions -> sessions.invitedTo(address));
+        int theirs = theirClients + neighbours * invited;
+        if (areFarMore(own, theirs)) {
             double share = Math.min((own - theirs) / (neighbours + 1.0), MOST_AT_ONCE) / own;
             relays.tellSessions(sessions -> sessions.invite(share, address));
+        } else if (invited > 0 && areFarMore(own + invited, theirClients)) {
+            relays.tellSessions(sessions -> sessions.repeatInvitations(address));
         }
+    }
+
+    private static boolean areFarMore(int own, int theirs) {
+        return own - theirs > CHANCE_DEVIATIONS * Math.sqrt(own + theirs);
     }
 }

@@ -1,8 +1,9 @@
 package io.muster.node.relay;
 
 import io.muster.protocol.Frames;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -16,7 +17,7 @@ public final class Sessions {
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final Queue<Session> toMove = new ConcurrentLinkedQueue<>();
     private final Set<Session> invitable = new LinkedHashSet<>();
-    private final Map<Session, String> invitations = new HashMap<>();
+    private final Map<Session, String> invitations = new LinkedHashMap<>();
     private final Map<String, Integer> invitedByAddress = new ConcurrentHashMap<>();
     private volatile int uninvited;
     private double invitationsOwed;
@@ -66,6 +67,13 @@ public final class Sessions {
             invitedByAddress.merge(address, 1, Integer::sum);
             session.sendFrame(Frames.INVITATION, out -> out.text(address));
         }
+    }
+
+    /** An invitation gets one try, which may have come at a bad moment. */
+    public void repeatInvitations(String address) {
+        List.copyOf(invitations.keySet()).stream()
+                .filter(session -> address.equals(invitations.get(session)))
+                .forEach(session -> session.sendFrame(Frames.INVITATION, out -> out.text(address)));
     }
 
     /** How many clients have this node as their home, and no invitation. Any thread may ask. */
