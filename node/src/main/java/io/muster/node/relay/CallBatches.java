@@ -18,9 +18,6 @@ import java.util.List;
 final class CallBatches {
     private static final int KINDS = 4;
 
-    /** Calls that run side by side go into different runs, so that each follows the same call of the chain before. */
-    private static final int SIDES = 4;
-
     private final Int2ObjectMap<EnvelopeWriter> open = new Int2ObjectOpenHashMap<>();
     private final IntArrayList openKeys = new IntArrayList();
     private final Deque<EnvelopeWriter> spare = new ArrayDeque<>();
@@ -55,7 +52,7 @@ final class CallBatches {
             sections.add(offerOf(call, kind));
             return;
         }
-        EnvelopeWriter run = runOf(call.group, kind, Math.max(0, call.partIndex) % SIDES);
+        EnvelopeWriter run = runOf(call.group, kind, CallSheets.sideOf(call));
         if (call.isMember()) {
             counters.count(PathEvent.MEMBERS_PROBED);
             addProbe(run, call);
@@ -81,7 +78,7 @@ final class CallBatches {
     }
 
     private EnvelopeWriter runOf(int group, Envelopes.Kind kind, int side) {
-        int key = (group * SIDES + side) * KINDS + kind.code();
+        int key = (group * CallSheets.SIDES + side) * KINDS + kind.code();
         EnvelopeWriter run = open.get(key);
         if (run == null) {
             run = spare.isEmpty() ? new EnvelopeWriter(0) : spare.pop();
@@ -97,8 +94,8 @@ final class CallBatches {
             int key = openKeys.getInt(i);
             EnvelopeWriter run = open.remove(key);
             byte[] bytes = run.take();
-            sections.add(
-                    new CallSection(key / KINDS / SIDES, Envelopes.Kind.ofCode(key % KINDS), bytes, 0, bytes.length));
+            sections.add(new CallSection(
+                    key / KINDS / CallSheets.SIDES, Envelopes.Kind.ofCode(key % KINDS), bytes, 0, bytes.length));
             spare.push(run);
         }
         openKeys.clear();

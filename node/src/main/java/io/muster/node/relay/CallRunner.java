@@ -5,6 +5,7 @@ import io.muster.node.flow.Credits.Fill;
 import io.muster.node.status.PathEvent;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
+import io.muster.objects.core.Partial;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -30,6 +31,7 @@ final class CallRunner {
     private final Relay relay;
     private final RelayNode home;
     private final int origin;
+    private final int mostRowBytes;
     private final Admission admission;
     private final RelayBudget budget;
     private final PendingCalls pending;
@@ -37,7 +39,7 @@ final class CallRunner {
     private final CallSender sender;
     private final RelayCombiner combiner;
     private final CohortTracker cohortTracker;
-    private final ChainRunner chains;
+    final RequestRunner requests;
     private final CallView view = new CallView();
     private CallMeter meter = CallMeter.NONE;
     private boolean answered;
@@ -48,12 +50,13 @@ final class CallRunner {
         home = relay.home;
         origin = relay.origin;
         budget = relay.budget;
+        mostRowBytes = Math.min(CallSheet.MOST_CALL_BYTES, budget.offeredCallBytes());
         pending = relay.pending;
         handedBack = relay.handedBack;
         sender = relay.sender;
         combiner = relay.combiner;
         cohortTracker = relay.cohortTracker;
-        chains = new ChainRunner(this, relay);
+        requests = new RequestRunner(this::begin, relay.shares, relay.replyWriter, cohortTracker, handedBack);
     }
 
     void meterWith(CallMeter newMeter) {
@@ -86,11 +89,14 @@ final class CallRunner {
                 && !session.hasRoomFor(session.largeResultBytes)) {
             budget.countHeldBack();
             session.turnBack(requestId, Admission.BUSY);
-        } else if (chained) {
-            chains.goOn(pending.add(new ClientChain(session, requestId, bytes, offset, length, owned), share));
         } else {
-            begin(pending.add(new PendingCall(session, requestId, bytes, offset, length, owned), share));
+            requests.beginStage(new ClientRequest(session, share, requestId, chained, bytes, offset, length, owned));
         }
+    }
+
+    /** So that no large array is kept alive between turns. */
+    void endTurn() {
+        view.release();
     }
 
     /** Passes the call on, or refuses it. */
@@ -100,19 +106,17 @@ final class CallRunner {
 
     private void begin(PendingCall call, boolean isClaimed) {
         Session session = call.session();
-        call.resumes = false;
         byte[] refusal;
         try {
             view.wrap(call.bytes, call.offset, call.length);
-            call.namespace = view.namespace();
+            call.request.namespace = view.namespace();
             call.slot = Admission.isForNode(view) ? -1 : Slots.of(view);
-            refusal = admission.refusal(view, session.role(), call instanceof ClientChain || call.isPart());
+            refusal = admission.refusal(view, session.role(), call.request.isChain);
         } catch (MalformedException e) {
             call.slot = -1;
             refusal = Status.MALFORMED.result(String.valueOf(e.getMessage()));
         }
         if (refusal == null && combiner.holdsBack(call, view)) {
-            view.release();
             return;
         }
         if (refusal == null
@@ -130,51 +134,61 @@ final class CallRunner {
             } else if (refusal == Admission.STALE) {
                 handedBack.onStaleStamp(session);
             }
-            end(call, refusal, 0, refusal.length);
+            end(call, refusal);
         }
-        view.release();
     }
 
     /** Returns whether the call that the view is on must wait for its refusal, as a call for the node itself would. */
     private boolean holdsRefusal(PendingCall call, byte[] refusal) {
-        pending.tag(call, false);
+        pending.list(call, 0);
         long tag = call.tag;
         TaskPort port = relay.tasks;
         if (!admission.tellsOthersFirst(
                 view, refusal, call.session().role(), () -> port.moveOn(tag), result -> port.answer(tag, result))) {
             return false;
         }
-        call.isRead = false;
-        call.setMayBeRepeat(false);
         call.meterNote = meter.began(view);
         port.keepAtHome(call);
         return true;
     }
 
-    void onReply(long tag, byte[] bytes, int offset, int length) {
-        PendingCall call = pending.find(tag);
-        if (call == null) {
-            if (bytes[offset] == Status.NO_ROOM.code() || bytes[offset] == Status.DIVERGED.code()) {
-                relay.resender.onLateRefusal(tag);
-            }
-            return; // The answer to a second copy, or to a call that was handed back.
+    void onReply(CallResult reply, long tag) {
+        CallSheet sheet = reply.isOk() ? pending.sheets.sheetOf(tag) : null;
+        int row = CallSheet.rowOf(tag);
+        ClientRequest request = sheet == null ? null : sheet.requestAt(row);
+        if (sheet != null && request != null && findsRoom(reply, request.session)) {
+            pending.sheets.strike(sheet, row);
+            meter.ended(sheet.meterNoteAt(row), Status.OK);
+            answered = true;
+            requests.onResult(request, sheet.placeAt(row), reply);
+            return;
         }
-        Status status = Status.of(bytes[offset]);
+
+        PendingCall call = pending.find(tag);
+        Status status = reply.status();
+        if (call != null) {
+            onReply(call, status, reply);
+        } else if (status == Status.NO_ROOM || status == Status.DIVERGED) {
+            relay.resender.onLateRefusal(tag); // Else it answers a second copy, or a call that was handed back.
+        }
+    }
+
+    private void onReply(PendingCall call, Status status, CallResult reply) {
         budget.count(status);
         byte[] instead = call.resumes ? ResumedCopies.onReply(call, status) : null;
-
         if (instead != null) {
-            end(call, instead, 0, instead.length);
+            end(call, reply.replacedBy(instead));
         } else if (status == Status.WITHDRAWN && call.refusal != null) {
-            onResult(call, Status.NO_ROOM, call.refusal, 0, call.refusal.length);
-        } else if (status == Status.LATER && CallSection.isOfferNoted(bytes, offset, length)) {
+            onResult(call, Status.NO_ROOM, reply.replacedBy(call.refusal));
+        } else if (status == Status.LATER && CallSection.isOfferNoted(reply.bytes, reply.offset, reply.length)) {
             sender.onOfferNoted(call);
-        } else if (LowFloor.isAnswer(bytes, offset, length) && !call.session().isTrusted()) {
-            end(call, bytes, offset, length);
+        } else if (LowFloor.isAnswer(reply.bytes, reply.offset, reply.length)
+                && !call.session().isTrusted()) {
+            end(call, reply);
         } else if (status.outcome() == Status.Outcome.SEND_AGAIN) {
             onNoResult(call, status);
         } else {
-            onResult(call, status, bytes, offset, length);
+            onResult(call, status, reply);
         }
     }
 
@@ -182,31 +196,27 @@ final class CallRunner {
     void onBatcherAnswer(long tag, byte[] result) {
         PendingCall call = pending.find(tag);
         if (call != null && Status.of(result[0]).outcome() == Status.Outcome.SEND_AGAIN) {
-            end(call, result, 0, result.length);
+            end(call, result);
         } else {
-            onReply(tag, result, 0, result.length);
+            onReply(CallResult.of(result), tag);
         }
     }
 
-    void end(PendingCall call, byte[] result, int offset, int length) {
-        if (call.isPart()) {
-            chains.endPart(call, result, offset, length);
-        } else {
-            relay.replyWriter.reply(call, result, offset, length);
-            forget(call);
-        }
+    private void end(PendingCall call, byte[] ownResult) {
+        end(call, CallResult.of(ownResult));
     }
 
-    /** Its client has had the last reply. */
-    void forget(PendingCall call) {
-        Session session = call.session();
+    private void end(PendingCall call, CallResult result) {
         pending.remove(call);
-        handedBack.onAnswered(session);
+        requests.onResult(
+                call.request,
+                call.place,
+                call.taskSlots == null ? result : relay.eras.withTaskSources(result, call.taskSlots));
     }
 
     private void claim(PendingCall call) {
         ByteWriter claim = NumberClaims.claimOf(view);
-        pending.tag(call, false);
+        pending.list(call, 0);
         long tag = call.tag;
         call.keep();
         call.stayHome(home.nowMillis());
@@ -226,7 +236,7 @@ final class CallRunner {
                 case OK -> relay.tasks.call(claim, stuck, claimed);
                 case CONFLICT -> {
                     if (pending.find(tag) != null) {
-                        end(call, kept, 0, kept.length);
+                        end(call, kept);
                     }
                 }
                 default -> claimed.accept(kept);
@@ -242,9 +252,8 @@ final class CallRunner {
             call.slot = Slots.of(view);
             askForRecord(call, refusal); // Release 0.3.0 recorded such calls without claims.
         } else {
-            end(call, refusal, 0, refusal.length);
+            end(call, refusal);
         }
-        view.release();
     }
 
     /**
@@ -252,51 +261,44 @@ final class CallRunner {
      * does nothing. It needs only the fingerprint of the arguments.
      */
     private void askForRecord(PendingCall call, byte[] refusal) {
-        call.isRead = false;
-        call.headerLength = view.operationOffset() - call.offset;
-        call.setMayBeRepeat(true);
+        call.readHeader(view);
+        call.mayBeRepeat = true;
         call.meterNote = meter.began(view);
         call.fingerprint = Envelope.fingerprintOf(view);
         call.becomeWithdrawal(view.argumentsOffset() - call.offset, refusal);
-        pending.tag(call, false);
+        pending.list(call, 0);
         pending.charge(call, call.share == Share.WAITING ? Share.COMMON : call.share);
         sender.start(call, false);
     }
 
-    private void onResult(PendingCall call, Status status, byte[] bytes, int offset, int length) {
-        Session session = call.session();
-        if (length >= LARGE_RESULT_BYTES && call.slot >= 0) {
-            session.largeResultBytes = length;
-            if (!session.hasRoomFor(length)) { // Asking again later costs no memory meanwhile.
-                sender.putOffResult(call);
-                return;
-            }
+    /** If not, asking for the result again later costs no memory meanwhile. */
+    private static boolean findsRoom(CallResult result, Session session) {
+        if (result.length < LARGE_RESULT_BYTES) {
+            return true;
         }
+        session.largeResultBytes = result.length;
+        return session.hasRoomFor(result.length);
+    }
+
+    private void onResult(PendingCall call, Status status, CallResult result) {
+        if (call.slot >= 0 && !findsRoom(result, call.session())) {
+            sender.putOffResult(call);
+            return;
+        }
+
         meter.ended(call.meterNote, status);
-        if (call.waitsWith != null && status == Status.OK) {
-            cohortTracker.onReleased(call, call.waitsWith);
-        }
         answered = true;
         if (status == Status.NO_NAMESPACE && call.mayHaveRun() && !call.isRead) {
-            byte[] unknown = GoneBackSweep.isRefusal(bytes, offset, length) ? GoneBackSweep.MAY_HAVE_RUN : DROPPED;
-            end(call, unknown, 0, unknown.length);
-        } else if (status == Status.OK && call instanceof ClientChain chain && chain.goesOn()) {
-            relay.replyWriter.holdReply(chain, bytes, offset, length);
-            chains.goOn(chain);
+            boolean wentBack = GoneBackSweep.isRefusal(result.bytes, result.offset, result.length);
+            end(call, result.replacedBy(wentBack ? GoneBackSweep.MAY_HAVE_RUN : DROPPED));
         } else {
-            end(call, bytes, offset, length);
+            end(call, result);
         }
     }
 
     private void onNoResult(PendingCall call, Status status) {
         switch (status) {
-            case PARKED -> {
-                ClientChain chain = pending.chainOf(call);
-                if (chain != null) {
-                    relay.resender.onParked(chain);
-                }
-                relay.resender.onParked(call);
-            }
+            case PARKED -> relay.resender.onParked(call);
             case REPEATED -> {
                 if (!call.wasResent()) { // Or it met the record of this relay's own first copy, as after a failover.
                     call.session().combining.onRepeated();
@@ -305,7 +307,7 @@ final class CallRunner {
             case RESEND, RESEND_ALONE -> {
                 relay.counters.count(PathEvent.MEMBERS_SENT_BACK);
                 call.session().combining.onRefused(status == Status.RESEND_ALONE, home.nowMillis());
-                end(call, SEND_AGAIN, 0, SEND_AGAIN.length);
+                end(call, SEND_AGAIN);
             }
             case LOCKED -> sender.onLocked(call);
             default -> sender.defer(call);
@@ -314,49 +316,65 @@ final class CallRunner {
 
     /** The view is on the call. */
     private void passOn(PendingCall call, Session session) {
-        boolean isRetry = view.isRetry();
-        boolean onlyLooks = view.onlyLooksForRecord();
-        boolean mayBeRepeat = view.kind() != CallHeader.GENERATED || isRetry;
-        call.isRead = view.isRead();
-        call.headerLength = view.operationOffset() - call.offset;
-        call.setMayBeRepeat(mayBeRepeat);
-        if (!mayBeRepeat) {
+        ClientRequest request = call.request;
+        call.readHeader(view);
+        if (!call.mayBeRepeat) {
             handedBack.onFreshStamp(session);
         }
-
         call.meterNote = meter.began(view);
-        // Being told costs a reply, which is not worth it while the call is in nobody's way.
-        pending.tag(call, relay.shares.isCrowded() || call.holdsUpMuch() || view.extendsLimit());
-        call.tag |= WholeReads.mayInclude(view) ? Envelopes.MAY_READ_WHOLE : 0;
         if (relay.tasks.takes(call, view)) {
             return;
         }
+
+        boolean onlyLooks = view.onlyLooksForRecord();
+        boolean mayHaveRecord = view.isRetry() || onlyLooks;
         call.resumes = view.extendsLimit();
         call.unsentBytes = onlyLooks && view.argumentsLength() >= LEAST_UNSENT_BYTES ? view.argumentsLength() : 0;
         call.fingerprint = call.isRead ? 0 : Envelope.fingerprintOf(view);
         boolean arrives = !call.isPart() && ArrivalCalls.isArrival(view);
         if (arrives) {
-            call.heldFor = cohortTracker.cohortOf(call, view);
-        } else if (call instanceof ClientChain chain) {
-            call.heldFor = cohortTracker.cohortAhead(chain);
+            call.heldFor = cohortTracker.cohortOf(request, view);
         }
-        if (combiner.combines(call, view)) {
-            pending.charge(call, call.share == Share.WAITING ? Share.COMMON : call.share);
+
+        Partial partial = combiner.partialOf(call, view);
+        int keptLength = partial == null ? call.length : view.argumentsOffset() - call.offset;
+        boolean isPlain = call.mayBeRow && call.slot >= 0 && !mayHaveRecord && !call.resumes;
+        CallSheet sheet = isPlain && keptLength < mostRowBytes ? pending.sheets.openFor(call, partial != null) : null;
+        // Being told costs a reply, which is not worth it while the call is in nobody's way.
+        long flags = (relay.shares.isCrowded() || request.holdsUpMuch() || call.resumes ? Envelopes.ASKS_IF_PARKED : 0)
+                | (WholeReads.mayInclude(view) ? Envelopes.MAY_READ_WHOLE : 0);
+        if (sheet == null) {
+            pending.list(call, flags);
         } else {
-            call.keep();
-            pending.charge(call, shareOfNext(call));
+            call.tag = sheet.nextTag() | flags;
+        }
+
+        if (partial != null) {
+            combiner.add(call, view, partial);
         }
         if (arrives) {
-            cohortTracker.onArrival(call, view);
+            cohortTracker.onArrival(request, view, call.slot);
         } else if (call.heldFor != null && !call.isPart()) {
-            cohortTracker.countBack(call);
+            cohortTracker.countBack(request);
         }
+
+        if (sheet != null) {
+            sender.sendOnce(call);
+            pending.addRow(sheet, call);
+        } else {
+            startListed(call, mayHaveRecord);
+        }
+    }
+
+    private void startListed(PendingCall call, boolean mayHaveRecord) {
+        call.keep();
+        pending.charge(call, shareOfNext(call));
         if (call.slot >= 0) {
-            sender.start(call, (isRetry || onlyLooks) && !call.isMember());
+            sender.start(call, mayHaveRecord && !call.isMember());
         } else {
             call.stayHome(home.nowMillis());
             byte[] bytes = Arrays.copyOfRange(call.bytes, call.offset, call.offset + call.length);
-            home.callNode(bytes, session.role(), origin, call.tag);
+            home.callNode(bytes, call.session().role(), origin, call.tag);
         }
     }
 
@@ -366,9 +384,9 @@ final class CallRunner {
             return call.share;
         }
         if (call.isSmall() || call.slot < 0) {
-            return Share.RESERVE;
+            return call.isMember() ? Share.COMMON : Share.RESERVE;
         }
-        if (budget.isBulk(call.unfinishedBytes())) {
+        if (budget.isBulk(call.length)) {
             return budget.bulk.wouldGrant(call.weight(), Fill.ALL) ? Share.BULK : Share.WAITING;
         }
         return Objects.requireNonNullElse(relay.shares.withRoom(false), Share.WAITING);

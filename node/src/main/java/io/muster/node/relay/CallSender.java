@@ -6,14 +6,14 @@ import java.util.random.RandomGenerator;
 /** Sends a relay's pending calls to their groups in batches, and sets the time at which the {@link Resender} sends each again. */
 final class CallSender {
     /** Known losses cause a resend at once. This guards against the rest, and doubles up to the next. */
-    private static final long FIRST_RESEND_MILLIS = 1000;
+    static final int FIRST_RESEND_MILLIS = 1000;
 
     /** An offer is short, and its primary should have several chances to say that the call has not stalled. */
     private static final long OFFER_EVERY_MILLIS = Resender.STALLED_MILLIS / 4;
 
     private static final long USUAL_LOCK_MILLIS = 50;
 
-    private static final long LAST_RESEND_MILLIS = 8000;
+    private static final int LAST_RESEND_MILLIS = 8000;
 
     /** The guard slows down among very many waiting calls, to about this many resends. */
     private static final int GUARDED_PER_MILLI = 16;
@@ -48,6 +48,22 @@ final class CallSender {
         } else {
             send(call, mayHaveRecord);
         }
+    }
+
+    /** Sends a call that is to be a row, and sets no timer. A member's total is sent for it. */
+    void sendOnce(PendingCall call) {
+        call.receivedAt = home.nowMillis();
+        call.group = groupOf(call.slot);
+        if (!call.isMember()) {
+            gather(call, false);
+        }
+    }
+
+    /** For a row that has left its sheet. */
+    static void noteSentOnce(PendingCall call, long sentAt) {
+        call.receivedAt = sentAt;
+        call.resendEveryMillis = FIRST_RESEND_MILLIS;
+        call.resendAt = sentAt + FIRST_RESEND_MILLIS;
     }
 
     /** The call has not stalled, so it is not handed back to a client that would only send it all again. */
@@ -118,6 +134,10 @@ final class CallSender {
         if (again) {
             call.noteResent();
         }
+        gather(call, again);
+    }
+
+    private void gather(PendingCall call, boolean again) {
         batches.add(call, again);
         if (batches.gatheredBytes() >= FORWARD_BYTES) {
             flush();

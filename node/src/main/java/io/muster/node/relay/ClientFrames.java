@@ -9,20 +9,16 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Versions;
-import io.muster.protocol.eras.EraRange;
 import java.util.Arrays;
-import java.util.function.ToIntFunction;
 
 /** Takes each frame of a relay's clients to the part of the relay that it is for. */
 final class ClientFrames implements SessionHost {
     private final Relay relay;
     private final RelayNode home;
-    private final ToIntFunction<EraRange> eraLabels;
 
     ClientFrames(Relay relay) {
         this.relay = relay;
         home = relay.home;
-        eraLabels = relay.eras::labelOf;
     }
 
     @Override
@@ -73,7 +69,7 @@ final class ClientFrames implements SessionHost {
                 relay.sessions.setInvitable(session, false);
                 session.becomeShortcut();
             }
-            case Frames.ERAS_WANTED -> session.tellErasBy(new EraTeller(eraLabels));
+            case Frames.ERAS_WANTED -> session.tellErasBy(new EraTeller());
             case Frames.ERA_QUESTION -> ClientQuestion.receive(relay.eraJudge, home, relay.sessions, session, in);
             case Frames.ADDRESSES -> new MemberAddresses(home, relay.tasks, relay.sessions, session).answer(in);
             default -> throw new MalformedException("a client cannot send a frame of type " + type);
@@ -117,6 +113,7 @@ final class ClientFrames implements SessionHost {
     public void onClosed(Session session) {
         relay.sessions.remove(session);
         relay.cohortTracker.vacate(session);
+        relay.resender.onClosed(session);
         relay.intake.forget(session);
         relay.handedBack.forget(session);
     }

@@ -23,7 +23,6 @@ final class CohortTracker {
     private static final int MOST_CALLS_AHEAD = 8;
 
     private final Cohorts cohorts;
-    private final ByteReader rest = new ByteReader(new byte[0]);
     private final CallView ahead = new CallView();
 
     // By a session's seat: the cohort that it was last released from, and how many of the workers that share it are
@@ -38,32 +37,46 @@ final class CohortTracker {
     /** By seat, the labels that are on its cohort's agenda. */
     private final Int2ObjectMap<int[]> announced = new Int2ObjectOpenHashMap<>(0);
 
+    // Workers who are back, and the cohort that has yet to hear of them.
+    private int untold;
+    private @Nullable Cohort untoldCohort;
+
     CohortTracker(Cohorts cohorts) {
         this.cohorts = cohorts;
     }
 
     /** The cohort to hold the totals of the chain's next step for, if it is the last step with totals before an arrival. */
     @Nullable
-    Cohort cohortAhead(ClientChain chain) {
-        int seat = chain.session().seat;
-        return chain.hasNext() && away[seat] > 0 && !chain.countedBack && leadsToArrival(chain)
-                ? lastCohorts[seat]
-                : null;
+    Cohort cohortAhead(ClientRequest request) {
+        if (!request.isChain || request.countedBack) {
+            return null;
+        }
+        int seat = request.session.seat;
+        return away[seat] > 0 && leadsToArrival(request.rest()) ? lastCohorts[seat] : null;
     }
 
     /** The same for a call that is itself an arrival. */
     @Nullable
-    Cohort cohortOf(PendingCall call, CallView arrival) {
-        int seat = call.countedBack ? 0 : call.session().seat;
+    Cohort cohortOf(ClientRequest request, CallView arrival) {
+        int seat = request.countedBack ? 0 : request.session.seat;
         return away[seat] > 0 && ArrivalCalls.isPatient(arrival) ? lastCohorts[seat] : null;
     }
 
     /** The worker has added all that it will before it waits. */
-    void countBack(PendingCall call) {
-        if (!call.countedBack) {
-            countBack(call.session().seat, 1);
+    void countBack(ClientRequest request) {
+        if (!request.countedBack) {
+            countBack(request.session.seat, 1);
         }
-        call.countedBack = true;
+        request.countedBack = true;
+    }
+
+    /** Tells the cohort of those who are back. All relays share its count, so they do that once for a batch. */
+    void flush() {
+        if (untoldCohort != null) {
+            cohorts.countBack(untoldCohort, untold);
+            untoldCohort = null;
+            untold = 0;
+        }
     }
 
     /** Returns the frame's order in the window's line, given that of the line's end. */
@@ -78,15 +91,15 @@ final class CohortTracker {
         return announces ? cohorts.announce(cohort, labels, lastOrder) : lastOrder;
     }
 
-    void onArrival(PendingCall call, CallView arrival) {
-        countBack(call);
-        call.waitsWith = cohorts.join(arrival, call.slot, lastCohorts[call.session().seat]);
+    void onArrival(ClientRequest request, CallView arrival, int slot) {
+        countBack(request);
+        request.waitsWith = cohorts.join(arrival, slot, lastCohorts[request.session.seat]);
     }
 
-    void onReleased(PendingCall call, Cohort cohort) {
-        Session session = call.session();
-        call.waitsWith = null;
-        call.countedBack = false;
+    void onReleased(ClientRequest request, Cohort cohort) {
+        Session session = request.session;
+        request.waitsWith = null;
+        request.countedBack = false;
         cohorts.onReleased(cohort);
         if (session.seat == 0) {
             session.seat = freeSeats.isEmpty() ? addSeat() : freeSeats.popInt();
@@ -101,13 +114,12 @@ final class CohortTracker {
         }
     }
 
-    /** The call has ended, perhaps in a wait that released nobody. */
-    void onRemoved(PendingCall call) {
-        if (call.waitsWith != null) {
-            cohorts.countBack(call.waitsWith, 1);
-            call.waitsWith = null;
+    /** The request has ended, perhaps in a wait that released nobody. */
+    void onEnded(ClientRequest request) {
+        if (request.waitsWith != null) {
+            cohorts.countBack(request.waitsWith, 1);
+            request.waitsWith = null;
         }
-        call.countedBack = false;
     }
 
     void vacate(Session session) {
@@ -116,6 +128,7 @@ final class CohortTracker {
             lastCohorts[session.seat] = null;
             freeSeats.add(session.seat);
             session.seat = 0;
+            flush();
         }
     }
 
@@ -127,7 +140,11 @@ final class CohortTracker {
             if (labels != null) {
                 cohort.strike(labels);
             }
-            cohorts.countBack(cohort, workers);
+            if (cohort != untoldCohort) {
+                flush();
+                untoldCohort = cohort;
+            }
+            untold += workers;
         }
     }
 
@@ -139,10 +156,9 @@ final class CohortTracker {
         return highestSeat;
     }
 
-    private boolean leadsToArrival(ClientChain chain) {
-        chain.wrapRest(rest);
+    private boolean leadsToArrival(ByteReader rest) {
         try {
-            for (boolean beside = chain.runsBesideNext(); beside; ) {
+            for (boolean beside = true; beside; ) {
                 int length = rest.i32();
                 rest.skip(length & ~Frames.BESIDE_NEXT);
                 beside = (length & Frames.BESIDE_NEXT) != 0;
@@ -161,7 +177,6 @@ final class CohortTracker {
         } catch (MalformedException _) {
             return false; // It is refused when its turn comes.
         } finally {
-            rest.release();
             ahead.release();
         }
     }

@@ -4,47 +4,40 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.eras.EraRange;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Tells one client what its results rest on. It names each era once, and says nothing while results come from one entry. */
 final class EraTeller {
-    private final ToIntFunction<EraRange> labels;
     private @Nullable EraRange[] byLabel = {};
     private int lastCount;
     private int lastLabel;
     private long lastIndex;
-
-    EraTeller(ToIntFunction<EraRange> labels) {
-        this.labels = labels;
-    }
 
     /** As {@link Connection#touch}. */
     long touch(int depth) {
         return depth == 0 ? lastIndex : byLabel.length;
     }
 
-    void tell(Sources sources, ByteWriter out) {
-        if (hasJustTold(sources)) {
+    void tell(List<CallResult.Source> sources, ByteWriter out) {
+        if (sources.size() == lastCount && (lastCount == 0 || (lastCount == 1 && wasLast(sources.getFirst())))) {
             return;
         }
+
         lastCount = sources.size();
         int begun = Frames.begin(out, Frames.REACHED);
         for (int i = 0; i < lastCount; i++) {
-            lastLabel = labels.applyAsInt(sources.rangeAt(i));
-            lastIndex = sources.indexAt(i);
-            name(lastLabel, sources.rangeAt(i), out).varint(lastIndex);
+            CallResult.Source source = sources.get(i);
+            lastLabel = source.label();
+            lastIndex = source.index();
+            name(lastLabel, source.range(), out).varint(lastIndex);
         }
         out.endSection(begun);
     }
 
-    private boolean hasJustTold(Sources sources) {
-        return sources.size() == lastCount
-                && (lastCount == 0
-                        || (lastCount == 1
-                                && sources.indexAt(0) == lastIndex
-                                && standsFor(lastLabel, sources.rangeAt(0))));
+    private boolean wasLast(CallResult.Source source) {
+        return source.index() == lastIndex && standsFor(lastLabel, source.range());
     }
 
     /** A chain's results can be from two eras of one group, so a label may change its meaning within a frame. */

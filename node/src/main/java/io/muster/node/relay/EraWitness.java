@@ -5,7 +5,6 @@ import io.muster.protocol.eras.EraQuestion;
 import io.muster.protocol.eras.EraRange;
 import io.muster.protocol.eras.SeenEras;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.Arrays;
 
 /** Follows eras for a relay's Redis clients, which cannot do that themselves. Those of one namespace count as one. */
 final class EraWitness {
@@ -19,12 +18,11 @@ final class EraWitness {
     }
 
     /** Returns whether it has taken the result, to answer the call once the result's era has been judged. */
-    boolean holds(PendingCall call, Sources sources, byte[] bytes, int offset, int length) {
-        SeenEras seen = seenIn(call.namespace);
-        for (int i = 0; i < sources.size(); i++) {
-            if (seen.note(sources.rangeAt(i), sources.indexAt(i)) != null) {
-                byte[] result = Arrays.copyOfRange(bytes, offset, offset + length);
-                new Held(call, seen, sources.rangeAt(i), sources.indexAt(i), result).askOrAnswer();
+    boolean holds(ClientRequest request, CallResult result) {
+        SeenEras seen = seenIn(request.namespace);
+        for (CallResult.Source source : result.sources) {
+            if (seen.note(source.range(), source.index()) != null) {
+                new Held(request, seen, source.range(), source.index(), result.keep().bytes).askOrAnswer();
                 return true;
             }
         }
@@ -52,10 +50,10 @@ final class EraWitness {
         private final long index;
         private final byte[] result;
 
-        Held(PendingCall call, SeenEras seen, EraRange range, long index, byte[] result) {
-            session = call.session();
-            requestId = call.requestId;
-            namespace = call.namespace;
+        Held(ClientRequest request, SeenEras seen, EraRange range, long index, byte[] result) {
+            session = request.session;
+            requestId = request.id;
+            namespace = request.namespace;
             this.seen = seen;
             this.range = range;
             this.index = index;

@@ -15,7 +15,6 @@ final class LateRefusals {
 
     private final SequencedMap<Long, Dropped> droppedByTag = new LinkedHashMap<>();
     private final Int2LongMap patientUntil = new Int2LongOpenHashMap();
-    private long patientWithAnyUntil = Long.MIN_VALUE;
 
     private record Dropped(int group, long receivedAt) {}
 
@@ -33,12 +32,10 @@ final class LateRefusals {
         if (call != null) {
             long until = now + 2 * (now - call.receivedAt);
             patientUntil.put(call.group, Math.max(until, patientUntil.getOrDefault(call.group, Long.MIN_VALUE)));
-            patientWithAnyUntil = Math.max(until, patientWithAnyUntil);
         }
     }
 
-    /** A chain that waits for its parts has no group of its own. */
     boolean mustKeep(PendingCall call, long now) {
-        return now < (call.slot < 0 ? patientWithAnyUntil : patientUntil.getOrDefault(call.group, Long.MIN_VALUE));
+        return now < patientUntil.getOrDefault(call.group, Long.MIN_VALUE);
     }
 }

@@ -1,191 +1,156 @@
 package io.muster.node.relay;
 
-import io.muster.node.wire.Envelopes;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Objects;
+import io.muster.node.status.PathCounters;
+import io.muster.node.status.PathEvent;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A relay's unanswered calls, and the share that each is charged to. A call is found by its tag: a place in
- * this table, two bits that {@link Envelopes} defines, and a serial number that no earlier run used.
- */
+/** A relay's unanswered calls, by tag. Most are only rows of its sheets, until somebody asks for one. */
 final class PendingCalls {
-    private static final int PLACE_BITS = Long.numberOfTrailingZeros(Envelopes.ASKS_IF_PARKED);
-    private static final int MAX_CALLS = 1 << PLACE_BITS;
+    final CallSheets sheets;
 
-    private static final int PREFETCH_DEPTH = 4;
-    private static final int KEPT_PLACES = 1 << 15;
-
-    private final ArrayList<@Nullable PendingCall> places = new ArrayList<>();
-
-    private final IntArrayList empty = new IntArrayList();
-
-    /** So that a walk does not visit the many places that one burst left empty. */
-    private final BitSet underWay = new BitSet();
-
-    private final BitSet waiting = new BitSet();
+    private final Long2ObjectLinkedOpenHashMap<PendingCall> underWay = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<PendingCall> waiting = new Long2ObjectLinkedOpenHashMap<>();
     private final RelayShares shares;
-    private final Consumer<PendingCall> onRemoved;
-    private long serial;
-    private int size;
-    private int waitingCount;
+    private final PathCounters counters;
 
-    /** Keeps the compiler from dropping the loads of a prefetch. */
-    @SuppressWarnings("UnusedVariable")
-    private long sink;
+    /** Picks the rows that must leave. */
+    interface RowTest {
+        boolean test(CallSheet sheet, int row, ClientRequest request);
+    }
 
-    PendingCalls(RelayShares shares, RandomGenerator random, Consumer<PendingCall> onRemoved) {
-        this.onRemoved = onRemoved;
+    PendingCalls(RelayShares shares, RandomGenerator random, PathCounters counters) {
         this.shares = shares;
-        serial = random.nextLong();
+        this.counters = counters;
+        sheets = new CallSheets(random);
     }
 
     boolean isEmpty() {
-        return size() == 0;
+        return underWayCount() == 0 && waiting.isEmpty();
     }
 
-    int size() {
-        return size;
+    int underWayCount() {
+        return sheets.rows() + underWay.size();
     }
 
     int waitingCount() {
-        return waitingCount;
+        return waiting.size();
     }
 
-    /** Nothing is charged for it yet. */
-    <T extends PendingCall> T add(T call, Share share) {
-        if (empty.isEmpty()) {
-            if (places.size() == MAX_CALLS) {
-                throw new IllegalStateException("credits let " + size + " calls into one relay");
-            }
-            empty.add(places.size());
-            places.add(null);
+    /** Lists the call under a new tag, which has these flags. */
+    void list(PendingCall call, long flags) {
+        unlist(call);
+        call.tag = sheets.takeTags(1) | flags;
+        enlist(call);
+    }
+
+    /** In place of listing it. Its request pays what it will weigh if it leaves, and must be charged next. */
+    void addRow(CallSheet sheet, PendingCall call) {
+        sheets.add(sheet, call);
+        call.request.rowBytes += PendingCall.weightOf(call.length);
+    }
+
+    /** Charges what a listed call now weighs to this share, in place of its last charge. */
+    void charge(PendingCall call, Share share) {
+        if ((share == Share.WAITING) == (call.share == Share.WAITING)) {
+            shares.charge(call, share);
+        } else {
+            unlist(call);
+            shares.charge(call, share);
+            enlist(call);
         }
-        int place = empty.popInt();
-        places.set(place, call);
+    }
 
-        size++;
-        underWay.set(place);
-        call.tag = place;
+    /** A row leaves its sheet for this. */
+    @Nullable
+    PendingCall find(long tag) {
+        CallSheet sheet = sheets.sheetOf(tag);
+        return sheet == null ? findListed(tag) : leave(sheet, CallSheet.rowOf(tag));
+    }
 
-        move(call, share);
+    /** A row stays where it is. */
+    @Nullable
+    ClientRequest requestOf(long tag) {
+        CallSheet sheet = sheets.sheetOf(tag);
+        if (sheet != null) {
+            return sheet.requestAt(CallSheet.rowOf(tag));
+        }
+        PendingCall call = findListed(tag);
+        return call == null ? null : call.request;
+    }
+
+    /** Lists the calls of these rows. */
+    void listRows(RowTest leaves) {
+        for (CallSheet sheet : sheets.all()) {
+            for (int row = 0; row < sheet.rows() && !sheet.isEmpty(); row++) {
+                ClientRequest request = sheet.requestAt(row);
+                if (request != null && leaves.test(sheet, row, request)) {
+                    leave(sheet, row);
+                }
+            }
+        }
+    }
+
+    /** The one way out of a sheet, for a call that does not simply succeed. */
+    private PendingCall leave(CallSheet sheet, int row) {
+        PendingCall call = sheet.callAt(row);
+        sheets.strike(sheet, row);
+        counters.count(PathEvent.CALLS_LOOKED_AFTER);
+        // Its chain may still be among the waiting, but it has been sent and is not known to wait.
+        shares.charge(call, call.share == Share.WAITING ? Share.RESERVE : call.share);
+        call.request.rowBytes -= call.weight();
+        if (!call.request.hasEnded) {
+            shares.charge(call.request, call.request.share);
+        }
+        enlist(call);
         return call;
     }
 
-    /** Charges what the call now weighs to this share, in place of its last charge. */
-    void charge(PendingCall call, Share share) {
-        int weight = call.weight();
-        if (share == call.share) {
-            shares.of(share).take(weight - call.chargedBytes);
-        } else {
-            shares.of(share).take(weight);
-            shares.of(call.share).giveBack(call.chargedBytes);
-        }
-        call.chargedBytes = weight;
-        move(call, share);
+    void remove(PendingCall call) {
+        unlist(call);
+        shares.release(call);
     }
 
-    private void move(PendingCall call, Share share) {
-        if ((share == Share.WAITING) != (call.share == Share.WAITING)) {
-            waiting.flip(placeOf(call.tag));
-            underWay.flip(placeOf(call.tag));
-            waitingCount += share == Share.WAITING ? 1 : -1;
-        }
-        call.share = share;
-    }
-
-    /** Each call of a chain has its own tag, so that a second answer to one is not taken for the next one's. */
-    void tag(PendingCall call, boolean asksIfParked) {
-        call.tag = ++serial << Envelopes.LOWER_TAG_BITS
-                | (asksIfParked ? Envelopes.ASKS_IF_PARKED : 0)
-                | placeOf(call.tag);
-    }
-
-    @Nullable
-    PendingCall find(long tag) {
-        int place = placeOf(tag);
-        PendingCall call = place < places.size() ? places.get(place) : null;
-        return call != null && call.tag == tag ? call : null;
-    }
-
-    /** Fetches what these calls' answers will use. Following the same pointer of every call before the next lets the misses overlap. */
-    void prefetch(long[] tags, int count) {
-        long sum = 0;
-        for (int depth = 0; depth < PREFETCH_DEPTH; depth++) {
-            for (int i = 0; i < count; i++) {
-                int place = placeOf(tags[i]);
-                PendingCall call = place < places.size() ? places.get(place) : null;
-                sum += call == null ? 0 : call.touch(depth);
+    /** Those that are listed. The action may remove calls, or make them wait. */
+    void forEachUnderWay(Consumer<PendingCall> action) {
+        for (PendingCall call : underWay.values().toArray(new PendingCall[0])) {
+            if (call.isListed && call.share != Share.WAITING) {
+                action.accept(call);
             }
         }
-        sink = sum;
     }
 
-    /** The chain of which the call is a part, unless that has ended. */
-    @Nullable
-    ClientChain chainOf(PendingCall call) {
-        ClientChain chain = call.partOf;
-        return chain == null || chain.hasLeft ? null : chain;
-    }
-
-    boolean isAbandoned(PendingCall call) {
-        return call.session().isClosed() || (call.isPart() && chainOf(call) == null);
-    }
-
-    void remove(PendingCall call) {
-        int place = placeOf(call.tag);
-        shares.of(call.share).giveBack(call.chargedBytes);
-        if (call.share == Share.WAITING) {
-            waiting.clear(place);
-            waitingCount--;
-        } else {
-            underWay.clear(place);
-        }
-        size--;
-        call.hasLeft = true;
-        places.set(place, null);
-        empty.add(place);
-        onRemoved.accept(call);
-    }
-
-    /** The action may remove the call that it is given, or make it wait. */
-    void forEachUnderWay(Consumer<PendingCall> action) {
-        forEach(underWay, action);
-    }
-
+    /** The action must leave them where they are. */
     void forEachWaiting(Consumer<PendingCall> action) {
-        forEach(waiting, action);
+        waiting.values().forEach(action);
     }
 
-    /** The first waiting call from this place on. */
-    @Nullable
-    PendingCall nextWaiting(int fromPlace) {
-        int place = waiting.nextSetBit(fromPlace);
-        return place < 0 ? null : places.get(place);
+    /** Gives each waiting call in turn. There must be one. */
+    PendingCall nextWaiting() {
+        return waiting.getAndMoveToLast(waiting.firstLongKey());
     }
 
-    /** Gives back what a burst took. */
-    void shrinkIfIdle() {
-        if (isEmpty() && places.size() > KEPT_PLACES) {
-            places.clear();
-            places.trimToSize();
+    private @Nullable PendingCall findListed(long tag) {
+        PendingCall call = underWay.get(tag);
+        return call == null ? waiting.get(tag) : call;
+    }
 
-            empty.clear();
-            empty.trim();
+    private void enlist(PendingCall call) {
+        call.isListed = true;
+        tableOf(call).put(call.tag, call);
+    }
+
+    private void unlist(PendingCall call) {
+        if (call.isListed) {
+            call.isListed = false;
+            tableOf(call).remove(call.tag);
         }
     }
 
-    static int placeOf(long tag) {
-        return (int) tag & (MAX_CALLS - 1);
-    }
-
-    private void forEach(BitSet among, Consumer<PendingCall> action) {
-        for (int place = among.nextSetBit(0); place >= 0; place = among.nextSetBit(place + 1)) {
-            action.accept(Objects.requireNonNull(places.get(place)));
-        }
+    private Long2ObjectMap<PendingCall> tableOf(PendingCall call) {
+        return call.share == Share.WAITING ? waiting : underWay;
     }
 }

@@ -72,7 +72,7 @@ public final class Relay {
         this.counters = counters;
         origin = Envelopes.origin(home.node(), index);
         cohortTracker = new CohortTracker(piles.cohorts);
-        pending = new PendingCalls(shares, random, cohortTracker::onRemoved);
+        pending = new PendingCalls(shares, random, counters);
         intake = new Intake(this, thread);
         handedBack = new HandedBack(budget, home);
         sender = new CallSender(
@@ -86,9 +86,9 @@ public final class Relay {
         eras = new RelayEras(batchers.sources);
 
         eraJudge = new EraJudge(tasks, counters);
-        replyWriter = new ReplyWriter(eras, new EraWitness(eraJudge));
-        resender = new Resender(home, pending, shares, handedBack, sender, replyWriter, combiner::onAbandoned);
+        replyWriter = new ReplyWriter(new EraWitness(eraJudge));
         runner = new CallRunner(this, admission);
+        resender = new Resender(home, pending, shares, handedBack, sender, runner.requests, combiner::onAbandoned);
         replies = new ReplyQueue(runner::onReply, eras, pending);
         frames = new ClientFrames(this);
     }
@@ -129,10 +129,6 @@ public final class Relay {
         return home.clusterTime();
     }
 
-    public long nowMillis() {
-        return home.nowMillis();
-    }
-
     public boolean shareReplicas(int slot, int otherSlot) {
         return home.shareReplicas(slot, otherSlot);
     }
@@ -166,7 +162,8 @@ public final class Relay {
      * work is left for another turn.
      */
     public boolean turn() {
-        writes.beginTurn(pending.size() - pending.waitingCount(), replies.takeSharedCount());
+        cohortTracker.flush();
+        writes.beginTurn(pending.underWayCount(), replies.takeSharedCount());
         while (replies.hasOrdinary() && writes.hasRoom()) {
             replies.takeSomeOrdinary();
         }
@@ -182,9 +179,11 @@ public final class Relay {
         intake.turn(now);
         combiner.turn(runner::begin);
         tasks.turn();
+        cohortTracker.flush();
         sender.flush();
         writes.endTurn();
         reader.release();
+        runner.endTurn();
         return replies.hasOrdinary()
                 || (replies.hasBulk() && writes.hasCreditForBulk())
                 || intake.needsTurnAtOnce()
@@ -227,6 +226,7 @@ public final class Relay {
                 sessions.tellToMoveOn(call.session());
             }
         };
+        pending.listRows((sheet, row, _) -> sheet.groupAt(row) == group);
         pending.forEachUnderWay(moveIfStuck);
         pending.forEachWaiting(moveIfStuck);
         intake.forEachInLine(sessions::tellToMoveOn);

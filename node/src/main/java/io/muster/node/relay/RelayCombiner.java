@@ -21,6 +21,9 @@ final class RelayCombiner {
     /** The tags of calls that wait for room among the piles. They keep their credit, which holds back later ones. */
     private final LongArrayFIFOQueue line = new LongArrayFIFOQueue();
 
+    /** In this turn. All relays share the counter. */
+    private int added;
+
     RelayCombiner(Relay relay, HomePiles piles) {
         this.relay = relay;
         this.piles = piles;
@@ -31,7 +34,7 @@ final class RelayCombiner {
         if (call.isSmall() || !piles.isFull() || combinerOf(call, view) == null) {
             return false;
         }
-        relay.pending.tag(call, false);
+        relay.pending.list(call, 0);
         call.keep();
         call.stayHome(relay.home.nowMillis());
         relay.pending.charge(call, call.share);
@@ -40,22 +43,24 @@ final class RelayCombiner {
         return true;
     }
 
-    /** Makes a member of the call that the view is on, if it can be one. Its tag and fingerprint must be set. */
-    boolean combines(PendingCall call, CallView view) {
+    /** What the call that the view is on would add to a pile, or null if it must travel whole. */
+    @Nullable
+    Partial partialOf(PendingCall call, CallView view) {
         Combiner combiner = combinerOf(call, view);
         Partial partial = combiner == null || (call.isSmall() && piles.isFull()) ? null : combiner.of(view);
-        if (partial == null) {
-            return false;
-        }
-        if (!call.session().combining.allows(view.isRetry(), relay.home.nowMillis())) {
+        if (partial != null && !call.session().combining.allows(view.isRetry(), relay.home.nowMillis())) {
             relay.counters.count(PathEvent.CALLS_KEPT_APART);
-            return false;
+            return null;
         }
-        relay.counters.count(PathEvent.CALLS_COMBINED);
+        return partial;
+    }
+
+    /** Makes a member of that call. Its tag and fingerprint must be set. */
+    void add(PendingCall call, CallView view, Partial partial) {
+        added++;
         int kept = view.argumentsOffset() - call.offset;
-        call.becomeMember(
-                piles.add(view, partial, call.from(relay.origin, kept), call.heldFor, call.holdsUpMuch()), kept);
-        return true;
+        boolean holdsCredit = call.request.holdsUpMuch();
+        call.becomeMember(piles.add(view, partial, call.from(relay.origin, kept), call.heldFor, holdsCredit), kept);
     }
 
     /** Begins again the calls that there is room for now. */
@@ -65,6 +70,10 @@ final class RelayCombiner {
             if (call != null) {
                 begin.accept(call);
             }
+        }
+        if (added > 0) {
+            relay.counters.add(PathEvent.CALLS_COMBINED, added);
+            added = 0;
         }
         piles.flush();
     }
@@ -83,6 +92,7 @@ final class RelayCombiner {
 
     /** A trusted connection's owner does not send calls again. */
     private static @Nullable Combiner combinerOf(PendingCall call, CallView view) {
-        return call.session().isTrusted() ? null : HomePiles.combinerOf(view);
+        Combiner combiner = HomePiles.combinerOf(view);
+        return combiner == null || call.session().isTrusted() ? null : combiner;
     }
 }

@@ -1,80 +1,46 @@
 package io.muster.node.relay;
 
 import io.muster.node.tasks.TaskSources;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.Frames;
-import io.muster.protocol.eras.Era;
 import io.muster.protocol.eras.EraRange;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Knows which era and index the result that a relay is passing on came from. */
+/** Names the entries that a relay's results rest on. */
 final class RelayEras {
     private final TaskSources taskSources;
-    private final Int2ObjectMap<EraRange> lastByGroup = new Int2ObjectOpenHashMap<>();
-    private final Int2IntMap labelByGroup = new Int2IntOpenHashMap();
-    private final Sources ofLoneCall = new Sources();
-    private @Nullable EraRange range;
-    private long index;
+
+    /** Equal ranges share one object, so that a session can tell at a glance whether its client has been told of one. */
+    private final Int2ObjectMap<CallResult.Source> knownByGroup = new Int2ObjectOpenHashMap<>();
 
     RelayEras(TaskSources taskSources) {
         this.taskSources = taskSources;
     }
 
-    /** As {@link EraRange#read}, but it makes an object only when the group's era or range has changed. */
-    EraRange read(ByteReader in) {
-        int start = in.natural();
-        int end = in.natural();
-        int group = in.natural();
-        long term = in.varint();
-        int random = in.i32();
-        EraRange last = lastByGroup.get(start);
-        if (last == null
-                || last.end() != end
-                || last.era().group() != group
-                || last.era().term() != term
-                || last.era().random() != random) {
-            last = new EraRange(start, end, new Era(group, term, random));
-            lastByGroup.put(start, last);
-        }
-        return last;
+    /** A result with no range rests on no entry. */
+    List<CallResult.Source> sourcesOf(@Nullable EraRange range, long index) {
+        return range == null ? List.of() : List.of(sourceOf(range, index));
     }
 
-    /** The object that {@link #read} gives for an equal range, so that ranges can be told apart by their identity. */
-    EraRange intern(EraRange equal) {
-        return lastByGroup.merge(equal.start(), equal, (last, next) -> last.equals(next) ? last : next);
-    }
-
-    /** Says where the next results come from. Those with no range are the relay's own. */
-    void setSource(@Nullable EraRange newRange, long newIndex) {
-        range = newRange;
-        index = newIndex;
-    }
-
-    /** What the call's result rests on, with that of the results which its chain has held. */
-    Sources gather(PendingCall call) {
-        ofLoneCall.clear();
-        Sources sources = call instanceof ClientChain chain ? chain.held.sources : ofLoneCall;
-        if (range != null) {
-            sources.add(range, index);
-        }
-        if (call.taskSlots != null) {
-            taskSources.forEachOwning(call.taskSlots, sources::add);
-            call.taskSlots = null;
-        }
-        return sources;
+    /** For a call of tasks that has touched these slots. */
+    CallResult withTaskSources(CallResult result, int[] slots) {
+        List<CallResult.Source> sources = new ArrayList<>(result.sources);
+        taskSources.forEachOwning(slots, (range, index) -> sources.add(sourceOf(range, index)));
+        return new CallResult(result.bytes, result.offset, result.length, sources);
     }
 
     /** Groups that share a label only cost their clients more frames. */
-    int labelOf(EraRange labelled) {
-        int label = labelByGroup.getOrDefault(labelled.start(), -1);
-        if (label < 0) {
-            label = labelByGroup.size() % Frames.ERA_LABELS;
-            labelByGroup.put(labelled.start(), label);
+    CallResult.Source sourceOf(EraRange range, long index) {
+        CallResult.Source known = knownByGroup.get(range.start());
+        if (known != null && known.range().equals(range)) {
+            return new CallResult.Source(known.range(), known.label(), index);
         }
-        return label;
+        int label = known == null ? knownByGroup.size() % Frames.ERA_LABELS : known.label();
+        var source = new CallResult.Source(range, label, index);
+        knownByGroup.put(range.start(), source);
+        return source;
     }
 }

@@ -33,6 +33,24 @@ final class RelayShares {
         };
     }
 
+    /** Charges what it now weighs to this share, in place of its last charge. */
+    void charge(Charged kept, Share share) {
+        int weight = kept.weight();
+        if (share == kept.share) {
+            of(share).take(weight - kept.chargedBytes);
+        } else {
+            of(share).take(weight);
+            of(kept.share).giveBack(kept.chargedBytes);
+            kept.share = share;
+        }
+        kept.chargedBytes = weight;
+    }
+
+    void release(Charged kept) {
+        of(kept.share).giveBack(kept.chargedBytes);
+        kept.chargedBytes = 0;
+    }
+
     /** The share that one more call may enter at once, if it is not bulk. */
     @Nullable
     Share withRoom(boolean mayUseReserve) {

@@ -9,7 +9,8 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.eras.EraRange;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.stream.LongStream;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,74 +23,113 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplyQueue {
     private static final Logger LOG = LoggerFactory.getLogger(ReplyQueue.class);
-
     private static final int REPLIES_PER_GO = 16;
 
     private final Deque<Batch> batches = new ArrayDeque<>();
     private final Deque<Batch> bulk = new ArrayDeque<>();
-    private final Receiver receiver;
+    private final ObjLongConsumer<CallResult> receiver;
     private final RelayEras eras;
     private final PendingCalls pending;
-    private final NextTags nextTags = new NextTags();
+    private final long[] tags = new long[REPLIES_PER_GO];
     private int sharedReplies;
 
-    /** With a shared result, the batch is only tags. */
+    /** Keeps the compiler from dropping the loads of a prefetch. */
+    @SuppressWarnings("UnusedVariable")
+    private long sink;
+
+    /** With a shared result, the batch is only {@link TagRanges}. */
     private final class Batch implements ReplyBatch.Reader {
         final ByteReader in;
-        final @Nullable ByteReader shared;
+        final boolean isShared;
         final Runnable taken;
+        List<CallResult.Source> sources = List.of();
+
+        // What is left of the latest range. It has one result, or else a number for each tag.
+        long nextTag;
+        int left;
 
         @Nullable
-        EraRange range;
+        CallResult result;
 
-        long index;
+        long nextNumber;
+        long step;
 
-        Batch(ByteReader in, @Nullable ByteReader shared, Runnable taken) {
+        Batch(ByteReader in, @Nullable CallResult shared, Runnable taken) {
             this.in = in;
-            this.shared = shared;
             this.taken = taken;
+            isShared = shared != null;
+            result = shared;
+        }
+
+        boolean hasNext() {
+            while (left == 0 && in.hasMore()) {
+                if (isShared) {
+                    nextTag = in.i64();
+                    left = in.natural();
+                } else {
+                    readNext();
+                }
+            }
+            return left > 0;
+        }
+
+        private void readNext() {
+            try {
+                ReplyBatch.readNext(in, this);
+            } catch (MalformedException e) {
+                giveUp(e);
+            }
+        }
+
+        void giveUp(MalformedException e) {
+            LOG.error("A peer sent malformed replies, so their calls will be sent again: {}", e.getMessage());
+            in.skip(in.remaining());
+            left = 0;
+        }
+
+        CallResult next() {
+            left--;
+            nextTag++;
+            if (result != null) {
+                return result;
+            }
+            ByteWriter number = ReplyBatch.writeResult(new ByteWriter(2 * Long.BYTES), nextNumber);
+            nextNumber += step;
+            return new CallResult(number.array(), 0, number.size(), sources);
         }
 
         @Override
         public void onReply(long tag, byte[] bytes, int offset, int length) {
-            receiver.onReply(tag, bytes, offset, length);
+            onReplies(tag, 1, bytes, offset, length);
+        }
+
+        /** A total's members are answered one by one, and all alike. */
+        @Override
+        public void onReplies(long firstTag, int count, byte[] bytes, int offset, int length) {
+            nextTag = firstTag;
+            left = count;
+            if (result == null || !result.hasBytes(bytes, offset, length)) {
+                result = new CallResult(bytes, offset, length, sources);
+            }
         }
 
         @Override
-        public void onSource(ByteReader newRange, long newIndex) {
-            range = eras.read(newRange);
-            index = newIndex;
-            eras.setSource(range, index);
+        public void onNumbers(long firstTag, int count, long first, long stepToNext) {
+            nextTag = firstTag;
+            left = count;
+            result = null;
+            nextNumber = first;
+            step = stepToNext;
         }
-    }
-
-    /** Looks ahead in a batch. */
-    private static final class NextTags implements ReplyBatch.Reader {
-        final long[] tags = new long[REPLIES_PER_GO];
-        int count;
-
-        @Override
-        public void onReply(long tag, byte[] bytes, int offset, int length) {
-            tags[count++] = tag;
-        }
-
-        @Override
-        public void onReplies(long firstTag, int inRange, byte[] bytes, int offset, int length) {}
-
-        @Override
-        public void onNumbers(long firstTag, int inRange, long first, long step) {}
 
         @Override
         public void onSource(ByteReader range, long index) {
-            EraRange.read(range);
+            sources = eras.sourcesOf(EraRange.read(range), index);
+            result = null;
         }
     }
 
-    interface Receiver {
-        void onReply(long tag, byte[] bytes, int offset, int length);
-    }
-
-    ReplyQueue(Receiver receiver, RelayEras eras, PendingCalls pending) {
+    ReplyQueue(ObjLongConsumer<CallResult> receiver, RelayEras eras, PendingCalls pending) {
         this.pending = pending;
         this.receiver = receiver;
         this.eras = eras;
@@ -114,17 +154,12 @@ final class ReplyQueue {
         batches.add(new Batch(in, null, taken));
     }
 
-    void addShared(ByteReader ranges, ByteReader result, @Nullable EraRange range, long index, Runnable taken) {
-        ByteWriter each = new ByteWriter();
-        TagRanges.forEach(
-                ranges, (first, count) -> LongStream.range(first, first + count).forEach(each::i64));
-        ByteReader tags = new ByteReader(each.array(), 0, each.size());
-        Batch batch = new Batch(tags, result, taken);
-        batch.range = range == null ? null : eras.intern(range);
-        batch.index = index;
-        boolean isBulk = result.remaining() >= Frames.BULK_BYTES;
-        (isBulk ? bulk : batches).add(batch);
-        sharedReplies += isBulk ? 0 : tags.remaining() / Long.BYTES;
+    void addShared(ByteReader ranges, ByteReader bytes, @Nullable EraRange range, long index, Runnable taken) {
+        var result = new CallResult(bytes.array(), bytes.position(), bytes.remaining(), eras.sourcesOf(range, index));
+        boolean isBulk = result.length >= Frames.BULK_BYTES;
+        TagRanges.forEach(ranges, (_, count) -> sharedReplies += isBulk ? 0 : count);
+        ByteReader own = new ByteReader(ranges.array(), ranges.position(), ranges.remaining());
+        (isBulk ? bulk : batches).add(new Batch(own, result, taken));
     }
 
     void takeSomeOrdinary() {
@@ -135,39 +170,53 @@ final class ReplyQueue {
         take(bulk, 1);
     }
 
-    private static void read(ByteReader in, @Nullable ByteReader shared, int count, ReplyBatch.Reader reader) {
-        for (int i = 0; i < count && in.hasMore(); i++) {
-            if (shared == null) {
-                ReplyBatch.readNext(in, reader);
-            } else {
-                reader.onReply(in.i64(), shared.array(), shared.position(), shared.remaining());
+    private void take(Deque<Batch> line, int most) {
+        Batch batch = line.element();
+        CallResult[] results = new CallResult[most];
+        int count = 0;
+        for (; count < most && batch.hasNext(); count++) {
+            tags[count] = batch.nextTag;
+            results[count] = batch.next();
+        }
+        if (count > 1) {
+            prefetch(count);
+        }
+        try {
+            for (int i = 0; i < count; i++) {
+                receiver.accept(results[i], tags[i]);
             }
+        } catch (MalformedException e) {
+            batch.giveUp(e);
+        }
+
+        if (!batch.hasNext()) {
+            line.remove().taken.run();
+        } else if (batch.isShared && line.size() > 1) {
+            line.add(line.remove());
         }
     }
 
-    private void take(Deque<Batch> line, int count) {
-        Batch batch = line.remove();
-        ByteReader in = batch.in;
-        ByteReader shared = batch.shared;
-        eras.setSource(batch.range, batch.index);
-        try {
-            nextTags.count = 0;
-            read(new ByteReader(in.array(), in.position(), in.remaining()), shared, count, nextTags);
-            if (nextTags.count > 1) {
-                pending.prefetch(nextTags.tags, nextTags.count);
+    /** Fetches what these answers will use. Following the same pointer of every request before the next lets the misses overlap. */
+    private void prefetch(int count) {
+        @Nullable ClientRequest[] requests = new ClientRequest[count];
+        for (int i = 0; i < count; i++) {
+            requests[i] = pending.requestOf(tags[i]);
+        }
+        Session[] written = new Session[count];
+        int writes = 0;
+        long sum = 0;
+        for (ClientRequest request : requests) {
+            if (request != null && request.goesOn()) {
+                sum += request.session.seat;
+            } else if (request != null) {
+                written[writes++] = request.session;
             }
-            read(in, shared, count, batch);
-        } catch (MalformedException e) {
-            LOG.error("A peer sent malformed replies, so their calls will be sent again: {}", e.getMessage());
-            in.skip(in.remaining());
         }
-        eras.setSource(null, 0);
-        if (!in.hasMore()) {
-            batch.taken.run();
-        } else if (shared == null) {
-            line.addFirst(batch);
-        } else {
-            line.addLast(batch);
+        for (int depth = 0; depth < Session.TOUCH_DEPTH; depth++) {
+            for (int i = 0; i < writes; i++) {
+                sum += written[i].touch(depth);
+            }
         }
+        sink = sum;
     }
 }

@@ -3,110 +3,133 @@ package io.muster.node.relay;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Payload;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Turns the results of a relay's calls into frames, and decides which of a chain's wait for the rest.  */
+/** Turns the results of a relay's calls into frames. Those of a chain's earlier calls wait, so that all go out in one write. */
 final class ReplyWriter {
-    private static final int HELD_BYTES = 256;
+    private static final int SHORT_RESULT_BYTES = 256;
+    private static final int HEAP_BYTES_PER_HELD = 24;
 
-    private final RelayEras eras;
     private final EraWitness witness;
 
-    /** The last long result that a chain has held. A barrier's workers all get the same. */
-    private byte[] lastLong = {};
+    /** A result that waits, and those before it. Only the latest can be long. */
+    record Held(@Nullable Held before, int place, CallResult result) {
+        boolean isLong() {
+            return result.length > SHORT_RESULT_BYTES;
+        }
+    }
 
-    ReplyWriter(RelayEras eras, EraWitness witness) {
-        this.eras = eras;
+    ReplyWriter(EraWitness witness) {
         this.witness = witness;
     }
 
-    /** The last reply of a call or a chain. */
-    void reply(PendingCall call, byte[] bytes, int offset, int length) {
-        Session session = call.session();
-        Sources sources = eras.gather(call);
-        if (session.isTrusted() && sources.size() > 0) {
+    /** For a result that does not end its request. Returns whether the request now pays for a long one. */
+    boolean holdOrSend(ClientRequest request, int place, CallResult result) {
+        Held latest = request.held;
+        boolean holdsLong = latest != null && latest.isLong();
+        if (shortBytesOf(latest) + result.length <= SHORT_RESULT_BYTES) {
+            holdShort(request, place, result);
+        } else if (request.goesOn()
+                || holdsLong
+                || result.length <= SHORT_RESULT_BYTES
+                || Payload.isBulk(result.length)) {
+            send(request, latest, place, result);
+        } else {
+            // No wait follows the last stage. A barrier's workers all get the same, and the first pays for it.
+            boolean pays = !result.isKept();
+            request.held = new Held(latest, place, result.keep());
+            request.heldBytes += pays ? result.length : 0;
+            return pays;
+        }
+        return false;
+    }
+
+    void sendLast(ClientRequest request, int place, CallResult result) {
+        Session session = request.session;
+        if (session.isTrusted() && !request.isChain && !result.sources.isEmpty()) {
             if (session.role().isNode()) {
-                session.tellSource(sources.rangeAt(0), sources.indexAt(0));
-            } else if (witness.holds(call, sources, bytes, offset, length)) {
+                session.tellSource(
+                        result.sources.getFirst().range(),
+                        result.sources.getFirst().index());
+            } else if (witness.holds(request, result)) {
                 return;
             }
         }
-        ByteWriter out = call instanceof ClientChain chain ? withHeld(chain) : session.beginResults(sources);
+
         session.endRequest();
-        session.send(session.beginReply(session.withNewOffer(out), call.requestId, length), bytes, offset, length);
-    }
-
-    /** For a call of a chain that goes on. */
-    void holdReply(ClientChain chain, byte[] bytes, int offset, int length) {
-        Session session = chain.session();
-        eras.gather(chain);
-        if (chain.held.frames.size() + length <= HELD_BYTES) {
-            session.beginReply(chain.held.frames, chain.requestId, length).raw(bytes, offset, length);
+        Held latest = request.held;
+        if (latest != null && latest.isLong() && result.length <= SHORT_RESULT_BYTES) {
+            // The long one goes last, where it need not be copied.
+            send(request, new Held(latest.before, place, result), latest.place, latest.result);
         } else {
-            session.send(session.beginReply(withHeld(chain), chain.requestId, length), bytes, offset, length);
+            send(request, latest, place, result);
         }
     }
 
-    /** The same for one of the calls that a chain runs side by side. No wait follows the last stage, so its results may all be held. */
-    void holdPart(ClientChain chain, int place, byte[] bytes, int offset, int length) {
-        HeldReplies held = chain.held;
-        eras.gather(chain);
+    /** The request has ended with parts that it has had the results of. */
+    void endWithHeld(ClientRequest request) {
+        request.session.endRequest();
+        if (request.held == null) {
+            request.session.send(request.session.buffer());
+        }
+        sendHeld(request);
+    }
 
-        if (held.frames.size() + length <= HELD_BYTES) {
-            beginPart(held.frames, chain, place, length).raw(bytes, offset, length);
-        } else if (chain.goesOn() || held.longResult != null || Payload.isBulk(length)) {
-            chain.session().send(beginPart(withHeld(chain), chain, place, length), bytes, offset, length);
-        } else {
-            held.paysForLongResult = !Arrays.equals(lastLong, 0, lastLong.length, bytes, offset, offset + length);
-            if (held.paysForLongResult) {
-                lastLong = Arrays.copyOfRange(bytes, offset, offset + length);
-            }
-            held.longResult = lastLong;
-            held.placeOfLongResult = place;
+    void sendHeld(ClientRequest request) {
+        Held latest = request.held;
+        if (latest != null) {
+            send(request, latest.before, latest.place, latest.result);
         }
     }
 
-    /** The last of a chain's last calls. */
-    void endWithPart(ClientChain chain, int place, byte[] bytes, int offset, int length) {
-        eras.gather(chain);
-        HeldReplies held = chain.held;
-        byte[] longResult = held.longResult;
-        if (longResult == null || length > HELD_BYTES) {
-            chain.session().endRequest();
-            chain.session().send(beginPart(withHeld(chain), chain, place, length), bytes, offset, length);
-        } else { // The long one goes last, where it need not be copied.
-            beginPart(held.frames, chain, place, length).raw(bytes, offset, length);
-            held.longResult = null;
-            endWithPart(chain, held.placeOfLongResult, longResult, 0, longResult.length);
+    private static int shortBytesOf(@Nullable Held latest) {
+        int bytes = 0;
+        for (Held held = latest; held != null; held = held.before) {
+            bytes += held.isLong() ? 0 : HEAP_BYTES_PER_HELD / 4 + held.result.length;
+        }
+        return bytes;
+    }
+
+    private static void holdShort(ClientRequest request, int place, CallResult result) {
+        Held latest = request.held;
+        request.heldBytes += HEAP_BYTES_PER_HELD + result.length;
+        request.held = latest != null && latest.isLong()
+                ? new Held(new Held(latest.before, place, result.keep()), latest.place, latest.result)
+                : new Held(latest, place, result.keep());
+    }
+
+    private static void send(ClientRequest request, @Nullable Held before, int place, CallResult result) {
+        request.held = null;
+        request.heldBytes = 0;
+        Session session = request.session;
+        ByteWriter out = session.beginResults(before == null ? result.sources : sourcesOf(before, result));
+        writeHeld(request, before, session.withNewOffer(out));
+        session.send(beginFrame(out, request, place, result.length), result.bytes, result.offset, result.length);
+    }
+
+    private static List<CallResult.Source> sourcesOf(@Nullable Held before, CallResult result) {
+        List<CallResult.Source> all = before == null ? new ArrayList<>() : sourcesOf(before.before, before.result);
+        for (int i = 0; i < result.sources.size(); i++) {
+            all.add(result.sources.get(i));
+        }
+        return all;
+    }
+
+    private static void writeHeld(ClientRequest request, @Nullable Held held, ByteWriter out) {
+        if (held != null) {
+            writeHeld(request, held.before, out);
+            CallResult result = held.result;
+            beginFrame(out, request, held.place, result.length).raw(result.bytes, result.offset, result.length);
         }
     }
 
-    /** The chain has ended with parts that it has had the results of. */
-    void endWithHeld(ClientChain chain) {
-        Session session = chain.session();
-        session.endRequest();
-        session.send(chain.held.isEmpty() ? session.buffer() : withHeld(chain));
-    }
-
-    void sendHeld(ClientChain chain) {
-        if (!chain.held.isEmpty()) {
-            chain.session().send(withHeld(chain));
+    private static ByteWriter beginFrame(ByteWriter out, ClientRequest request, int place, int resultLength) {
+        if (place == ClientRequest.ALONE) {
+            return request.session.beginReply(out, request.id, resultLength);
         }
-    }
-
-    private static ByteWriter withHeld(ClientChain chain) {
-        HeldReplies held = chain.held;
-        ByteWriter out = chain.session().beginResults(held.sources).raw(held.frames.array(), 0, held.frames.size());
-        byte[] longResult = held.longResult;
-        if (longResult != null) {
-            beginPart(out, chain, held.placeOfLongResult, longResult.length).raw(longResult);
-        }
-        held.clear();
-        return out;
-    }
-
-    private static ByteWriter beginPart(ByteWriter out, ClientChain chain, int place, int resultLength) {
         int begun = Frames.begin(out, Frames.PART);
-        return Frames.endBefore(resultLength, out.varint(chain.requestId).varint(place), begun);
+        return Frames.endBefore(resultLength, out.varint(request.id).varint(place), begun);
     }
 }

@@ -32,6 +32,7 @@ final class Resender {
     private final PendingCalls pending;
     private final HandedBack handedBack;
     private final CallSender sender;
+    private final RequestRunner requests;
     private final WaitingCalls waiting;
     private final Consumer<PendingCall> onAbandoned;
     private final LateRefusals lateRefusals = new LateRefusals();
@@ -42,20 +43,24 @@ final class Resender {
     /** Whether the last scan found a slow call. */
     private boolean slow;
 
+    /** Whether a client with calls under way has gone since the last scan. */
+    private boolean hasLostClient;
+
     Resender(
             RelayNode home,
             PendingCalls pending,
             RelayShares shares,
             HandedBack handedBack,
             CallSender sender,
-            ReplyWriter replies,
+            RequestRunner requests,
             Consumer<PendingCall> onAbandoned) {
         this.onAbandoned = onAbandoned;
         this.home = home;
         this.pending = pending;
         this.handedBack = handedBack;
         this.sender = sender;
-        waiting = new WaitingCalls(pending, shares, handedBack, replies, this::resendIfDue);
+        this.requests = requests;
+        waiting = new WaitingCalls(pending, shares, requests, this::resendIfDue);
     }
 
     void onParked(PendingCall call) {
@@ -70,18 +75,24 @@ final class Resender {
         lateRefusals.onRefused(tag, home.nowMillis());
     }
 
+    void onClosed(Session session) {
+        hasLostClient |= session.awaitsAnswers();
+    }
+
     void resendTo(int group) {
+        pending.listRows((sheet, row, _) -> sheet.groupAt(row) == group);
         resendAll(call -> call.group == group);
     }
 
     /** Groups have split. */
     void resendMoved() {
+        pending.listRows((_, _, _) -> true);
         resendAll(call -> call.slot >= 0 && call.group != sender.groupOf(call.slot));
     }
 
     /** Whether all calls are waiting, and none of them is about to be sent. */
     boolean onlyWaits() {
-        return pending.isEmpty() ? handedBack.isIdle() : pending.size() == pending.waitingCount() && !isHurried();
+        return pending.isEmpty() ? handedBack.isIdle() : pending.underWayCount() == 0 && !isHurried();
     }
 
     private boolean isHurried() {
@@ -90,7 +101,7 @@ final class Resender {
 
     void scanIfDue(long now) {
         if (now >= (isHurried() ? nextUrgentScanAt : nextScanAt)) {
-            int busyMillis = (pending.size() - pending.waitingCount()) / SCANNED_PER_MILLI;
+            int busyMillis = pending.underWayCount() / SCANNED_PER_MILLI;
             nextScanAt = now + Math.max(CALM_SCAN_MILLIS, busyMillis);
             nextUrgentScanAt = now + Math.max(URGENT_SCAN_MILLIS, busyMillis);
             sender.hasPutOff = slow = false;
@@ -117,18 +128,22 @@ final class Resender {
         handedBack.recallSome(now);
         handedBack.reassureUploaders(now);
         if (pending.isEmpty()) {
-            pending.shrinkIfIdle();
             return;
         }
 
+        pending.listRows(
+                (sheet, row, request) -> isOverdue(sheet, row, now) || (hasLostClient && request.isAbandoned()));
+        hasLostClient = false;
+
         IntSet slowGroups = new IntOpenHashSet();
         pending.forEachUnderWay(call -> {
-            if (pending.isAbandoned(call)) {
+            if (call.request.isAbandoned()) {
                 if (call.isPart()) { // Its chain may have been handed back.
                     lateRefusals.onDropped(call.tag, call.group, call.receivedAt);
                 }
                 onAbandoned.accept(call);
                 pending.remove(call);
+                requests.drop(call.request);
                 return;
             }
             // The node sees to a slow total, so its members need no hurried scans.
@@ -138,7 +153,7 @@ final class Resender {
             }
             resendIfDue(call);
             if (now - call.receivedAt >= STALLED_MILLIS + call.length / SLOWEST_BYTES_PER_MILLI
-                    && (call.slot >= 0 || (call instanceof ClientChain chain && chain.partsLeft > 0))
+                    && call.slot >= 0
                     && !lateRefusals.mustKeep(call, now)) {
                 parkStalled(call);
             }
@@ -150,11 +165,16 @@ final class Resender {
         }
     }
 
+    /** Until then, a scan would do nothing for it. */
+    private static boolean isOverdue(CallSheet sheet, int row, long now) {
+        long age = now - sheet.sentAt(row);
+        return age >= SLOW_MILLIS && (age >= CallSender.FIRST_RESEND_MILLIS || !sheet.awaitsTotalAt(row));
+    }
+
     private void parkStalled(PendingCall call) {
-        long tag = call.tag;
         waiting.park(call);
-        if (pending.find(tag) == null) {
-            lateRefusals.onDropped(tag, call.group, call.receivedAt);
+        if (!call.isListed) {
+            lateRefusals.onDropped(call.tag, call.group, call.receivedAt);
         }
     }
 

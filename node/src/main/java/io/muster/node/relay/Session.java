@@ -11,6 +11,7 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.eras.EraRange;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One client connection: its handshake, its frames in and its replies out. Owned by its relay's thread. */
 public final class Session implements BulkSender {
+    static final int TOUCH_DEPTH = 3;
+
     private static final int FLUSH_BYTES = 64 << 10;
 
     private static final int LONG_RESULT_BYTES = 24 << 10;
@@ -301,7 +304,7 @@ public final class Session implements BulkSender {
         return gathered == null ? writes.borrowBuffer() : gathered;
     }
 
-    ByteWriter beginResults(Sources sources) {
+    ByteWriter beginResults(List<CallResult.Source> sources) {
         ByteWriter out = buffer();
         if (eras != null) {
             eras.tell(sources, out);

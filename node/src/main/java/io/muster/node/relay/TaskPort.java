@@ -51,9 +51,11 @@ final class TaskPort implements BatcherPort {
     boolean takes(PendingCall call, CallView view) {
         Session session = call.session();
         if (TurnCalls.include(view)) {
+            relay.pending.list(call, 0);
             relay.turns.accept(view, call.tag);
         } else if (!session.role().isNode() && WorkerCalls.takes(view)) {
-            boolean isAlone = !(call instanceof ClientChain || call.isPart() || session.isClosed());
+            relay.pending.list(call, 0);
+            boolean isAlone = !call.request.isChain && !session.isClosed();
             call.taskSlots = workers.accept(view, call.tag, session::isClosed, isAlone ? session::inlet : null);
         } else {
             return false;
@@ -65,7 +67,10 @@ final class TaskPort implements BatcherPort {
     /** The call waits without its bytes for an {@link #answer}. */
     void keepAtHome(PendingCall call) {
         call.stayHome(relay.home.nowMillis());
-        call.dropCurrent();
+        call.keepOnly(0);
+        if (!call.request.hasEnded) {
+            relay.shares.charge(call.request, Share.WAITING);
+        }
         relay.pending.charge(call, Share.WAITING);
     }
 

@@ -21,63 +21,53 @@ final class WaitingCalls {
     private final PendingCalls pending;
     private final RelayShares shares;
     private final Credits credits;
-    private final HandedBack handedBack;
-    private final ReplyWriter replies;
+    private final RequestRunner requests;
     private final Predicate<PendingCall> resendIfDue;
     private IntSet groupsOfLastSweep = new IntOpenHashSet();
     private IntSet groupsOfThisSweep = new IntOpenHashSet();
-    private int nextPlace;
+    /** How many calls this sweep has yet to visit. */
+    private int unvisited;
+
     private long nextSliceAt;
 
-    WaitingCalls(
-            PendingCalls pending,
-            RelayShares shares,
-            HandedBack handedBack,
-            ReplyWriter replies,
-            Predicate<PendingCall> resendIfDue) {
+    WaitingCalls(PendingCalls pending, RelayShares shares, RequestRunner requests, Predicate<PendingCall> resendIfDue) {
         this.pending = pending;
         this.shares = shares;
         credits = shares.of(Share.WAITING);
-        this.handedBack = handedBack;
-        this.replies = replies;
+        this.requests = requests;
         this.resendIfDue = resendIfDue;
     }
 
-    /** Moves a call to the waiting share, whole or without the rest of its chain, or else hands it back to its client. */
+    /** Moves a call to the waiting share, with or without the rest of its chain, or else hands it back to its client. */
     void park(PendingCall call) {
-        if (call.share == Share.WAITING) {
+        ClientRequest request = call.request;
+        if (request.hasEnded || (tryToPark(request, call) && tryToPark(call, call)) || !shares.isCrowded()) {
             return;
         }
-        call.trim();
-        if (!hasRoomFor(call) && !isTrusted(call)) {
-            if (!shares.isCrowded()) {
-                pending.charge(call, call.share);
-                return;
-            }
-            if (call instanceof ClientChain chain) {
-                chain.dropLaterCalls();
-            }
-            if (!hasRoomFor(call)) {
-                handBack(call);
-                return;
-            }
+        request.dropLaterCalls();
+        shares.charge(request, request.share);
+        if (!tryToPark(request, call) || !tryToPark(call, call)) {
+            handBack(call);
         }
-        pending.charge(call, Share.WAITING);
+    }
+
+    /** For the call or its request. */
+    private boolean tryToPark(Charged kept, PendingCall call) {
+        kept.trim();
+        boolean fits = kept.share == Share.WAITING || hasRoomFor(kept) || isTrusted(call);
+        Share share = fits ? Share.WAITING : kept.share;
+        if (kept == call) {
+            pending.charge(call, share);
+        } else {
+            shares.charge(kept, share);
+        }
+        return fits;
     }
 
     /** A part takes its chain with it. */
     private void handBack(PendingCall call) {
-        PendingCall request = call.isPart() ? pending.chainOf(call) : call;
-        if (request instanceof ClientChain chain) {
-            replies.sendHeld(chain);
-        }
-        if (request != null) {
-            handedBack.add(request.session(), request.requestId);
-            pending.remove(request);
-        }
-        if (call.isPart()) {
-            pending.remove(call);
-        }
+        requests.handBack(call.request);
+        pending.remove(call);
     }
 
     /** A trusted connection has one call, whose bytes its owner holds and counts too. */
@@ -95,31 +85,32 @@ final class WaitingCalls {
     }
 
     boolean isInMidSweep() {
-        return nextPlace > 0;
+        return unvisited > 0;
     }
 
-    /** Starts again from the first call, since some have just become due. */
+    /** Visits them all again, since some have just become due. */
     void rewind() {
-        nextPlace = 0;
+        unvisited = 0;
     }
 
     private void visitSlice(long now) {
         long resentBytes = 0;
-        for (int visited = 0; visited < VISITED_AT_ONCE && resentBytes < RESENT_BYTES_AT_ONCE; visited++) {
-            PendingCall call = pending.nextWaiting(nextPlace);
-            if (call == null) {
-                endSweep();
-                break;
-            }
-            nextPlace = PendingCalls.placeOf(call.tag) + 1;
-            if (pending.isAbandoned(call)) {
+        unvisited = unvisited == 0 ? pending.waitingCount() : Math.min(unvisited, pending.waitingCount());
+        for (int left = VISITED_AT_ONCE; left > 0 && unvisited > 0 && resentBytes < RESENT_BYTES_AT_ONCE; left--) {
+            unvisited--;
+            PendingCall call = pending.nextWaiting();
+            if (call.request.isAbandoned()) {
                 pending.remove(call);
+                requests.drop(call.request);
             } else if (mustMakeWay(call)) {
                 handBack(call);
             } else if (call.slot >= 0) {
                 resentBytes += resendIfDue.test(call) ? call.length : 0;
                 groupsOfThisSweep.add(call.group);
             }
+        }
+        if (unvisited == 0) {
+            endSweep();
         }
         nextSliceAt = now + resentBytes / RESENT_BYTES_PER_MILLI;
     }
@@ -134,10 +125,9 @@ final class WaitingCalls {
         emptied.clear();
         groupsOfLastSweep = groupsOfThisSweep;
         groupsOfThisSweep = emptied;
-        nextPlace = 0;
     }
 
-    private boolean hasRoomFor(PendingCall call) {
-        return credits.hasRoomFor(call.weight(), call.isSmall() ? Fill.NEARLY_ALL : Fill.HALF);
+    private boolean hasRoomFor(Charged kept) {
+        return credits.hasRoomFor(kept.weight(), kept.isSmall() ? Fill.NEARLY_ALL : Fill.HALF);
     }
 }

@@ -13,6 +13,8 @@ public enum PathEvent {
     MEMBERS_PROBED("Times that a member of a combined call asked for its record."),
     MEMBERS_SENT_BACK("Members of combined calls that their clients had to send again."),
     CALLS_KEPT_APART("Calls that were not combined, as their client is being rerun or was sent back."),
+    CALLS_LOOKED_AFTER(
+            "Short calls that were slow, were refused or lost their client, and so needed their home's care."),
     CALLS_PULLED("Large calls that this node fetched from their homes, as their primary."),
     SHARED_RESULTS_REUSED("Batches of replies whose result this node already had from a peer."),
     SHARED_RESULTS_PULLED("Results that replies only named, and that this node then fetched from a peer."),

@@ -86,8 +86,8 @@ public final class ReplyBatch {
         }
     }
 
-    private static void writeResult(ByteWriter to, long value) {
-        to.u8(Status.OK.code()).u8(Values.LONG).signed(value);
+    public static ByteWriter writeResult(ByteWriter to, long value) {
+        return to.u8(Status.OK.code()).u8(Values.LONG).signed(value);
     }
 
     public ByteWriter bytes() {

@@ -49,8 +49,9 @@ final class ScriptedHome implements RelayNode {
             @Override
             public void close() {}
         };
-        return new PendingCall(
-                new ScriptedHome(1 << 20).relay.openTrusted(deaf, Role.CLIENT), 0, bytes, 0, bytes.length, true);
+        Session session = new ScriptedHome(1 << 20).relay.openTrusted(deaf, Role.CLIENT);
+        return new ClientRequest(session, Share.COMMON, 0, false, bytes, 0, bytes.length, true)
+                .takeNext(ClientRequest.ALONE, Share.COMMON);
     }
 
     void answerAll(byte[] result) {
