@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
@@ -117,8 +118,12 @@ public final class BenchRun implements AutoCloseable {
         return caller;
     }
 
+    /** Side by side, since a worker that has run tasks waits for a commit as it closes. */
     @Override
     public void close() {
-        opened.forEach(StoreCaller::close);
+        opened.stream()
+                .map(caller -> CompletableFuture.runAsync(caller::close, Thread::startVirtualThread))
+                .toList()
+                .forEach(CompletableFuture::join);
     }
 }
