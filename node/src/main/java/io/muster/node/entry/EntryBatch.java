@@ -1,8 +1,9 @@
 package io.muster.node.entry;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.Consumer;
 
 /** The calls that a primary has gathered for its log, cut into entries. */
@@ -13,38 +14,44 @@ public final class EntryBatch {
     /** A batch this large has nothing to gain by waiting. */
     public static final int FULL_BYTES = 256 << 10;
 
-    private final ByteWriter gathered = new ByteWriter();
-    private final IntArrayList entryEnds = new IntArrayList();
+    private final List<Payload> entries = new ArrayList<>();
+    private final ByteWriter open = new ByteWriter();
+    private int bytes;
 
     public int bytes() {
-        return gathered.size();
+        return bytes;
     }
 
     public boolean isEmpty() {
-        return gathered.isEmpty();
+        return bytes == 0;
     }
 
     public boolean isFull() {
-        return gathered.size() >= FULL_BYTES;
+        return bytes >= FULL_BYTES;
     }
 
-    /** Copies a run of whole envelopes. */
+    /** Takes a run of whole envelopes. One that fills an entry by itself is not copied. */
     public void add(Payload run) {
-        run.writeTo(gathered);
-        if (gathered.size() - (entryEnds.isEmpty() ? 0 : entryEnds.topInt()) >= ENTRY_BYTES) {
-            entryEnds.add(gathered.size());
+        bytes += run.length();
+        if (run.length() >= ENTRY_BYTES) {
+            closeEntry();
+            entries.add(Payload.of(run.reader()).compact());
+        } else if (run.writeTo(open).size() >= ENTRY_BYTES) {
+            closeEntry();
         }
     }
 
     /** Gives at least one entry, which may be empty. */
-    public void drainTo(Consumer<Payload> entries) {
-        if (entryEnds.isEmpty() || entryEnds.topInt() < gathered.size()) {
-            entryEnds.add(gathered.size());
+    public void drainTo(Consumer<Payload> log) {
+        closeEntry();
+        (isEmpty() ? List.of(Payload.EMPTY) : entries).forEach(log);
+        entries.clear();
+        bytes = 0;
+    }
+
+    private void closeEntry() {
+        if (!open.isEmpty()) {
+            entries.add(Payload.of(open.take()));
         }
-        for (int i = 0, from = 0; i < entryEnds.size(); from = entryEnds.getInt(i++)) {
-            entries.accept(Payload.copyOf(gathered.array(), from, entryEnds.getInt(i) - from));
-        }
-        entryEnds.clear();
-        gathered.clear();
     }
 }
