@@ -134,6 +134,7 @@ public final class PileSender {
             Trip trip = trips.get(pile.id);
             if (trip.stage == Stage.WAITING) {
                 trip.isAhead = true;
+                counters.count(PathEvent.COMBINED_CALLS_AHEAD);
                 offer(trip);
             }
         }

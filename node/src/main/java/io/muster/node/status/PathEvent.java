@@ -7,6 +7,7 @@ public enum PathEvent {
     CALLS_COMBINED("Calls of this node's clients whose arguments went into a combined call."),
     COMBINED_CALLS_SENT("The combined calls that carried them."),
     COMBINED_CALLS_PULLED("Times that one was offered, and sent only when its primary asked for it."),
+    COMBINED_CALLS_AHEAD("Those that were offered while their round was still coming in."),
     COMBINED_CALLS_RESENT("Times that a combined call was sent again whole."),
     COMBINED_CALLS_ADDED_AT_JUNCTION("Combined calls that this node added to another as a junction."),
     COMBINED_CALLS_ADDED_AT_PRIMARY("Combined calls that this node added to another as their primary."),

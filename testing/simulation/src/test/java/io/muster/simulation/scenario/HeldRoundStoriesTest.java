@@ -8,6 +8,8 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import io.muster.simulation.model.Vector;
 import io.muster.client.MusterException;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
@@ -112,6 +114,19 @@ class HeldRoundStoriesTest extends PileStory {
 
         finishFrom(4);
         assertThat(counted(MEMBERS_SENT_BACK)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 200, BYTES})
+    void aContributionOfAnotherShapeFailsTheRoundAtOnce(int length) {
+        long[] wrong = new long[length];
+        Arrays.fill(wrong, 1000);
+        arrive(0, 4);
+
+        totals.add(clientOnlyOf(a).call(ModelRequest.of("allreduce", NAME, "reduce", PARTIES, 4, 0, "sum", Vector.of(wrong))));
+
+        within(300 * MILLISECOND, () -> totals.stream().allMatch(Answer::isGiven));
+        assertThat(totals).extracting(total -> resultOf(total).status()).containsOnly(Status.ABORTED);
     }
 
     @Test
