@@ -27,6 +27,11 @@ record PileGateway(int self, Router router, Junctions junctions, Replicas groups
         }
 
         @Override
+        public boolean takesBulk() {
+            return group.isReadyForTotals();
+        }
+
+        @Override
         public boolean log(Payload run, Runnable applied) {
             return isStillLed() && group.log(run, applied);
         }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 public interface LedGroup {
     boolean isStillLed();
 
+    /** False while its pace or its disk holds bulk back. */
+    boolean takesBulk();
+
     /** Returns false if the group takes no calls now. The task does not run if the term ends first. */
     boolean log(Payload run, Runnable applied);
 

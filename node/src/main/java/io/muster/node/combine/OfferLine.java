@@ -72,6 +72,9 @@ final class OfferLine {
         for (int i = underWay.size() - 1; i >= 0; i--) {
             underWay.get(i).logAgainIfDue(now);
         }
+        if (waiting.isEmpty() || (isBulk && !owner.group().takesBulk())) {
+            return 0;
+        }
         long before = unfinishedBytes(now);
         long taken = 0;
         for (OfferBatch batch; !waiting.isEmpty() && (batch = takeBatch(now, taken < roomBytes)) != null; ) {

@@ -1,9 +1,9 @@
 package io.muster.node.entry;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The calls that a primary has gathered for its log, cut into entries. */

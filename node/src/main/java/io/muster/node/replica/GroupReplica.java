@@ -288,9 +288,13 @@ public final class GroupReplica implements ReplicaView {
         if (primary == null || view.trial().isOn()) {
             return false;
         }
-        primary.log(run, applied);
+        primary.logTotals(run, applied);
         groups.activate(this);
         return true;
+    }
+
+    public boolean isReadyForTotals() {
+        return primary != null && primary.isReadyForTotals();
     }
 
     void onRoomReport(int from, RaftMessage.Ack ack, RoomReport report) {

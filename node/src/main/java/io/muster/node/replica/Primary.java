@@ -67,6 +67,9 @@ final class Primary {
     /** Whether the other thread was given reads the last time that any could be served. */
     private boolean readAside;
 
+    /** The totals among its writes. They have room of their own, or a stream of them would keep all other calls out. */
+    private long totalBytes;
+
     private long keptRoomBytes;
     private long keptRoomTicket;
     private long nextAuditAt;
@@ -138,6 +141,20 @@ final class Primary {
     void log(Payload run, Runnable applied) {
         proposer.add(run, applied);
         budget.memory().onQueued(run.length());
+    }
+
+    /** Stricter than for other bulk, which therefore gets in first. */
+    boolean isReadyForTotals() {
+        return proposer.hasRoomFor(Payload.BULK_BYTES)
+                && store.unsyncedBytes() <= view.settings().queuedBytes();
+    }
+
+    void logTotals(Payload run, Runnable applied) {
+        totalBytes += run.length();
+        proposer.add(run, () -> {
+            totalBytes -= run.length();
+            applied.run();
+        });
     }
 
     void read(ByteReader run) {
@@ -266,15 +283,15 @@ final class Primary {
         envelopes.release();
     }
 
-    /** The calls that have been taken and not yet applied. */
+    /** The calls that have been taken and not yet applied, apart from totals. */
     long queuedBytes() {
-        return proposer.queuedBytes() + readBytes;
+        return Math.max(0, proposer.queuedBytes() - totalBytes) + readBytes;
     }
 
     /** One long call can fill the queue by itself, so small ones are held only to what they would wait behind. */
     private boolean isOverloaded(int length) {
         long limit = view.settings().queuedBytes();
-        return queuedBytes() - proposer.bytesPassedBy(length) > limit
+        return readBytes + proposer.queuedBytes() - Math.max(totalBytes, proposer.bytesPassedBy(length)) > limit
                 || !proposer.hasRoomFor(length)
                 || (Payload.isBulk(length) && !budget.memory().hasRoomForBulk())
                 || (store.unsyncedBytes() > 4 * limit && !takesKeptRoom(length));

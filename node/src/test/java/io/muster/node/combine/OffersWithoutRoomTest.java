@@ -10,10 +10,13 @@ import io.muster.node.pile.Rows;
 import io.muster.node.status.PathCounters;
 import io.muster.node.wire.PileNotice;
 import io.muster.node.wire.PileNotice.Form;
+import io.muster.node.wire.PileVerdict;
 import io.muster.protocol.Payload;
 import io.muster.state.api.StateView;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A primary has room for only one sum, and its log is slow. */
@@ -48,9 +51,34 @@ class OffersWithoutRoomTest {
         assertThat(offers.isIdle()).isTrue();
     }
 
+    @Test
+    void aHomeHearsAtOnceOfAPileThatItsAnswerHadNoRoomFor() {
+        Pulls pulls = new Pulls(0, null, Runnable::run, null, null, null, 0, 0);
+        pulls.serve(Pulls.Service.TOTALS, (_, _, answer) -> answer.accept(Payload.of(new byte[BYTES])));
+        var adders = new Adders(Runnable::run, Runnable::run, BYTES);
+        var gatherings = new Gatherings(pulls, adders, new Rows(0, null, 0), new PathCounters(), BYTES);
+        Map<OfferedPile.Id, PileVerdict> verdicts = new HashMap<>();
+        var offers = new GroupOffers(
+                new SlowLog(), gatherings, NodeSettings.defaults(1 << 30), new PathCounters(), verdicts::put);
+        for (int id = 1; id <= 2; id++) {
+            offers.take(0, new PileNotice(Form.OFFER, id, 7, false, BYTES, Payload.EMPTY, 0, null), 0, null);
+        }
+
+        offers.turn(0, 2);
+        offers.keepsAfterAnswer(new OfferedPile.Id(0, 1), false);
+        unapplied.forEach(Runnable::run);
+
+        assertThat(verdicts).isEqualTo(Map.of(new OfferedPile.Id(0, 2), PileVerdict.LATER));
+    }
+
     private final class SlowLog implements LedGroup {
         @Override
         public boolean isStillLed() {
+            return true;
+        }
+
+        @Override
+        public boolean takesBulk() {
             return true;
         }
 

@@ -143,6 +143,11 @@ class OversizeTotalsTest {
         }
 
         @Override
+        public boolean takesBulk() {
+            return true;
+        }
+
+        @Override
         public boolean log(Payload run, Runnable applied) {
             throw new AssertionError("logged " + run);
         }

@@ -2,14 +2,14 @@ package io.muster.simulation.workload;
 
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 
-import io.muster.simulation.kernel.Dice;
-import io.muster.simulation.kernel.Violation;
-import io.muster.simulation.model.ModelResult;
 import io.muster.client.Muster;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.Violation;
+import io.muster.simulation.model.ModelResult;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

@@ -8,8 +8,6 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
-import io.muster.simulation.model.Vector;
 import io.muster.client.MusterException;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
@@ -17,8 +15,10 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.Vector;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -123,7 +123,8 @@ class HeldRoundStoriesTest extends PileStory {
         Arrays.fill(wrong, 1000);
         arrive(0, 4);
 
-        totals.add(clientOnlyOf(a).call(ModelRequest.of("allreduce", NAME, "reduce", PARTIES, 4, 0, "sum", Vector.of(wrong))));
+        totals.add(clientOnlyOf(a)
+                .call(ModelRequest.of("allreduce", NAME, "reduce", PARTIES, 4, 0, "sum", Vector.of(wrong))));
 
         within(300 * MILLISECOND, () -> totals.stream().allMatch(Answer::isGiven));
         assertThat(totals).extracting(total -> resultOf(total).status()).containsOnly(Status.ABORTED);

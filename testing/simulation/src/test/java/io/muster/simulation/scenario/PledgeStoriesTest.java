@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 class PledgeStoriesTest extends PileStory {
     private static final int WORKERS = 6;
     private static final String NO_MERGE = "";
-    private static final double[] GRADIENT = new SplittableRandom(1).doubles(BYTES / Double.BYTES).toArray();
+    private static final double[] GRADIENT =
+            new SplittableRandom(1).doubles(BYTES / Double.BYTES).toArray();
 
     private final List<SimulatedClient> workers = IntStream.range(0, WORKERS)
             .mapToObj(worker -> clientNamed("worker-" + worker, cluster.machineOf(3 + worker % 3)))
