@@ -92,6 +92,23 @@ class WavesTest {
         return ((Map<?, ?>) tasks.call("status")).get(field);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aWaveStopsWaitingForRunningTasksOnceAWorkerHurriesIt(boolean beforeItsReservation) {
+        begin(2, 2);
+        pass(1600);
+        if (beforeItsReservation) {
+            tasks.call("hurry");
+        }
+        reserve(1, 0);
+        Reply news = attend(1, 1);
+        if (!beforeItsReservation) {
+            tasks.call("hurry");
+        }
+        assertThat(millisUntil(news)).isEqualTo(1600 / 16);
+        assertThat(orderOf(news.value())).isNotEmpty();
+    }
+
     @Test
     void theLastHomeToReserveDrivesAndTheOthersHearOnceTheWritesAreMade() {
         begin(4, 3);

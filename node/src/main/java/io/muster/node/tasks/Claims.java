@@ -96,7 +96,8 @@ final class Claims {
 
     /** A first claim brings the worker's terms, and an earlier copy may have been granted, so those always go to the set. */
     void add(BatcherPort port, WorkerCall caller) {
-        if (exhausted && caller.task != WorkerCall.NO_TASK && !caller.isRetry) {
+        boolean followsFinish = caller.task != WorkerCall.NO_TASK || (caller.goesOn && caller.deadline <= node.nanos());
+        if (exhausted && followsFinish && !caller.isRetry) {
             park(port, caller);
         } else {
             queued.add(caller);
@@ -168,7 +169,7 @@ final class Claims {
 
     static void ask(
             BatcherPort port, AttemptBatcher batcher, List<WorkerCall> callers, Runnable stuck, Consumer<byte[]> then) {
-        boolean goOn = callers.stream().allMatch(caller -> caller.task != WorkerCall.NO_TASK);
+        boolean goOn = callers.stream().allMatch(caller -> caller.goesOn);
         ask(port, batcher, callers, goOn, stuck, then);
     }
 

@@ -35,6 +35,7 @@ final class Closing {
 
     private long lastStartAt;
     private int misses;
+    private boolean isHurried;
 
     /** An attempt has begun. */
     void onStart(long now) {
@@ -51,6 +52,11 @@ final class Closing {
             heldUpSince = Math.min(heldUpSince, now);
             idleLeases += leasesLeft;
         }
+    }
+
+    /** A worker that ran ahead needs its earlier writes. Their reservation may be yet to come, so this lasts. */
+    void hurry() {
+        isHurried = true;
     }
 
     void closeBy(long time) {
@@ -73,7 +79,7 @@ final class Closing {
         }
         long at = Math.min(deadline, schedule.lateAt(lastStartAt));
         at = Math.min(at, after(offeredSince, OFFER_MILLIS));
-        at = Math.min(at, after(heldUpSince, patienceMillis(schedule)));
+        at = Math.min(at, after(isHurried ? waitingSince : heldUpSince, patienceMillis(schedule)));
         if (hasUnclaimed) {
             at = Math.min(at, after(wantingSince, patienceMillis(schedule)));
             at = Math.min(at, after(waitingSince, schedule.graceMillis()));
@@ -119,7 +125,7 @@ final class Closing {
                 .signed(lastStartAt)
                 .varint(wanting)
                 .varint(largestBytes)
-                .varint(misses);
+                .varint(misses).bool(isHurried);
     }
 
     void restore(ByteReader in) {
@@ -133,5 +139,6 @@ final class Closing {
         wanting = in.natural();
         largestBytes = in.varint();
         misses = in.natural();
+        isHurried = in.bool();
     }
 }
