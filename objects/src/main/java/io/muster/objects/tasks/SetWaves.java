@@ -44,7 +44,7 @@ final class SetWaves {
     /** An odd number, so that the ids of successive tries never meet. */
     private static final long ID_STEP = 0x1E37_79B9_7F4A_7C15L;
 
-    final Closing closing = new Closing();
+    final WaveClosing closing = new WaveClosing();
 
     private final Schedule schedule;
     private final List<Reservation> reservations = new ArrayList<>();
@@ -192,7 +192,7 @@ final class SetWaves {
         }
     }
 
-    /** SetWaves that each staged a part of what they need pause apart, and the one that has tried more often goes first. */
+    /** Waves that each staged a part of what they need pause apart, and the one that has tried more often goes first. */
     void giveUp(Setback setback, long[] lost, long now) {
         gathering = false;
         if (setback == Setback.LOST_SUMS) {

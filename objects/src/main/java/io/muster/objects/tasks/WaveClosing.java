@@ -6,7 +6,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 
 /** When the open wave closes. Each wave logs the sums again, so it stays open for as long as that keeps nobody from work. */
-final class Closing {
+final class WaveClosing {
     /** A group's timers are no finer than this, so a shorter wait is skipped. */
     private static final long LEAST_WAIT_MILLIS = 10;
 
