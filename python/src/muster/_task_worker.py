@@ -143,7 +143,9 @@ class Worker:
 
     def may_run_ahead(self) -> bool:
         """Whether it expects another task, and gains by beginning that before the last one's writes are made."""
-        return self._terms.batch == 1 and not self._terms.overlaps and self.trail.may_run_ahead and self.trail.has_more()
+        return (
+            self._terms.batch == 1 and not self._terms.overlaps and self.trail.may_run_ahead and self.trail.has_more()
+        )
 
     def finish_ahead(self, writes: list[bytes]) -> Generator[Request[Any], Any, Finish]:
         """Returns the finish for its caller to send. Its answer is for `take_answers`."""

@@ -8,6 +8,7 @@ import io.muster.objects.core.Context;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.RecordRuns;
 import io.muster.objects.core.Waiters;
+import io.muster.objects.tasks.compat.Format2Set;
 import io.muster.objects.tasks.compat.TiedBatches;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
@@ -330,7 +331,7 @@ final class SetState {
                 case TiedBatches.TAG -> tied.restore(part);
                 case Watchers.PROGRESS -> watchers.restoreProgress(part);
                 case Watchers.WATCHER -> watchers.add(part.varint(), part.natural());
-                case Format2Set.PROGRESS -> Format2Set.restoreProgress(this, part);
+                case Format2Set.PROGRESS -> adopt(Format2Set.readProgress(part));
                 default -> restoreSchedule(tag, part);
             }
         });
@@ -348,11 +349,31 @@ final class SetState {
 
     private void restoreSchedule(int tag, ByteReader in) {
         if (Format2Set.hasTag(tag)) {
-            Format2Set.restoreOther(this, tag, in);
+            Format2Set.readOther(tag, in).ifPresent(this::adopt);
         } else {
             schedule = schedule == null ? new Schedule(0) : schedule;
             schedule.restore(tag, in);
         }
+    }
+
+    private void adopt(Format2Set old) {
+        joined = old.joined();
+        count = old.count();
+        done = old.handedOut();
+        abortMessage = old.aborted().isEmpty() ? null : old.aborted();
+        deleted = old.deleted();
+        schedule = joined && abortMessage == null && done < count ? Schedule.withWon(count, done) : null;
+    }
+
+    private void adopt(Format2Set.Unfinished old) {
+        if (abortMessage == null) {
+            schedule = schedule == null ? Schedule.withWon(count, done) : schedule;
+            schedule.open(old.task());
+            if (old.isCutOff()) {
+                cutOff.add(old.task());
+            }
+        }
+        done--;
     }
 
     long bytes() {

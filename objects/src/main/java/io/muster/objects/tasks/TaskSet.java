@@ -132,9 +132,29 @@ public final class TaskSet implements LiveObject {
                 call.complete(Values.result(!set.deleted));
                 set.delete(call);
             }
-            case "join", "commit", "finish" -> Format2Set.replay(set, arguments, call);
+            case "join", "commit", "finish" -> replayFormat2(arguments, call);
             default -> throw TYPE.noSuchMethod(call);
         }
+    }
+
+    /** A worker called {@code commit ID TASK} before it made a task's writes, and {@code finish} after. */
+    private void replayFormat2(Arguments arguments, Invocation call) {
+        Schedule schedule = set.schedule;
+        if (call.method().equals("join")) {
+            int wanted = SetState.readCount(arguments);
+            set.requireLive(wanted);
+            set.join(wanted, set.joined ? schedule : new Schedule(wanted), call.now());
+        } else if (schedule != null) {
+            arguments.integer("ID");
+            int task = (int) arguments.integer("TASK", 0, set.count - 1L);
+            if (call.method().equals("commit") && !schedule.isWon(task)) {
+                set.cutOff.add(task);
+            } else if (set.cutOff.remove(task)) {
+                schedule.win(task, call.now());
+                set.done++;
+            }
+        }
+        call.complete(CommonResults.NULL);
     }
 
     /** Or a worker that starts late would do the tasks a second time. */

@@ -125,7 +125,8 @@ final class WaveClosing {
                 .signed(lastStartAt)
                 .varint(wanting)
                 .varint(largestBytes)
-                .varint(misses).bool(isHurried);
+                .varint(misses)
+                .bool(isHurried);
     }
 
     void restore(ByteReader in) {
