@@ -394,6 +394,50 @@ def test_a_run_cannot_pass_an_item_that_its_twin_confirmed_where_it_released_ano
         assert one.queue("jobs").receive().value == "b"
 
 
+def test_a_rerun_that_releases_a_confirmed_item_cannot_pass_it(run, client):
+    for job in "ab":
+        client.queue("jobs").put(job)
+    with worker(run) as first, first.queue("jobs").receive():
+        pass
+    with worker(run) as rerun:
+        jobs = rerun.queue("jobs")
+        jobs.release(jobs.receive().lease)
+        with diverges():
+            rerun.counter("failures").add()
+        jobs.release(jobs.receive().lease)
+        with jobs.receive() as job:
+            assert job == "a"
+        assert jobs.take() == "b"
+
+
+def test_a_released_item_is_recorded_after_a_twin_has_taken_the_turn(run, client):
+    client.queue("jobs").put("too hard")
+    with worker(run) as one, worker(run) as twin:
+        for each in (one, twin):
+            each.queue("jobs").release(each.queue("jobs").receive().lease)
+        assert one.counter("failures").add() == 1
+
+
+def test_a_released_item_may_be_nested_as_deep_as_any(run, client):
+    item = 0
+    for _ in range(30):
+        item = [item]
+    client.queue("jobs").put(item)
+    for _ in range(2):
+        with worker(run) as each:
+            each.queue("jobs").release(each.queue("jobs").receive().lease)
+            assert each.counter("failures").add() == 1
+
+
+def test_a_run_goes_on_if_the_queue_of_its_released_item_has_become_another_type(run, client):
+    client.queue("jobs").put("too hard")
+    with worker(run) as first:
+        first.queue("jobs").release(first.queue("jobs").receive().lease)
+        client.queue("jobs").delete()
+        client.counter("jobs").add()
+        assert first.counter("failures").add() == 1
+
+
 def test_a_checkpoint_that_was_repeated_does_not_supersede_a_reruns_equal_one(run):
     with worker(run) as first:
         engine = first._session.driver().engine

@@ -68,7 +68,7 @@ class _NamedTake(Recorded, Leasing):
             return self.settle(result if is_poll else Result(Status.WAIT_LIMIT, "no item came within the wait limit"))
         if self.request.effect == "receive":
             return self._hand_out(result.value[:2], True)
-        if _is_unconfirmed(result.value):
+        if Unconfirmed.is_record(result.value):
             message = f"an earlier run made a receive in place of {self.request.describe()}"
             raise RequestFailedError(DidNotHappenError(Status.DIVERGED, message))
         self._given = LeaseName(self._target, result.value[0])
@@ -165,7 +165,7 @@ class _NamedConfirm(Recorded):
         result = yield from self.record(frames.operation(target, "confirm-take", (number,)))
         if result.status is Status.DELETED or (not result.status and (result.value or [0])[0] != number):
             raise RequestFailedError(DidNotHappenError(*_TWINS_ITEM))
-        if not result.status and _is_unconfirmed(result.value):
+        if not result.status and Unconfirmed.is_record(result.value):
             result = _NOT_CONFIRMED_BEFORE
         if result.status is Status.LEASE_LOST:
             self._is_lost, self.program.doubt = True, None
@@ -191,11 +191,6 @@ class _NamedConfirm(Recorded):
 
     def operations(self) -> object:
         return frames.operation(self._lease.target, "confirm-take", ())
-
-
-def _is_unconfirmed(record: list[Any]) -> bool:
-    """Such a record has False after the lease and the item."""
-    return bool(record[2:])
 
 
 class NumberedTake(_NamedTake, Numbered):

@@ -190,12 +190,15 @@ class RecordOfItem(Numbered):
     def make(self, call: Call) -> Course[Result]:
         return self._follower.make(call)
 
+    def is_before(self, time: float) -> bool:
+        return self._follower.is_before(time)
+
     def work(self) -> Course[None]:
         program, item = self.program, self._item
         if program.next == item.number:
             result = yield from self.record(item.operation)
-            if not result.status and result.value and result.value[0] == item.lease:
-                self.settle(result)
+            if item.is_settled_by(result):
+                self.settle(Result(Status.OK, None))
             else:
-                program.drop_turn()  # A twin has recorded something else, which this run has yet to receive.
+                program.drop_turn()  # Another run has recorded something else, which this run has yet to receive.
         program.unconfirmed = None

@@ -41,6 +41,17 @@ class Unconfirmed(NamedTuple):
     lease: int
     operation: bytes
 
+    @staticmethod
+    def is_record(recorded: list[Any]) -> bool:
+        """Tells such a record, which has False after the lease and the item, from that of a confirm."""
+        return len(recorded) > 2
+
+    def is_settled_by(self, recorded: Result) -> bool:
+        """Not by a confirm of the same lease: that item has left its queue, so to pass it would be to lose it."""
+        if recorded.status:
+            return recorded.status is Status.WRONG_TYPE  # The queue is gone, and its name has another use.
+        return bool(recorded.value) and self.is_record(recorded.value) and recorded.value[0] == self.lease
+
 
 class Program:
     """Its calls are numbered in one series. Only the run that has the name's latest turn may add to that."""

@@ -48,7 +48,7 @@ final class NumberedCall implements Call.Listener {
     void record(UnconfirmedItem item, Call.Listener whom, long now) {
         Call.Listener settler = (result, then) -> {
             if (result.status().isRecorded()) {
-                series.settleUnconfirmed(item.isIn(result));
+                series.settleUnconfirmed(item.isSettledBy(result));
             }
             whom.answered(result, then);
         };

@@ -150,7 +150,7 @@ final class Series {
         }
     }
 
-    /** If a twin has recorded something else, this run has yet to receive that. */
+    /** If another run has recorded something else, this run has yet to receive that. */
     void settleUnconfirmed(boolean isRecorded) {
         unconfirmed = null;
         if (isRecorded) {

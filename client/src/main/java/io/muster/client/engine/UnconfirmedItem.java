@@ -1,5 +1,6 @@
 package io.muster.client.engine;
 
+import io.muster.protocol.Status;
 import java.util.List;
 
 /**
@@ -12,7 +13,13 @@ record UnconfirmedItem(long lease, CallBody record, long context) {
         return recorded.size() > 2;
     }
 
-    boolean isIn(Result result) {
-        return result.value() instanceof List<?> recorded && recorded.get(0).equals(lease);
+    /** Not by a confirm of the same lease: that item has left its queue, so to pass it would be to lose it. */
+    boolean isSettledBy(Result result) {
+        if (result.status() == Status.WRONG_TYPE) {
+            return true; // The queue is gone, and its name has another use.
+        }
+        return result.value() instanceof List<?> recorded
+                && isRecord(recorded)
+                && recorded.get(0).equals(lease);
     }
 }

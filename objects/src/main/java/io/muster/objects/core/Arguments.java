@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * message that names it, so read them all and call {@link #end} before changing anything.
  */
 public final class Arguments {
+    private static final int WRAPPING_BYTES = 32;
 
     private final String method;
     private final ByteReader in;
@@ -88,7 +89,13 @@ public final class Arguments {
     /** Any value, checked and copied as a result that holds it. Equal values give equal bytes. */
     public byte[] value(String name) {
         peek(name);
-        return Canonical.result(in, maxValueBytes);
+        return Canonical.result(in, maxValueBytes, 0);
+    }
+
+    /** As {@link #value}, for a list of a value and a few scalars, which do not count against that value's limits. */
+    public byte[] wrappedValue(String name) {
+        peek(name);
+        return Canonical.result(in, maxValueBytes + WRAPPING_BYTES, -1);
     }
 
     /** As {@link #value}, where null would be taken for the lack of one. */

@@ -35,10 +35,10 @@ public final class Canonical {
     private Canonical() {}
 
     /** Reads a value, and returns a successful result that holds it. */
-    static byte[] result(ByteReader in, int maxBytes) {
+    static byte[] result(ByteReader in, int maxBytes, int depth) {
         // A large value is nearly always the last argument, and already canonical, so it will fill the array exactly.
         ByteWriter out = CommonResults.begin(in.remaining() + (in.remaining() > 1024 ? 0 : 16));
-        copy(in, out, 0);
+        copy(in, out, depth);
         if (out.size() > maxBytes) {
             throw new Refusal(Status.TOO_LARGE, "the value has " + out.size() + " bytes, and the limit is " + maxBytes);
         }

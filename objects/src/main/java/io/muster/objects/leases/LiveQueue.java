@@ -167,7 +167,7 @@ public final class LiveQueue extends Lessor {
             return CommonResults.NULL;
         }
         if (arguments.at("LEASE").peek() == Values.LIST) { // An item that its receiver did not confirm.
-            byte[] unconfirmed = arguments.value("LEASE");
+            byte[] unconfirmed = arguments.wrappedValue("LEASE");
             arguments.end();
             call.requireFree(unconfirmed.length); // It frees nothing, so the reserve is not for it.
             return call.reserveResult(unconfirmed);

@@ -30,6 +30,21 @@ class RerunStoriesTest extends TaskStory {
     }
 
     @Test
+    void aRerunThatReleasesAConfirmedItemGetsItAgain() {
+        SharedQueue jobs = clientOf(c).muster().queue(ON_A);
+        valueOf(jobs.putAsync("confirmed"));
+        valueOf(jobs.putAsync("next"));
+        valueOf(clientNamed("ada", c).muster().queue(ON_A).takeAsync());
+
+        Muster rerun = clientNamed("ada", c).muster();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            var item = rerun.queue(ON_A).receiveAsync();
+            assertThat(valueOf(item.thenApply(SharedQueue.Item::value))).isEqualTo("confirmed");
+            valueOf(rerun.callAsync("queue", ON_A, "release", item.join().lease()));
+        }
+    }
+
+    @Test
     void aRerunPassesASetThatItsFirstRunDeleted() {
         for (int run = 0; run < 2; run++) {
             SimulatedClient ada = clientNamed("ada", c);
