@@ -7,12 +7,14 @@ import io.muster.cli.common.Polling;
 import io.muster.cli.common.Survey;
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
+import io.muster.cli.local.TemporaryCluster;
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import io.muster.forest.Fleet;
 import io.muster.forest.Job;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,7 +40,7 @@ public final class DemoCommand implements Callable<Integer> {
         Training.Result result;
         try (TemporaryCluster temporary = new TemporaryCluster()) {
             progress("Starting " + NODES + " nodes");
-            result = train(temporary.start(NODES), job, limits);
+            result = train(temporary.start(NODES, List.of()), job, limits);
         }
         return result.print(options.json());
     }

@@ -22,10 +22,6 @@ public final class JvmFlags {
     private static final int MIN_HEAP_MIB = 256;
     private static final int MAX_HEAP_MIB = 8192;
     private static final int MAX_CORES = 8;
-    private static final int FEW_CORES = 2;
-
-    /** Where the compiler takes its time from the workers, less inlining gains more than it costs. See journal/fresh-nodes.md. */
-    private static final List<String> CHEAPER_COMPILING = List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
 
     /** Heaps get half the memory. The rest is for buffers, the page cache and the workers. */
     private static final int HEAPS_PER_MACHINE = 2;
@@ -33,10 +29,11 @@ public final class JvmFlags {
     private JvmFlags() {}
 
     public static List<String> forOneOf(int nodes, boolean pinnedToCpus) throws IOException {
-        return forOneOf(nodes, nodes, pinnedToCpus);
+        return forOneOf(nodes, nodes, pinnedToCpus, List.of());
     }
 
-    static List<String> forOneOf(int nodes, int sharingMemory, boolean pinnedToCpus) throws IOException {
+    static List<String> forOneOf(int nodes, int sharingMemory, boolean pinnedToCpus, List<String> more)
+            throws IOException {
         List<String> flags = new ArrayList<>();
         try (InputStream file = Objects.requireNonNull(JvmFlags.class.getResourceAsStream("/node-jvm.options"))) {
             new String(file.readAllBytes(), UTF_8)
@@ -54,17 +51,16 @@ public final class JvmFlags {
         if (!pinnedToCpus) {
             int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / nodes, 1, MAX_CORES);
             flags.add("-XX:ActiveProcessorCount=" + cores);
-            if (cores <= FEW_CORES) {
-                flags.addAll(CHEAPER_COMPILING);
-            }
         }
-        if (Files.exists(CLASS_ARCHIVE)) {
+        if (more.isEmpty() && Files.exists(CLASS_ARCHIVE)) {
             flags.add("-XX:SharedArchiveFile=" + CLASS_ARCHIVE);
         }
         String extra = System.getenv().getOrDefault("MUSTER_JAVA_OPTS", "").strip();
         if (!extra.isEmpty()) {
             flags.addAll(List.of(extra.split("\\s+")));
         }
+        flags.addAll(more);
+        flags.addAll(0, AotCache.flagsBeside(flags));
         return flags;
     }
 }

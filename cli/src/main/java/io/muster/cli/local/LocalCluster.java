@@ -46,6 +46,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private final Path directory;
     private volatile ClusterLayout layout;
+    private List<String> jvmFlags = List.of();
 
     private LocalCluster(Path directory, ClusterLayout layout) {
         this.directory = directory;
@@ -69,11 +70,18 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static LocalCluster create(Path directory, int nodes, int port, List<String> cpus, List<String> nodeFlags)
             throws IOException {
+        return create(directory, nodes, port, cpus, nodeFlags, List.of());
+    }
+
+    static LocalCluster create(
+            Path directory, int nodes, int port, List<String> cpus, List<String> nodeFlags, List<String> jvmFlags)
+            throws IOException {
         String id = "local-"
                 + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
         ClusterLayout layout = new ClusterLayout(id, port, nodes, cpus, nodeFlags, List.of());
         LocalCluster cluster =
                 new LocalCluster(Files.createDirectories(directory).toRealPath(), layout);
+        cluster.jvmFlags = jvmFlags;
         cluster.found();
         try {
             cluster.startAll();
@@ -278,7 +286,7 @@ public final class LocalCluster implements AutoCloseable {
                     List<String> others = addresses().stream()
                             .filter(other -> !other.equals(node.address()))
                             .toList();
-                    launched.put(node, node.launch(layout, others));
+                    launched.put(node, node.launch(layout, others, jvmFlags));
                 }
             }
         }

@@ -114,14 +114,17 @@ public final class NodeProcess {
         awaitListening(launch(List.of(), jvmFlags, nodeFlags));
     }
 
-    Process launch(ClusterLayout layout, List<String> join) throws IOException {
+    Process launch(ClusterLayout layout, List<String> join, List<String> jvmFlags) throws IOException {
         List<String> flags = new ArrayList<>(List.of("--cluster-id=" + layout.clusterId()));
         // A snapshot of the disk would hold the layout too, and any nodes that were added since.
         flags.add(join.isEmpty() ? "--stays-alone" : "--join=" + String.join(",", join));
         flags.addAll(layout.nodeFlags());
         List<String> cpus = layout.cpus();
         List<String> pinning = cpus.isEmpty() ? List.of() : List.of("taskset", "-c", cpus.get(index % cpus.size()));
-        return launch(pinning, JvmFlags.forOneOf(layout.nodes(), layout.sizeWhenMade(index), !cpus.isEmpty()), flags);
+        return launch(
+                pinning,
+                JvmFlags.forOneOf(layout.nodes(), layout.sizeWhenMade(index), !cpus.isEmpty(), jvmFlags),
+                flags);
     }
 
     private Process launch(List<String> pinning, List<String> jvmFlags, List<String> nodeFlags) throws IOException {

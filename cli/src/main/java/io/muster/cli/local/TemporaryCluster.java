@@ -1,21 +1,21 @@
-package io.muster.cli.forest;
+package io.muster.cli.local;
 
-import io.muster.cli.local.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster whose processes and folder go when it is closed, or when this process is told to end. */
-final class TemporaryCluster implements AutoCloseable {
+public final class TemporaryCluster implements AutoCloseable {
     private @Nullable Path folder;
 
     /** Synchronized, so that Ctrl-C cannot clean up between the starts of two nodes. */
-    synchronized LocalCluster start(int nodes) throws IOException {
+    public synchronized LocalCluster start(int nodes, List<String> jvmFlags) throws IOException {
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         folder = Files.createTempDirectory("muster-demo-");
-        return LocalCluster.create(folder, nodes);
+        return LocalCluster.create(folder, nodes, SparePorts.reserve(), List.of(), List.of(), jvmFlags);
     }
 
     @Override

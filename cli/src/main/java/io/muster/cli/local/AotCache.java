@@ -1,0 +1,62 @@
+package io.muster.cli.local;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import io.muster.cli.common.CommandFailure;
+import io.muster.cli.common.ThisProgram;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * The JVM's ahead-of-time cache for nodes, with their classes and the profiles of their methods. Without it, a fresh node
+ * spends its first ten seconds of work in code that gathers those profiles. {@code scripts/launch} picks it by the same rules.
+ */
+public final class AotCache {
+    public static final Path FILE = ThisProgram.JAR.resolveSibling("nodes.aot");
+
+    /** The JVM refuses to start with one of these beside the cache. */
+    private static final Pattern RIVAL_FLAGS = Pattern.compile("-Xshare|Archive|ClassList|AOT(Mode|Cache|Conf)");
+
+    private AotCache() {}
+
+    /** It must have its jar's time, so that one which an earlier release left in the folder is never used. */
+    static List<String> flagsBeside(List<String> others) throws IOException {
+        boolean suits = Files.exists(FILE)
+                && Files.getLastModifiedTime(FILE).equals(Files.getLastModifiedTime(ThisProgram.JAR))
+                && others.stream().noneMatch(RIVAL_FLAGS.asPredicate());
+        return suits ? List.of("-XX:AOTCache=" + FILE, "-Xlog:aot*=off") : List.of();
+    }
+
+    /** Has a node write what it has run to this file when it exits. It ends within ten minutes, even if its starter is killed. */
+    public static List<String> flagsToRecordIn(String file) {
+        return List.of(
+                "-XX:AOTMode=record",
+                "-XX:AOTConfiguration=" + file,
+                "-XX:TieredStopAtLevel=4",
+                "-XX:SelfDestructTimer=10");
+    }
+
+    public static void makeFrom(Path recording) throws IOException, InterruptedException {
+        Path next = FILE.resolveSibling("next.aot");
+        List<String> command = new ArrayList<>(List.of(ThisProgram.JAVA));
+        command.addAll(JvmFlags.forOneOf(
+                1,
+                1,
+                true,
+                List.of("-XX:AOTMode=create", "-XX:AOTConfiguration=" + recording, "-XX:AOTCache=" + next)));
+        // It may go into an image that runs on other processors, so it must hold no machine code.
+        command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching"));
+        command.addAll(List.of("-cp", ThisProgram.JAR.toString()));
+        Process maker = new ProcessBuilder(command).redirectErrorStream(true).start();
+        List<String> output = maker.inputReader().lines().toList();
+        if (maker.waitFor() != 0) {
+            throw CommandFailure.refused("the JVM could not make its cache: " + String.join("\n", output));
+        }
+        Files.setLastModifiedTime(next, Files.getLastModifiedTime(ThisProgram.JAR));
+        Files.move(next, FILE, ATOMIC_MOVE);
+    }
+}
