@@ -62,9 +62,9 @@ final class Admission {
         return call.isSystem() && call.type().is(NODE_TYPE);
     }
 
-    static boolean isForNode(byte[] bytes, int offset, int length) {
+    static boolean isForNode(ByteReader call) {
         try {
-            return isForNode(new CallView().wrap(bytes, offset, length));
+            return isForNode(new CallView().wrap(call.array(), call.position(), call.remaining()));
         } catch (MalformedException _) {
             return false; // It is refused when its turn comes.
         }

@@ -70,27 +70,21 @@ final class CallRunner {
         return was;
     }
 
-    /** Takes a call or chain for which the share has room. An array that is {@code owned} is kept rather than copied. */
-    void accept(
-            Session session,
-            Share share,
-            long requestId,
-            boolean chained,
-            byte[] bytes,
-            int offset,
-            int length,
-            boolean owned) {
+    /** Takes a request for which the share has room. */
+    void accept(ClientRequest request, Share share) {
+        Session session = request.session;
         relay.countCall(session);
-        byte[] refusal = chained ? Admission.chainRefusal(relay.reader.wrap(bytes, offset, length)) : null;
+        byte[] refusal = request.isChain ? Admission.chainRefusal(request.rest()) : null;
         if (refusal != null) {
-            session.turnBack(requestId, refusal);
+            session.turnBack(request.id, refusal);
         } else if (share != Share.RESERVE
                 && session.largeResultBytes > 0
                 && !session.hasRoomFor(session.largeResultBytes)) {
             budget.countHeldBack();
-            session.turnBack(requestId, Admission.BUSY);
+            session.turnBack(request.id, Admission.BUSY);
         } else {
-            requests.beginStage(new ClientRequest(session, share, requestId, chained, bytes, offset, length, owned));
+            request.share = share;
+            requests.beginStage(request);
         }
     }
 

@@ -31,13 +31,12 @@ final class ClientFrames implements SessionHost {
             session.sayGoodbye(Status.DENIED, "the token has been withdrawn");
         } else if (type == Frames.CALL || type == Frames.CHAIN) {
             long requestId = in.varint();
-            boolean chained = type == Frames.CHAIN;
+            var request = new ClientRequest(session, requestId, type == Frames.CHAIN, bytes, in.position(), in.remaining(), owned);
             session.countRequest();
             if (isBulk(length)) {
-                relay.runner.accept(
-                        session, Share.BULK, requestId, chained, bytes, in.position(), in.remaining(), owned);
+                relay.runner.accept(request, Share.BULK);
             } else {
-                relay.intake.onCall(session, requestId, chained, bytes, in.position(), in.remaining(), owned);
+                relay.intake.onRequest(request);
             }
         } else {
             onOtherFrame(session, type, in);

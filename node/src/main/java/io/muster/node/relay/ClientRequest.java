@@ -29,16 +29,19 @@ final class ClientRequest extends Charged {
     /** How many calls of its current stage have yet to end. */
     int callsLeft;
 
-    /** What those of them weigh that are rows of a {@link CallSheet}. */
-    int rowBytes;
+    /** What it pays for in that stage: its rows of {@link CallSheet}s, and perhaps a long result. */
+    int stageBytes;
 
-    /** The first of them that found no room, and begins when the others have ended; or 0. */
+    /** The first call of that stage that found no room, and begins when the others have ended; or 0. */
     int nextPlace;
 
     boolean hasFailed;
     boolean hasEnded;
 
     ReplyWriter.@Nullable Held held;
+    boolean holdsLong;
+
+    /** The heap that the short ones take. */
     int heldBytes;
 
     /** Whether its worker has been counted back into its last cohort. */
@@ -58,17 +61,16 @@ final class ClientRequest extends Charged {
     private boolean isInMidStage;
     private boolean cutShort;
 
-    /** An array that is not {@code owned} is read in place until {@link #dropBegun}. A chain's lengths have been checked. */
+    /** An array that is not {@code owned} is read in place until {@link #keep}. */
     ClientRequest(
             Session session,
-            Share share,
             long id,
             boolean isChain,
             byte[] bytes,
             int offset,
             int length,
             boolean owned) {
-        super(share);
+        super(Share.COMMON);
         this.session = session;
         this.id = id;
         this.isChain = isChain;
@@ -78,7 +80,7 @@ final class ClientRequest extends Charged {
         borrowed = !owned;
     }
 
-    /** A call that is most of the array takes that with it, so a large one is not copied. */
+    /** A chain's lengths have been checked. A call that is most of the array takes that with it, so a large one is not copied. */
     PendingCall takeNext(int place, Share shareOfCall) {
         int length = nextLength();
         isInMidStage = nextRunsBesideAnother();
@@ -89,7 +91,7 @@ final class ClientRequest extends Charged {
     }
 
     int nextLength() {
-        return isChain ? LittleEndian.getInt(bytes, offset) & ~Frames.BESIDE_NEXT : end - offset;
+        return isChain ? LittleEndian.getInt(bytes, offset) & ~Frames.BESIDE_NEXT : length();
     }
 
     boolean nextRunsBesideAnother() {
@@ -115,16 +117,29 @@ final class ClientRequest extends Charged {
         return hasEnded || session.isClosed();
     }
 
-    /** The calls that have not begun. */
-    ByteReader rest() {
-        return new ByteReader(bytes, offset, end - offset);
+    /** Loads what lies so many pointers away, of all that its last reply will use. The result means nothing. */
+    long touch(int depth) {
+        ReplyWriter.Held earlier = held;
+        for (int i = 0; i < depth && earlier != null; i++) {
+            earlier = earlier.before();
+        }
+        return session.touch(depth) + (earlier == null ? 0 : earlier.place());
     }
 
-    /** Lets go of the calls that have begun, unless they are so little of it that a long chain would be copied again and again. */
-    void dropBegun() {
+    int length() {
+        return end - offset;
+    }
+
+    /** The calls that have not begun. */
+    ByteReader rest() {
+        return new ByteReader(bytes, offset, length());
+    }
+
+    /** Leaves a borrowed array. It also lets go of begun calls, unless they are so little of it that a long chain would be copied again and again. */
+    void keep() {
         if (borrowed || offset == end) {
             keepRest();
-        } else if (end - offset < bytes.length / 2) {
+        } else if (length() < bytes.length / 2) {
             trim();
         }
     }
@@ -137,7 +152,7 @@ final class ClientRequest extends Charged {
 
     @Override
     void trim() {
-        if (bytes.length - (end - offset) > SLACK_BYTES) {
+        if (bytes.length - length() > SLACK_BYTES) {
             keepRest();
         }
     }
@@ -152,12 +167,12 @@ final class ClientRequest extends Charged {
     /** A lone call's own weight covers its request. */
     @Override
     int weight() {
-        int kept = borrowed ? end - offset : bytes.length;
-        return rowBytes + (isChain ? CHAIN_BOOKKEEPING_BYTES + heldBytes + (int) Footprint.ofArray(kept) : 0);
+        int kept = borrowed ? length() : bytes.length;
+        return stageBytes + (isChain ? CHAIN_BOOKKEEPING_BYTES + heldBytes + (int) Footprint.ofArray(kept) : 0);
     }
 
     @Override
     boolean isSmall() {
-        return end - offset < SMALL_BYTES;
+        return length() < SMALL_BYTES;
     }
 }

@@ -21,19 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class Intake {
     final Inlets inlets;
 
-    private final Map<Session, Queue<Incoming>> held = new LinkedHashMap<>();
+    private final Map<Session, Queue<ClientRequest>> held = new LinkedHashMap<>();
     private final Relay relay;
     private final RelayBudget budget;
     private final Executor relayThread;
     private long nextReassuranceAt;
     private boolean holdsCalls;
-
-    private record Incoming(long requestId, boolean chained, byte[] bytes, int offset, int length) {
-        static Incoming keep(long requestId, boolean chained, byte[] bytes, int offset, int length, boolean owned) {
-            byte[] kept = owned ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
-            return new Incoming(requestId, chained, kept, owned ? offset : 0, length);
-        }
-    }
 
     Intake(Relay relay, Executor relayThread) {
         this.relay = relay;
@@ -54,19 +47,22 @@ final class Intake {
         return !held.isEmpty() || budget.bulk.hasLine();
     }
 
-    /** An array that is {@code owned} is kept rather than copied. */
-    void onCall(Session session, long requestId, boolean chained, byte[] bytes, int offset, int length, boolean owned) {
+    void onRequest(ClientRequest request) {
+        Session session = request.session;
+        int length = request.length();
         Share share = isPaused(session) ? null : shareWithRoom(session, length);
-        if (share == null && !chained && session.mayUseReserve(length) && Admission.isForNode(bytes, offset, length)) {
+        if (share == null && !request.isChain && session.mayUseReserve(length) && Admission.isForNode(request.rest())) {
             share = Share.RESERVE; // An operator needs the node's own answers most when all else is stuck.
         }
         if (share != null) {
-            relay.runner.accept(session, share, requestId, chained, bytes, offset, length, owned);
+            relay.runner.accept(request, share);
             return;
         }
+
         budget.countHeldBack();
-        Queue<Incoming> calls = held.computeIfAbsent(session, _ -> new ArrayDeque<>(2));
-        calls.add(Incoming.keep(requestId, chained, bytes, offset, length, owned));
+        request.keep();
+        Queue<ClientRequest> calls = held.computeIfAbsent(session, _ -> new ArrayDeque<>(2));
+        calls.add(request);
         if (calls.size() == 1) {
             joinLine(session, length);
             session.pause();
@@ -120,11 +116,9 @@ final class Intake {
 
     /** Takes the session's first call into the share that has been granted, and as many more as find room at once. */
     private void admitHeld(Session session, Share granted) {
-        Queue<Incoming> calls = held.get(session);
+        Queue<ClientRequest> calls = held.get(session);
         for (Share share = granted; calls != null; ) {
-            Incoming call = calls.remove();
-            relay.runner.accept(
-                    session, share, call.requestId, call.chained, call.bytes, call.offset, call.length, true);
+            relay.runner.accept(calls.remove(), share);
             if (session.isClosed()) {
                 return;
             }
@@ -133,9 +127,9 @@ final class Intake {
                 session.resume();
                 return;
             }
-            share = shareWithRoom(session, calls.element().length);
+            share = shareWithRoom(session, calls.element().length());
             if (share == null) {
-                joinLine(session, calls.element().length);
+                joinLine(session, calls.element().length());
                 return;
             }
         }

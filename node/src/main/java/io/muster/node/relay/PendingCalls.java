@@ -50,7 +50,7 @@ final class PendingCalls {
     /** In place of listing it. Its request pays what it will weigh if it leaves, and must be charged next. */
     void addRow(CallSheet sheet, PendingCall call) {
         sheets.add(sheet, call);
-        call.request.rowBytes += PendingCall.weightOf(call.length);
+        call.request.stageBytes += PendingCall.weightOf(call.length);
     }
 
     /** Charges what a listed call now weighs to this share, in place of its last charge. */
@@ -101,7 +101,7 @@ final class PendingCalls {
         counters.count(PathEvent.CALLS_LOOKED_AFTER);
         // Its chain may still be among the waiting, but it has been sent and is not known to wait.
         shares.charge(call, call.share == Share.WAITING ? Share.RESERVE : call.share);
-        call.request.rowBytes -= call.weight();
+        call.request.stageBytes -= call.weight();
         if (!call.request.hasEnded) {
             shares.charge(call.request, call.request.share);
         }

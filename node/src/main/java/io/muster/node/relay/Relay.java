@@ -109,7 +109,7 @@ public final class Relay {
     void make(Connection caller, Role role, ByteWriter call) {
         Session session = openTrusted(caller, role);
         session.countRequest();
-        runner.accept(session, budget.shareBySize(call.size()), 0, false, call.array(), 0, call.size(), true);
+        runner.accept(new ClientRequest(session, 0, false, call.array(), 0, call.size(), true), budget.shareBySize(call.size()));
     }
 
     public BatcherPort taskPort() {

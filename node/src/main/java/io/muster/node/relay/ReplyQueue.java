@@ -202,14 +202,14 @@ final class ReplyQueue {
         for (int i = 0; i < count; i++) {
             requests[i] = pending.requestOf(tags[i]);
         }
-        Session[] written = new Session[count];
+        ClientRequest[] written = new ClientRequest[count];
         int writes = 0;
         long sum = 0;
         for (ClientRequest request : requests) {
             if (request != null && request.goesOn()) {
                 sum += request.session.seat;
             } else if (request != null) {
-                written[writes++] = request.session;
+                written[writes++] = request;
             }
         }
         for (int depth = 0; depth < Session.TOUCH_DEPTH; depth++) {

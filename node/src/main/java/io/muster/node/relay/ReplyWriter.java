@@ -12,14 +12,13 @@ final class ReplyWriter {
     private static final int SHORT_RESULT_BYTES = 256;
     private static final int HEAP_BYTES_PER_HELD = 24;
 
+    /** Short results stop waiting once they take so much heap. */
+    private static final int MOST_HELD_BYTES = 2 * SHORT_RESULT_BYTES;
+
     private final EraWitness witness;
 
     /** A result that waits, and those before it. Only the latest can be long. */
-    record Held(@Nullable Held before, int place, CallResult result) {
-        boolean isLong() {
-            return result.length > SHORT_RESULT_BYTES;
-        }
-    }
+    record Held(@Nullable Held before, int place, CallResult result) {}
 
     ReplyWriter(EraWitness witness) {
         this.witness = witness;
@@ -28,19 +27,20 @@ final class ReplyWriter {
     /** For a result that does not end its request. Returns whether the request now pays for a long one. */
     boolean holdOrSend(ClientRequest request, int place, CallResult result) {
         Held latest = request.held;
-        boolean holdsLong = latest != null && latest.isLong();
-        if (shortBytesOf(latest) + result.length <= SHORT_RESULT_BYTES) {
-            holdShort(request, place, result);
-        } else if (request.goesOn()
-                || holdsLong
-                || result.length <= SHORT_RESULT_BYTES
-                || Payload.isBulk(result.length)) {
+        boolean isShort = result.length <= SHORT_RESULT_BYTES;
+        if (isShort && request.heldBytes + result.length <= MOST_HELD_BYTES) {
+            request.heldBytes += HEAP_BYTES_PER_HELD + result.length;
+            request.held = latest != null && request.holdsLong
+                    ? new Held(new Held(latest.before, place, result.keep()), latest.place, latest.result)
+                    : new Held(latest, place, result.keep());
+        } else if (isShort || request.goesOn() || request.holdsLong || Payload.isBulk(result.length)) {
             send(request, latest, place, result);
         } else {
             // No wait follows the last stage. A barrier's workers all get the same, and the first pays for it.
             boolean pays = !result.isKept();
             request.held = new Held(latest, place, result.keep());
-            request.heldBytes += pays ? result.length : 0;
+            request.holdsLong = true;
+            request.stageBytes += pays ? result.length : 0;
             return pays;
         }
         return false;
@@ -60,7 +60,7 @@ final class ReplyWriter {
 
         session.endRequest();
         Held latest = request.held;
-        if (latest != null && latest.isLong() && result.length <= SHORT_RESULT_BYTES) {
+        if (latest != null && request.holdsLong && result.length <= SHORT_RESULT_BYTES) {
             // The long one goes last, where it need not be copied.
             send(request, new Held(latest.before, place, result), latest.place, latest.result);
         } else {
@@ -84,25 +84,10 @@ final class ReplyWriter {
         }
     }
 
-    private static int shortBytesOf(@Nullable Held latest) {
-        int bytes = 0;
-        for (Held held = latest; held != null; held = held.before) {
-            bytes += held.isLong() ? 0 : HEAP_BYTES_PER_HELD / 4 + held.result.length;
-        }
-        return bytes;
-    }
-
-    private static void holdShort(ClientRequest request, int place, CallResult result) {
-        Held latest = request.held;
-        request.heldBytes += HEAP_BYTES_PER_HELD + result.length;
-        request.held = latest != null && latest.isLong()
-                ? new Held(new Held(latest.before, place, result.keep()), latest.place, latest.result)
-                : new Held(latest, place, result.keep());
-    }
-
     private static void send(ClientRequest request, @Nullable Held before, int place, CallResult result) {
         request.held = null;
         request.heldBytes = 0;
+request.holdsLong = false;
         Session session = request.session;
         ByteWriter out = session.beginResults(before == null ? result.sources : sourcesOf(before, result));
         writeHeld(request, before, session.withNewOffer(out));

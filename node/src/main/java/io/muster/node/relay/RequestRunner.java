@@ -35,7 +35,7 @@ final class RequestRunner {
         boolean isSideBySide = first > 0 || request.nextRunsBesideAnother();
         Cohort heldFor = cohortTracker.cohortAhead(request);
         Share ownShare = request.share;
-        request.nextPlace = request.rowBytes = 0;
+        request.nextPlace = request.stageBytes = 0;
         request.callsLeft = 1; // It counts as a call itself until all have begun.
 
         boolean more = true;
@@ -62,7 +62,7 @@ final class RequestRunner {
             if (heldFor != null && isSideBySide) {
                 cohortTracker.countBack(request);
             }
-            request.dropBegun();
+            request.keep();
             shares.charge(request, request.share);
             countEnded(request);
         }

@@ -50,7 +50,7 @@ final class ScriptedHome implements RelayNode {
             public void close() {}
         };
         Session session = new ScriptedHome(1 << 20).relay.openTrusted(deaf, Role.CLIENT);
-        return new ClientRequest(session, Share.COMMON, 0, false, bytes, 0, bytes.length, true)
+        return new ClientRequest(session, 0, false, bytes, 0, bytes.length, true)
                 .takeNext(ClientRequest.ALONE, Share.COMMON);
     }
 
