@@ -1,6 +1,5 @@
 package io.muster.node.combine;
 
-import io.muster.protocol.CallView;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -35,8 +34,8 @@ public final class Cohorts {
     }
 
     /** The caller must later {@link #countBack} the worker, once. Its last cohort tells how long a round takes. */
-    public Cohort join(CallView arrival, int slot, @Nullable Cohort last) {
-        int place = (slot + Long.hashCode(arrival.namespace())) & (PLACES - 1);
+    public Cohort join(long namespace, int slot, @Nullable Cohort last) {
+        int place = (slot + Long.hashCode(namespace)) & (PLACES - 1);
         Cohort cohort = gathering.get(place);
         if (cohort == null || cohort.isReleased()) {
             Cohort next = last == null ? new Cohort(place, nanoClock.getAsLong()) : new Cohort(place, last);

@@ -292,7 +292,12 @@ final class CallRunner {
 
     private void onNoResult(PendingCall call, Status status) {
         switch (status) {
-            case PARKED -> relay.resender.onParked(call);
+            case PARKED -> {
+                if (call.joinsIfParked) {
+                    cohortTracker.join(call);
+                }
+                relay.resender.onParked(call);
+            }
             case REPEATED -> {
                 if (!call.wasResent()) { // Or it met the record of this relay's own first copy, as after a failover.
                     call.session().combining.onRepeated();
@@ -328,6 +333,7 @@ final class CallRunner {
         boolean arrives = !call.isPart() && ArrivalCalls.isArrival(view);
         if (arrives) {
             call.heldFor = cohortTracker.cohortOf(request, view);
+            call.joinsIfParked = mayHaveRecord;
         }
 
         Partial partial = combiner.partialOf(call, view);
@@ -335,8 +341,9 @@ final class CallRunner {
         boolean isPlain = call.mayBeRow && call.slot >= 0 && !mayHaveRecord && !call.resumes;
         CallSheet sheet = isPlain && keptLength < mostRowBytes ? pending.sheets.openFor(call, partial != null) : null;
         // Being told costs a reply, which is not worth it while the call is in nobody's way.
-        long flags = (relay.shares.isCrowded() || request.holdsUpMuch() || call.resumes ? Envelopes.ASKS_IF_PARKED : 0)
-                | (WholeReads.mayInclude(view) ? Envelopes.MAY_READ_WHOLE : 0);
+        boolean asks = relay.shares.isCrowded() || request.holdsUpMuch() || call.resumes || call.joinsIfParked;
+        long flags =
+                (asks ? Envelopes.ASKS_IF_PARKED : 0) | (WholeReads.mayInclude(view) ? Envelopes.MAY_READ_WHOLE : 0);
         if (sheet == null) {
             pending.list(call, flags);
         } else {
@@ -346,10 +353,11 @@ final class CallRunner {
         if (partial != null) {
             combiner.add(call, view, partial);
         }
-        if (arrives) {
-            cohortTracker.onArrival(request, view, call.slot);
-        } else if (call.heldFor != null && !call.isPart()) {
+        if (arrives || (call.heldFor != null && !call.isPart())) {
             cohortTracker.countBack(request);
+        }
+        if (arrives && !call.joinsIfParked) {
+            cohortTracker.join(call);
         }
 
         if (sheet != null) {

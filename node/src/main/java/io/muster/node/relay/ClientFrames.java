@@ -31,7 +31,8 @@ final class ClientFrames implements SessionHost {
             session.sayGoodbye(Status.DENIED, "the token has been withdrawn");
         } else if (type == Frames.CALL || type == Frames.CHAIN) {
             long requestId = in.varint();
-            var request = new ClientRequest(session, requestId, type == Frames.CHAIN, bytes, in.position(), in.remaining(), owned);
+            var request = new ClientRequest(
+                    session, requestId, type == Frames.CHAIN, bytes, in.position(), in.remaining(), owned);
             session.countRequest();
             if (isBulk(length)) {
                 relay.runner.accept(request, Share.BULK);

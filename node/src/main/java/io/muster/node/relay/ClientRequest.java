@@ -62,14 +62,7 @@ final class ClientRequest extends Charged {
     private boolean cutShort;
 
     /** An array that is not {@code owned} is read in place until {@link #keep}. */
-    ClientRequest(
-            Session session,
-            long id,
-            boolean isChain,
-            byte[] bytes,
-            int offset,
-            int length,
-            boolean owned) {
+    ClientRequest(Session session, long id, boolean isChain, byte[] bytes, int offset, int length, boolean owned) {
         super(Share.COMMON);
         this.session = session;
         this.id = id;

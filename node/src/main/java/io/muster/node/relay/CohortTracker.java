@@ -91,9 +91,11 @@ final class CohortTracker {
         return announces ? cohorts.announce(cohort, labels, lastOrder) : lastOrder;
     }
 
-    void onArrival(ClientRequest request, CallView arrival, int slot) {
-        countBack(request);
-        request.waitsWith = cohorts.join(arrival, slot, lastCohorts[request.session.seat]);
+    void join(PendingCall arrival) {
+        ClientRequest request = arrival.request;
+        if (request.waitsWith == null && !request.hasEnded) {
+            request.waitsWith = cohorts.join(request.namespace, arrival.slot, lastCohorts[request.session.seat]);
+        }
     }
 
     void onReleased(ClientRequest request, Cohort cohort) {

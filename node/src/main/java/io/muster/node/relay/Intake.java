@@ -5,7 +5,6 @@ import io.muster.node.bulk.Inlets;
 import io.muster.node.flow.Credits;
 import io.muster.node.flow.Credits.Fill;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

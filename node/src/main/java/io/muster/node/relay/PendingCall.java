@@ -49,6 +49,9 @@ final class PendingCall extends Charged {
     /** Whether it is one of the {@link ResumedCopies}. */
     boolean resumes;
 
+    /** For an arrival that may be an earlier round's. Its record would seem to release the cohort that is gathering. */
+    boolean joinsIfParked;
+
     /** Whether it must leave its array, which is another's or has arguments that it no longer needs. */
     private boolean borrowed;
 

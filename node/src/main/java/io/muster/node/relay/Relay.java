@@ -109,7 +109,9 @@ public final class Relay {
     void make(Connection caller, Role role, ByteWriter call) {
         Session session = openTrusted(caller, role);
         session.countRequest();
-        runner.accept(new ClientRequest(session, 0, false, call.array(), 0, call.size(), true), budget.shareBySize(call.size()));
+        runner.accept(
+                new ClientRequest(session, 0, false, call.array(), 0, call.size(), true),
+                budget.shareBySize(call.size()));
     }
 
     public BatcherPort taskPort() {

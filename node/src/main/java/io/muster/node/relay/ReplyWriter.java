@@ -87,7 +87,7 @@ final class ReplyWriter {
     private static void send(ClientRequest request, @Nullable Held before, int place, CallResult result) {
         request.held = null;
         request.heldBytes = 0;
-request.holdsLong = false;
+        request.holdsLong = false;
         Session session = request.session;
         ByteWriter out = session.beginResults(before == null ? result.sources : sourcesOf(before, result));
         writeHeld(request, before, session.withNewOffer(out));

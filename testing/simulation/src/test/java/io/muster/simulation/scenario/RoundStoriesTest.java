@@ -113,6 +113,23 @@ class RoundStoriesTest extends RoundStory {
         assertThat(counted(PathEvent.MEMBERS_SENT_BACK)).isZero();
     }
 
+    /** If it did, that home's workers would be two cohorts in the next round, with totals of their own. */
+    @Test
+    void aRerunsOldArrivalDoesNotReleaseTheCohortThatIsGathering() {
+        List<CompletableFuture<Release>> rounds = begin(workers.subList(0, WORKERS / 2));
+        world.runFor(300 * MILLISECOND);
+        runAgain(WORKERS - 1);
+        rounds.addAll(begin(workers.subList(WORKERS / 2, WORKERS)));
+        assertExact(2, rounds);
+
+        world.runFor(400 * MILLISECOND);
+        long before = counted(PathEvent.COMBINED_CALLS_SENT);
+        assertExact(3, begin(workers));
+        assertThat(counted(PathEvent.COMBINED_CALLS_SENT) - before)
+                .as("two keys from three homes")
+                .isEqualTo(6);
+    }
+
     /** Whichever run's merges count, the others in their totals count once, and the other run is told that it differs. */
     @Test
     void aRerunThatSendsOtherSumsIsNotTakenForTheMemberOfAHeldTotal() {
