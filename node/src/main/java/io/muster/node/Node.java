@@ -190,7 +190,16 @@ public final class Node {
                 outside.self(), outside.store(), contents, clock, outside.random(), peers, groups.trust, this::map);
         upgrade = new ClusterUpgrade(outside, contents, clock, peers, new TrialFindings(groups), this::map);
         peers.useHeader(upgrade.before(epochs));
-        router = new Router(id, map(), clock, peers, junctions, relays, this::onOwnCalls, settings.timing());
+        router = new Router(
+                id,
+                map(),
+                clock,
+                peers,
+                junctions,
+                relays,
+                this::onOwnCalls,
+                groups::endorsedTermOf,
+                settings.timing());
         pileMemory = new PileMemory(settings.pileBytes());
         Adders adders = new Adders(outside.adderThreads(), stirred, settings.bulkTotalBytes());
         Rows rows = new Rows(id, node -> junctions.wayTo(node).firstHopTo(node), settings.heavyBytes());

@@ -84,6 +84,11 @@ public final class Leader {
         return quorum(round, progress -> progress.confirmedRound);
     }
 
+    /** Whether that node's {@linkplain Replica#endorsedTerm word}, with this leader's own, is as good as a round. */
+    public boolean isConfirmedBy(int follower, long term) {
+        return term == state.term() && quorum(1, progress -> progress.node == follower ? 1 : 0) == 1;
+    }
+
     /** Tells the followers the commit index now, rather than with the next entry or heartbeat. */
     public void announceCommit() {
         announceWanted = true;

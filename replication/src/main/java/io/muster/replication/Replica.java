@@ -73,6 +73,11 @@ public final class Replica {
         return leader != null ? state.self : follower != null ? follower.leader : Membership.NOBODY;
     }
 
+    /** The term in which this follower would confirm a read now, or 0 if it would confirm none. */
+    public long endorsedTerm() {
+        return follower != null && state.isTrusted() ? state.term() : 0;
+    }
+
     public boolean isRecovering() {
         return recovery != null;
     }

@@ -50,6 +50,39 @@ class ReplicaTest {
     }
 
     @Test
+    void aFollowersWordConfirmsAReadOnlyToTheLeaderOfItsTerm() {
+        Leader first = a.replica.leader();
+        assertThat(first.isConfirmedBy(c.id, c.replica.endorsedTerm())).isTrue();
+        assertThat(first.isConfirmedBy(99, c.replica.endorsedTerm()))
+                .as("a stranger's")
+                .isFalse();
+        assertThat(first.isConfirmedBy(c.id, c.replica.endorsedTerm() + 1)).isFalse();
+    }
+
+    @Test
+    void oneFollowerIsNoMajorityOfFive() {
+        FakeGroup five = new FakeGroup(5);
+        assertThat(five.host(0)
+                        .replica
+                        .leader()
+                        .isConfirmedBy(five.host(1).id, five.host(1).replica.endorsedTerm()))
+                .isFalse();
+    }
+
+    @Test
+    void aFollowerOnAnOldDiskEndorsesNoTerm() {
+        FakeGroup.Disk old = b.copyDisk();
+        commit(a, 7);
+        c.stop();
+        group.cuts.add(List.of(b.id, a.id));
+        b.putBack(old);
+        b.start();
+        group.run(200);
+        assertThat(b.replica.leaderId()).isEqualTo(a.id);
+        assertThat(b.replica.endorsedTerm()).isZero();
+    }
+
+    @Test
     void aFollowerThatCannotHearTheLeaderDoesNotUnseatIt() {
         long term = a.replica.term();
         group.cuts.add(List.of(a.id, c.id));

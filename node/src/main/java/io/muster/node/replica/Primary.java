@@ -102,11 +102,17 @@ final class Primary {
     }
 
     /** The bytes are kept, and must not change. */
-    void accept(Envelopes.Kind kind, byte[] bytes, int offset, int length) {
+    void accept(CallSection calls) {
+        Envelopes.Kind kind = calls.kind();
+        byte[] bytes = calls.bytes();
+        int offset = calls.offset();
+        int length = calls.length();
         boolean busy = isOverloaded(length);
         long queuedBefore = queuedBytes();
         if (kind.isRead() && !busy) {
-            read(new ByteReader(bytes, offset, length));
+            CallSection.Endorsement endorsement = calls.endorsement();
+            boolean isConfirmed = endorsement != null && leader.isConfirmedBy(endorsement.node(), endorsement.term());
+            read(new ByteReader(bytes, offset, length), isConfirmed ? 0 : leader.nextRound());
         } else if (kind == Envelopes.Kind.WRITES && !busy) {
             log(bytes, offset, length);
         } else if (kind == Envelopes.Kind.RETRIES && group.isBusy() && !busy) {
@@ -158,7 +164,11 @@ final class Primary {
     }
 
     void read(ByteReader run) {
-        reads.add(new Reads(leader.nextRound(), leader.readIndex(), run.array(), run.position(), run.remaining()));
+        read(run, leader.nextRound());
+    }
+
+    private void read(ByteReader run, long round) {
+        reads.add(new Reads(round, leader.readIndex(), run.array(), run.position(), run.remaining()));
         readBytes += run.remaining();
     }
 

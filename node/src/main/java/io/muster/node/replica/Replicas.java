@@ -164,6 +164,11 @@ public final class Replicas implements ReplicaKeeper {
         return absences;
     }
 
+    public long endorsedTermOf(int groupId) {
+        GroupReplica group = find(groupId);
+        return group == null ? 0 : group.replica.endorsedTerm();
+    }
+
     public void onCalls(int from, CallSection calls) {
         if (bulkWindow.wantsNewsOfSmallCalls(view.now()) && areSmallAndPrompt(calls)) {
             bulkWindow.onSmallCalls(view.now());
@@ -186,7 +191,7 @@ public final class Replicas implements ReplicaKeeper {
         if (calls.isOffer()) {
             offeredCalls.add(from, calls, group, primary);
         } else {
-            primary.accept(calls.kind(), calls.bytes(), calls.offset(), calls.length());
+            primary.accept(calls);
         }
     }
 

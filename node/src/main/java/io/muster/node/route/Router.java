@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +38,9 @@ public final class Router {
     private final Junctions junctions;
     private final Relays relays;
     private final LocalCalls local;
+    /** For each group, the term in which this node's replica would confirm reads, or 0. */
+    private final IntToLongFunction endorsedTerms;
+
     private final long giveUpMillis;
     private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
     private ClusterMap map;
@@ -76,6 +80,7 @@ public final class Router {
             Junctions junctions,
             Relays relays,
             LocalCalls local,
+            IntToLongFunction endorsedTerms,
             Timing timing) {
         this.self = self;
         this.map = map;
@@ -84,6 +89,7 @@ public final class Router {
         this.junctions = junctions;
         this.relays = relays;
         this.local = local;
+        this.endorsedTerms = endorsedTerms;
         giveUpMillis = timing.electionMillis();
         groupIds = map.groupIds();
         junctions.useMap(map);
@@ -107,7 +113,9 @@ public final class Router {
             if (route.primary == self) {
                 local.accept(self, calls);
             } else if (route.primary != Membership.NOBODY) {
-                junctions.sendCalls(route.primary, calls);
+                long term = calls.kind().isRead() ? endorsedTerms.applyAsLong(calls.group()) : 0;
+                junctions.sendCalls(
+                        route.primary, term == 0 ? calls : calls.seenBy(new CallSection.Endorsement(self, term)));
             } else {
                 check(route);
             }

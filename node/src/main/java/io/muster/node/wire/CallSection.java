@@ -14,9 +14,16 @@ import org.jspecify.annotations.Nullable;
  * A run of {@link Envelopes} of one kind for one group, as it goes from a relay to a primary. Its bytes must not change.
  *
  * @param rest if there is any, the run is an offer: the start of one bulk call, which stays at its home until it is pulled
+ * @param endorsement for reads, a follower that has seen them, which may spare the primary a round of asking
  */
 public record CallSection(
-        int group, Envelopes.Kind kind, @Nullable Rest rest, byte[] bytes, int offset, int length) {
+        int group,
+        Envelopes.Kind kind,
+        @Nullable Rest rest,
+        byte[] bytes,
+        int offset,
+        int length,
+        @Nullable Endorsement endorsement) {
     /** From this length on, a call may be refused for its size, by an entry that holds only its offer. */
     public static final int REFUSABLE_BYTES = 1 << 20;
 
@@ -31,6 +38,13 @@ public record CallSection(
     /** What an offer leaves out, and whether the whole call can only free room. */
     public record Rest(int bytes, boolean onlyFrees) {}
 
+    /** A node that still followed the term's primary after the reads had been made. */
+    public record Endorsement(int node, long term) {}
+
+    public CallSection(int group, Envelopes.Kind kind, @Nullable Rest rest, byte[] bytes, int offset, int length) {
+        this(group, kind, rest, bytes, offset, length, null);
+    }
+
     public CallSection(int group, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
         this(group, kind, null, bytes, offset, length);
     }
@@ -39,8 +53,9 @@ public record CallSection(
         int group = in.natural();
         Envelopes.Kind kind = Envelopes.Kind.read(in);
         Rest rest = in.bool() ? new Rest(in.natural(), in.bool()) : null;
+        Endorsement endorsement = kind.isRead() && in.bool() ? new Endorsement(in.natural(), in.varint()) : null;
         int length = in.count();
-        return new CallSection(group, kind, rest, in.array(), in.skip(length), length);
+        return new CallSection(group, kind, rest, in.array(), in.skip(length), length, endorsement);
     }
 
     /** How much of the call its offer leaves out. */
@@ -56,6 +71,10 @@ public record CallSection(
 
     public static boolean isOfferNoted(byte[] reply, int offset, int length) {
         return Arrays.equals(reply, offset, offset + length, OFFER_NOTED, 0, OFFER_NOTED.length);
+    }
+
+    public CallSection seenBy(Endorsement follower) {
+        return new CallSection(group, kind, rest, bytes, offset, length, follower);
     }
 
     public boolean isOffer() {
@@ -104,6 +123,12 @@ public record CallSection(
     /** What comes before the length and the envelopes. */
     public ByteWriter writeAddress(ByteWriter out) {
         out.varint(group).varint(kind.code()).bool(rest != null);
-        return rest == null ? out : out.varint(rest.bytes).bool(rest.onlyFrees);
+        if (rest != null) {
+            out.varint(rest.bytes).bool(rest.onlyFrees);
+        }
+        if (kind.isRead()) {
+            out.bool(endorsement != null);
+        }
+        return endorsement == null ? out : out.varint(endorsement.node).varint(endorsement.term);
     }
 }

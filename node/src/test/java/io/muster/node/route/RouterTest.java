@@ -55,6 +55,7 @@ class RouterTest {
                 new Junctions(SELF, peers, clock, JunctionSettings.DEFAULT),
                 relays,
                 (from, _) -> calledNodes.add(from),
+                _ -> 0,
                 Timing.DEFAULT);
     }
 
