@@ -540,7 +540,8 @@ public final class Node {
         resultCache.tick();
         readiness.tick(now);
         roundReporter.tick(now, groups.all(), map());
-        outliers.tick(now, !ticker.isResting(), readiness.takesClients(), relayBudget.hasUploads());
+        outliers.noteUploads(relayBudget.hasUploads(), relayBudget.uploadedBytes());
+        outliers.tick(now, !ticker.isResting(), readiness.takesClients());
         if (now >= nextHousekeepingAt) {
             nextHousekeepingAt = now + HOUSEKEEPING_MILLIS;
             housekeeper.tick();

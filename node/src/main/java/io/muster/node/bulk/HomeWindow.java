@@ -23,6 +23,10 @@ public final class HomeWindow {
         setAside = new Credits(unitBytes);
     }
 
+    public long uploadedBytes() {
+        return link.uploadedBytes();
+    }
+
     public boolean hasUploads() {
         return link.hasUploads();
     }

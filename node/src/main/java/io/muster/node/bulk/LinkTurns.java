@@ -31,17 +31,18 @@ final class LinkTurns {
     private long bytes;
     private int frames;
     private long lastRate;
-    private boolean hasAnyArrived;
+    private long allBytes;
 
-    /** Whether bulk is on its way, or has come since this was last asked. */
     synchronized boolean hasUploads() {
-        boolean has = hasAnyArrived || !turns.wouldGrant(count, Fill.ALL);
-        hasAnyArrived = false;
-        return has;
+        return !turns.wouldGrant(count, Fill.ALL);
+    }
+
+    synchronized long uploadedBytes() {
+        return allBytes;
     }
 
     synchronized void onArrived(long more, boolean endsFrame) {
-        hasAnyArrived = true;
+        allBytes += more;
         bytes += more;
         frames += endsFrame ? 1 : 0;
         if (count < floor()) {

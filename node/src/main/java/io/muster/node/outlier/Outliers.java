@@ -67,6 +67,7 @@ public final class Outliers {
     private final DiskScore disk;
     private final RoundTrips bareTrips = new RoundTrips();
     private final RoundTrips paddedTrips = new RoundTrips();
+    private final UploadPace intake = new UploadPace();
     private final OwnScore score = new OwnScore();
     private final Map<Integer, Testimony> heard = new TreeMap<>();
     private ClusterMap map;
@@ -178,11 +179,14 @@ public final class Outliers {
         return medianTrips;
     }
 
-    public void tick(long now, boolean hasWork, boolean takesClients, boolean hasUploads) {
+    public void noteUploads(boolean areUnderWay, long allBytes) {
+        uploads.tick(clock.clusterTime(), intake.note(clock.nanos(), areUnderWay, allBytes), neighbours, peers);
+    }
+
+    public void tick(long now, boolean hasWork, boolean takesClients) {
         long nanos = clock.nanos();
         stalledNanos += hasWork ? Math.max(0, nanos - tickedAtNanos - PROMPT_TICK_NANOS) : 0;
         tickedAtNanos = nanos;
-        uploads.tick(clock.clusterTime(), hasUploads, neighbours, peers);
         if (now < nextTimingAt) {
             return;
         }
@@ -223,12 +227,13 @@ public final class Outliers {
         long length = Math.max(1, nanos - periodBeganNanos);
         long bytes = (long) ((peers.bytesMoved() - bytesBefore) * 1e9 / length);
         peakBytes = Math.max(bytes, peakBytes - peakBytes / 64);
+        long pace = intake.endPeriod(length) ? intake.bytesPerSecond : 0;
         links.endPeriod();
         disk.judge(heard.values());
         isWitness |= now >= warmAt || !heard.isEmpty();
         Map<Integer, Score> padded = testify(nanos, takesClients ? spread.clients() : -1);
         if (now >= warmAt) {
-            score.judge(heard.values(), padded.values(), (int) (100 * stalledNanos / length), bytes, now);
+            score.judge(heard.values(), padded.values(), (int) (100 * stalledNanos / length), bytes, pace, now);
             tellDirectory(score.verdict());
             LOG.debug("Moved {} bytes a second, stalled for {} ns, and heard {}", bytes, stalledNanos, heard);
             noteTroubles(now);
@@ -259,7 +264,13 @@ public final class Outliers {
             if (bare.ofYou().veryLate() >= 50) {
                 troubles.note(node, "slow");
             }
-            new Testimony(bare, padded.getOrDefault(node, Score.PROMPT), peakBytes, disk.peakMillis(), clients)
+            new Testimony(
+                            bare,
+                            padded.getOrDefault(node, Score.PROMPT),
+                            peakBytes,
+                            intake.bytesPerSecond,
+                            disk.peakMillis(),
+                            clients)
                     .write(peers.begin(node, Lane.CONTROL, Topic.TESTIMONY));
         });
         return padded;

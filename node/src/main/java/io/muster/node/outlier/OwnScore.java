@@ -12,7 +12,7 @@ final class OwnScore {
     private static final long FIRST_HOLD_MILLIS = 5_000;
     private static final long LONGEST_HOLD_MILLIS = 600_000;
 
-    private int badPeriods;
+    private double badPeriods;
     private Aside verdict = Aside.NO;
     private long holdMillis = FIRST_HOLD_MILLIS;
     private long lastBadAt = -LONGEST_HOLD_MILLIS;
@@ -25,14 +25,20 @@ final class OwnScore {
      * @param sent how its own padded pulses fared
      * @param stalledPercent for how much of the period the node's own thread was behind
      * @param bytes what it moved in a second between itself and other nodes
+     * @param uploadPace at which its clients' large calls came, or 0 unless they did for much of the period
      */
-    void judge(Collection<Testimony> heard, Collection<Score> sent, int stalledPercent, long bytes, long now) {
-        // It is merely busy if most of its neighbours have not shown that they could carry its load any better.
+    void judge(
+            Collection<Testimony> heard,
+            Collection<Score> sent,
+            int stalledPercent,
+            long bytes,
+            long uploadPace,
+            long now) {
         boolean isBad = heard.size() > 1
-                && !Testimony.mostSay(heard, each -> bytes > each.peakBytes() * 5 / 4)
+                && !Testimony.mostSay(heard, each -> couldDoNoBetter(each, bytes, uploadPace))
                 && (isLate(heard, stalledPercent) || isThin(heard, sent, bytes));
-        badPeriods = Math.clamp(badPeriods + (isBad ? 1L : -1L), 0, BAD_PERIODS);
-        if (verdict == Aside.NO && badPeriods == BAD_PERIODS) {
+        badPeriods = Math.clamp(badPeriods + (isBad ? weightOf(heard) : -1), 0, BAD_PERIODS);
+        if (verdict == Aside.NO && badPeriods >= BAD_PERIODS) {
             verdict = stalledPercent >= 20 ? Aside.SLOW_PROCESS : Aside.SLOW_NETWORK;
             // A thin link may look sound whenever it has no work.
             boolean relapsed = now - lastBadAt < holdMillis + LONGEST_HOLD_MILLIS / 10;
@@ -43,6 +49,17 @@ final class OwnScore {
         } else if (now - lastBadAt >= holdMillis) {
             verdict = Aside.NO;
         }
+    }
+
+    /** A node is merely busy if it moves more than its neighbours have, or uploads fill its link as fast as theirs. */
+    private static boolean couldDoNoBetter(Testimony neighbour, long bytes, long uploadPace) {
+        return bytes > neighbour.peakBytes() * 5 / 4 || uploadPace > neighbour.uploadPace() * 2 / 3;
+    }
+
+    /** In an overloaded cluster every node is somewhat late now and then, so that takes longer to count. */
+    private static double weightOf(Collection<Testimony> heard) {
+        Score pooled = pool(heard.stream().map(Testimony::bare).toList());
+        return pooled.ofOthers().late() >= 10 && pooled.ofYou().veryLate() < 50 ? 0.5 : 1;
     }
 
     /** Lost packets make only a few trips late, so those count only as far as the node's own work does not explain them. */

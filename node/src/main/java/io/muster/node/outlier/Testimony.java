@@ -12,10 +12,11 @@ import java.util.function.Predicate;
  * @param bare of the pulses on the control lane
  * @param padded of those on the bulk lane
  * @param peakBytes about the most that the sender has lately moved in a second
+ * @param uploadPace the bytes a second at which its clients' large calls last came
  * @param syncMillis about the longest that its syncs have lately taken
  * @param clients how many the sender has, or -1 if it takes none
  */
-record Testimony(Score bare, Score padded, long peakBytes, long syncMillis, int clients) {
+record Testimony(Score bare, Score padded, long peakBytes, long uploadPace, long syncMillis, int clients) {
     private static final RecordCodec<Testimony> CODEC = new RecordCodec<>(Testimony.class);
 
     /** How late the receiver was, and how late the sender's other neighbours were. */

@@ -47,7 +47,12 @@ public final class RelayBudget {
         return relaysHoldingCalls.get() > 0;
     }
 
-    /** Whether any client is sending a large call, or has since this was last asked. */
+    /** Of large calls, since the start. */
+    public long uploadedBytes() {
+        return window.uploadedBytes();
+    }
+
+    /** Whether any client is sending a large call. */
     public boolean hasUploads() {
         return window.hasUploads();
     }

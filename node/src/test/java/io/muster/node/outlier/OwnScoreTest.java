@@ -1,0 +1,38 @@
+package io.muster.node.outlier;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.node.outlier.Testimony.Score;
+import io.muster.placement.map.Member.Aside;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OwnScoreTest {
+    private static final long PACE = 12_000_000;
+
+    private final OwnScore score = new OwnScore();
+    private long now;
+
+    @Test
+    void aLinkThatUploadsFillIsBlamedOnlyIfTheyComeMoreSlowlyThanElsewhere() {
+        Score queued = new Score(new Lateness(100, 60), new Lateness(0, 0));
+        assertThat(after(20, queued, PACE * 9 / 10)).isEqualTo(Aside.NO);
+        assertThat(after(3, queued, PACE / 2)).isEqualTo(Aside.SLOW_NETWORK);
+    }
+
+    @Test
+    void amongNodesThatAreAllLateAtTimesAMildOutlierMustLastTwiceAsLong() {
+        Score mild = new Score(new Lateness(60, 30), new Lateness(16, 0));
+        assertThat(after(5, mild, 0)).isEqualTo(Aside.NO);
+        assertThat(after(1, mild, 0)).isEqualTo(Aside.SLOW_NETWORK);
+    }
+
+    private Aside after(int periods, Score bare, long ownPace) {
+        Testimony testimony = new Testimony(bare, Score.PROMPT, 1000, PACE, 0, 10);
+        for (int i = 0; i < periods; i++) {
+            now += 600;
+            score.judge(List.of(testimony, testimony), List.of(), 0, 1000, ownPace, now);
+        }
+        return score.verdict();
+    }
+}
