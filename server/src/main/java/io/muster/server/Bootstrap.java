@@ -88,13 +88,15 @@ final class Bootstrap {
             String planned = Founder.plannedName(edit.folder.contents());
             listener.bind();
             if (planned == null) {
-                new Joiner(settings, listener, settings.seeds()).join().join(edit.folder.store());
+                NodeIdentity identity = new Joiner(settings, listener, settings.seeds()).join();
+                edit.endTrial();
+                identity.join(edit.folder.store());
             } else {
                 requireCluster(planned);
+                edit.endTrial();
                 found(edit, planned);
             }
             edit.sync();
-            edit.folder.onAdmitted();
         }
     }
 

@@ -77,8 +77,8 @@ final class DataFolder implements AutoCloseable {
         return upgrade;
     }
 
-    /** Follows the first sync of an identity. A folder that an earlier release left blank is then like any other new one. */
-    void onAdmitted() throws IOException {
+    /** A folder that an earlier release left blank is then like any other new one. */
+    void endTrial() throws IOException {
         if (!contents.damaged()) {
             upgrade.commitWithoutVerdict();
         }

@@ -31,6 +31,12 @@ final class FolderEdit implements AutoCloseable {
         }
     }
 
+    /** Comes before an identity is written. With one, a folder on trial would pass for a member's that no verdict names. */
+    void endTrial() throws IOException {
+        sync();
+        folder.endTrial();
+    }
+
     @Override
     public void close() throws IOException {
         folder.close();

@@ -2,6 +2,7 @@ package io.muster.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import io.muster.cli.local.JvmFlags;
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
@@ -68,7 +69,7 @@ class UpgradedDataIT {
     }
 
     @Test
-    void aFolderThatAnEarlierReleaseLeftBlankJoinsLikeAnyOther() throws Exception {
+    void aFolderThatAnEarlierReleaseLeftBlankJoinsLikeAnyOtherThoughItsNodeDiesAtTheCommit() throws Exception {
         Shell shell = new Shell(folder);
         Path home = folder.resolve("new");
         shell.run("local start --nodes 2 --port", SparePorts.reserve(), "--dir", home)
@@ -82,9 +83,19 @@ class UpgradedDataIT {
                 EarlierRelease.leave(blank);
             }
 
-            node.start(
-                    JvmFlags.forOneOf(3, false),
-                    List.of("--join", cluster.addresses().getFirst()));
+            List<String> join = List.of("--join", cluster.addresses().getFirst());
+            shell.run("local stop --dir", home).succeeds();
+            node.start(JvmFlags.forOneOf(3, false), join);
+            List<Path> obstacles = obstructCommit(node);
+            shell.run("local start --dir", home).succeeds();
+            while (node.isRunning()) {
+                Thread.sleep(50);
+            }
+            for (Path obstacle : obstacles) {
+                Files.delete(obstacle);
+            }
+
+            node.start(JvmFlags.forOneOf(3, false), join);
 
             shell.run("status --wait 60s --cluster", node.address()).succeeds();
             assertThat(node.data()).isDirectoryNotContaining("glob:**/trial-*");
@@ -93,6 +104,24 @@ class UpgradedDataIT {
             FileDisk.removeMark(node.data());
             cluster.delete();
         }
+    }
+
+    /** Once the node waits to join, puts folders where its trial's segments would go. */
+    private static List<Path> obstructCommit(NodeProcess node) throws Exception {
+        while (!Files.readString(node.log()).contains("Waiting to join")) {
+            Thread.sleep(50);
+        }
+        List<Path> obstacles = new ArrayList<>();
+        try (var segments = Files.newDirectoryStream(node.data(), "trial-*log-*")) {
+            for (Path segment : segments) {
+                String name = segment.getFileName().toString();
+                Path target = segment.resolveSibling(name.substring(name.indexOf("log-")));
+                if (Files.notExists(target)) {
+                    obstacles.add(Files.createDirectory(target));
+                }
+            }
+        }
+        return obstacles;
     }
 
     private NodeProcess unpack(String name) throws IOException {
