@@ -10,7 +10,7 @@ from .._typing import Any, Callable, NamedTuple
 from .._wire import frames
 from .._wire.primitives import bad_argument
 from .calls import Call
-from .outcomes import had_no_effect
+from .outcomes import NAMESPACE_IS_GONE, had_no_effect
 from .procedures import Course, Procedure, Procedures, RequestFailedError
 from .request import Request
 from .timing import NEVER
@@ -43,6 +43,8 @@ class Lease:
 
     #: The call that removes its item, once there is one.
     confirm: Call | None = None
+    #: Whether it may have been given a term that nobody would want to wait out.
+    has_long_term = False
     #: Whether its holder can no longer end it.
     is_left: Callable[[], bool] | None = None
 
@@ -132,12 +134,15 @@ class Leasing(Procedure):
         return self.lease is not None and (self.lease.grant() is not None or self.lease.request.may_have_happened())
 
     def release(self) -> Course[None]:
-        """Only makes things prompt, since the lease would expire."""
+        """Only makes things prompt, since the lease would expire, unless it has a long term."""
         lease, limit = self.lease, self.procedures.now + TERM
         for call in list(self.calls):
             if lease is None or call is not lease.request or not call.may_have_happened():
                 self.drop(call)
         if lease is None or had_no_effect(lease.request) or lease.request.result == (Status.OK, None):
+            return
+        if lease.has_long_term:
+            yield from self._insist_on_release(lease)
             return
         while True:
             was_granted, release = lease.grant() is not None, Call(lease.operation("release"))
@@ -148,6 +153,14 @@ class Leasing(Procedure):
                 ):
                     return
                 yield
+
+    def _insist_on_release(self, lease: Lease) -> Course[None]:
+        status = Status.EXPIRED
+        while status is Status.EXPIRED:
+            release = self.procedures.owed[lease] = Call(lease.operation("release"))
+            status = (yield from self.make(release)).status
+        if not status or status in (Status.LEASE_LOST, Status.WRONG_TYPE, *NAMESPACE_IS_GONE):
+            del self.procedures.owed[lease]
 
     def check_arguments(self) -> None:
         effect = self.request.effect
@@ -190,7 +203,7 @@ class Leasing(Procedure):
         return True
 
     def _give_term(self, lease: Lease, ttl_millis: int) -> Course[bool]:
-        lease.renews_at = NEVER
+        lease.renews_at, lease.has_long_term = NEVER, ttl_millis > 1000 * TERM
         renewal = self._renew(lease, ttl_millis)
         yield from self._is_renewed_by(renewal.call)
         return self._is_sure([renewal], ttl_millis / 1000)

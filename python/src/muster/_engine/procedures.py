@@ -152,6 +152,8 @@ class Procedures:
         self.not_begun: dict[Procedure, Callable[[], bool]] = {}
         #: Requests whose callers have yet to be woken.
         self.finished: list[Request[Any]] = []
+        #: The leases whose items or permits may be neither free nor with a caller, each with its latest call.
+        self.owed: dict[Any, Call] = {}
         self.now = 0.0
         #: No deadline or pause ends before this. One bound for all procedures saves each a timer.
         self.due = NEVER

@@ -9,8 +9,7 @@ from . import outcomes
 from .calls import Call
 from .leases import Lease, Leasing
 from .outcomes import had_no_effect
-from .procedures import Course, Procedures, RequestFailedError
-from .request import Request
+from .procedures import Course, RequestFailedError
 
 _MOST_OWED = 1 << 16
 
@@ -19,11 +18,6 @@ class Take(Leasing):
     """If its caller gives up after the confirm was sent, it finishes that and puts the item back."""
 
     _put: Call | None = None
-
-    def __init__(self, request: Request[Any], procedures: Procedures, owed: dict[Lease, Call]) -> None:
-        super().__init__(request, procedures)
-        #: The client's items that may be neither in their queues nor with a caller, each with its latest call.
-        self._owed = owed
 
     def work(self) -> Course[Any]:
         while True:
@@ -50,7 +44,7 @@ class Take(Leasing):
                 self.drop(confirm)
             has_ended_badly = confirm.result is not None and confirm.result.status
             is_with_caller = not self.is_abandoned and (has_ended_badly or self.procedures.is_closing)
-            if lease in self._owed or not is_with_caller:
+            if lease in self.procedures.owed or not is_with_caller:
                 yield from self._put_back(lease, confirm)
             if not had_no_effect(confirm) or (confirm.result and confirm.result.status is Status.LEASE_LOST):
                 return
@@ -64,20 +58,20 @@ class Take(Leasing):
         return self._with_item(super().unanswered(why))
 
     def _new_lease(self) -> Lease:
-        if len(self._owed) >= _MOST_OWED:
-            message = f"the client holds {len(self._owed)} items that it could not put back: close it to get them"
+        if len(self.procedures.owed) >= _MOST_OWED:
+            message = f"the client holds {len(self.procedures.owed)} items that it could not put back: close it to get them"
             raise RequestFailedError(DidNotHappenError(Status.FULL, message))
         return super()._new_lease()
 
     def _put_back(self, lease: Lease, confirm: Call) -> Course[None]:
-        self._owed[lease] = confirm
+        self.procedures.owed[lease] = confirm
         status = (yield from self.make(confirm)).status
         if not status:
             self._put = self._put or Call(frames.operation(lease.target, "put", (lease.grant()[1],)))
-            self._owed[lease] = self._put
+            self.procedures.owed[lease] = self._put
             status = (yield from self.make(self._put)).status
         if not status or status in outcomes.NAMESPACE_IS_GONE or had_no_effect(confirm):
-            del self._owed[lease]
+            del self.procedures.owed[lease]
 
     def _with_item(self, error: MusterError) -> MusterError:
         if self.lease is not None and self.may_remove_item() and isinstance(error, OutcomeUnknownError):
@@ -90,12 +84,12 @@ def report_of(owed: dict[Lease, Call], why: str) -> MusterError | None:
     if not owed:
         return None
     failures = (
-        f"{frames.describe(call.operation)} ({call.result.value if call.result else why})" for call in owed.values()
+        f"{frames.describe(call.operation)} of lease {lease.name().number} ({call.result.value if call.result else why})" for lease, call in owed.items()
     )
     error = OutcomeUnknownError(
         Status.NO_ANSWER,
-        "the client is closed, but items that it took for callers who had given up may be lost, and are in this "
+        "the client is closed, but may still have what it got for callers who had given up. Any items are in this "
         f"error's `items`. These calls failed: {'; '.join(failures)}",
     )
-    error.items = tuple(lease.grant()[1] for lease in owed)
+    error.items = tuple(lease.grant()[1] for lease in owed if lease.confirm)
     return error

@@ -7,10 +7,9 @@ from .._typing import Any
 from .._wire import frames
 from .._wire.primitives import MAX_CHAIN_CALLS, MAX_PAYLOAD_BYTES, bad_argument
 from .arrivals import AnonymousArrival, Delete, GivenUpArrivals, NamedArrival
-from .calls import Call
 from .checkpoints import Checkpoint, Resume
 from .effect import BEGINS_LEASE, HANDS_OUT_LEASE, ON_LEASE, READS
-from .leases import HandOut, HeldLeases, Lease, LeaseName, Leasing, OnLease
+from .leases import HandOut, HeldLeases, LeaseName, Leasing, OnLease
 from .named_takes import NumberedConfirm, NumberedTake, Received, StepConfirm, StepTake
 from .numbered import Numbered
 from .procedures import Course, Procedure, Procedures, RequestFailedError
@@ -48,7 +47,7 @@ class RequestTracker:
     def __init__(self, client_name: str | None, procedures: Procedures) -> None:
         self.program = None if client_name is None else Program(client_name)
         self.held: HeldLeases = {}
-        self.owed_items: dict[Lease, Call] = {}
+        self.owed_items = procedures.owed
         self._procedures = procedures
         self._arrivals = GivenUpArrivals()
 
@@ -99,7 +98,8 @@ class RequestTracker:
         procedures.woken.extend(procedures.live)
 
     def may_lose_item(self) -> bool:
-        return any(procedure.may_remove_item() for procedure in list(self._procedures.live))
+        is_releasing = any(call.result is None for call in self.owed_items.values())
+        return is_releasing or any(procedure.may_remove_item() for procedure in list(self._procedures.live))
 
     def owes_items(self) -> bool:
         """Any thread may ask."""
@@ -130,7 +130,7 @@ class RequestTracker:
         if effect in BEGINS_LEASE:
             if effect in HANDS_OUT_LEASE:
                 return HandOut(request, procedures, self.held)
-            return Take(request, procedures, self.owed_items)
+            return Take(request, procedures)
         if effect in ON_LEASE:
             return OnLease(request, procedures, self.held)
         if effect == "delete":

@@ -246,19 +246,19 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
         calls.all().stream().filter(call -> !call.outlastsClose).forEach(calls::remove);
     }
 
-    /** An item may be lost then, so that gets as long as any call. */
+    /** An item or a long lease may be lost then, so that gets as long as any call. */
     private long closingLimit() {
         if (closed == null) {
             return NEVER;
         }
-        boolean holdsItem = open.size() > 0 || (leasing != null && leasing.unwanted.isPuttingBack());
+        boolean holdsItem = open.size() > 0 || (leasing != null && leasing.isGivingBack());
         return closingSince + Math.max(TIDYING_LIMIT, holdsItem ? open.defaultDeadline : 0);
     }
 
     private void finishClosing(long now) {
         finalRefusal = CLOSED;
         failAll("the client was closed");
-        leftOver = leasing == null ? null : leasing.unwanted.failure(transport.describe());
+        leftOver = leasing == null ? null : leasing.leftOver(transport.describe());
         transport.close(now);
         environment.wakeAt(now, () -> {}); // In place of a later tick, which would keep this client in memory.
     }

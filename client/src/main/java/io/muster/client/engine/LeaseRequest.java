@@ -1,5 +1,6 @@
 package io.muster.client.engine;
 
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -123,6 +124,7 @@ class LeaseRequest extends Handler {
         ClockReading began = leases.readClocks(now);
         if (terms.ttlMillis() > 0) {
             leases.stopRenewing(granted);
+            granted.hasLongTerm = terms.ttlMillis() > LeaseCalls.TERM_MILLIS;
             Call.Listener onAnswer = (result, then) -> termAnswered(granted, grant, began, result, then);
             call = leases.call(granted, onAnswer, "renew", granted.key, terms.ttlMillis());
         } else if (terms.isForCaller() && !terms.isFresh(granted, began)) {

@@ -1,5 +1,6 @@
 package io.muster.client.engine;
 
+import io.muster.client.MusterException;
 import io.muster.client.DidNotHappenException;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** What a client needs once it takes items or permits. It chooses the handlers of those requests. */
 final class Leasing {
     final OwnLeases leases;
-    final UnwantedItems unwanted;
+    private final UnwantedItems unwanted;
     private final OpenRequests open;
 
     // Both are null if the client has no name.
@@ -54,6 +55,17 @@ final class Leasing {
             leases.stopRenewing(operation.type, operation.object, number);
         }
         return Optional.empty();
+    }
+
+    boolean isGivingBack() {
+        return unwanted.isPuttingBack() || leases.hasUnreleased();
+    }
+
+    /** What the closer must be told. Items come first, since only the error holds them. */
+    @Nullable
+    MusterException leftOver(String whyUnanswered) {
+        MusterException items = unwanted.failure(whyUnanswered);
+        return items != null ? items : leases.failure();
     }
 
     private static final class NeedlessRelease extends Handler {

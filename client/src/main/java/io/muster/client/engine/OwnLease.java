@@ -16,6 +16,9 @@ final class OwnLease {
     /** 0 until it is granted. */
     long number;
 
+    /** Whether it may have been given a term that nobody would want to wait out. */
+    boolean hasLongTerm;
+
     long renewAt;
     boolean isRenewalUnanswered;
 

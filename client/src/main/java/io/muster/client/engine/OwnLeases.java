@@ -3,6 +3,9 @@ package io.muster.client.engine;
 import static io.muster.client.engine.Time.MILLIS;
 import static io.muster.client.engine.Time.NEVER;
 
+import io.muster.client.MusterException;
+import io.muster.client.OutcomeUnknownException;
+import org.jspecify.annotations.Nullable;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
@@ -15,7 +18,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The leases that a client keeps alive. One that it stops renewing expires, so nothing depends on its releases. */
+/** The leases that a client keeps alive. One that it stops renewing expires, so only one with a long term must be released. */
 final class OwnLeases {
     static final long TERM = LeaseCalls.TERM_MILLIS * MILLIS;
     private static final long RENEW_EVERY = LeaseCalls.RENEW_EVERY_MILLIS * MILLIS;
@@ -28,6 +31,9 @@ final class OwnLeases {
     private final Set<OwnLease> renewed = new LinkedHashSet<>(0);
 
     private final Map<Grant, OwnLease> granted = new HashMap<>(0);
+
+    /** Those with long terms that no caller was given, until they are known to have ended. */
+    private final Set<OwnLease> unreleased = new LinkedHashSet<>(0);
 
     private record Grant(String type, String object, long number) {}
 
@@ -71,7 +77,12 @@ final class OwnLeases {
     }
 
     void release(OwnLease lease, long now) {
-        release(lease, Call.Listener.NOBODY, now);
+        if (lease.hasLongTerm) {
+            unreleased.add(lease);
+            insistOnRelease(lease);
+        } else {
+            release(lease, Call.Listener.NOBODY, now);
+        }
     }
 
     void release(OwnLease lease, Call.Listener listener, long now) {
@@ -88,6 +99,20 @@ final class OwnLeases {
 
     void releaseAll(long now) {
         List.copyOf(renewed).forEach(lease -> release(lease, now));
+    }
+
+    boolean hasUnreleased() {
+        return !unreleased.isEmpty();
+    }
+
+    /** What the closer must be told, once nothing more will be sent. */
+    @Nullable
+    MusterException failure() {
+        if (unreleased.isEmpty()) {
+            return null;
+        }
+        List<String> leases = unreleased.stream().map(lease -> lease.type + " " + lease.object + " " + lease.number).toList();
+        return new OutcomeUnknownException(Status.NO_ANSWER, "the client is closed, but may have failed to release these leases, whose callers had given up: " + leases);
     }
 
     /** Calls the lease's object. */
@@ -109,6 +134,17 @@ final class OwnLeases {
             renew(lease, now);
             lease.atRenewal.accept(now);
         }
+    }
+
+    private void insistOnRelease(OwnLease lease) {
+        Call.Listener listener = (result, now) -> {
+            if (result.isOk() || showsEnd(result)) {
+                unreleased.remove(lease);
+            } else if (result.status() == Status.EXPIRED) {
+                insistOnRelease(lease);
+            }
+        };
+        call(lease, listener, "release", lease.key).outlastsClose = true;
     }
 
     private void renewLater(OwnLease lease, long now) {
