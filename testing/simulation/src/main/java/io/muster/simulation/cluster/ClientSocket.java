@@ -80,7 +80,9 @@ public final class ClientSocket implements Link {
     public void sever() {
         toNode.inFlight.clear();
         toClient.inFlight.clear();
-        toNode.send(this::closeAtNode);
+        if (nodeEnd != null) {
+            toNode.send(nodeEnd::closed);
+        }
         closeFromNode();
     }
 
