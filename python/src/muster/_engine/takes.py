@@ -59,7 +59,9 @@ class Take(Leasing):
 
     def _new_lease(self) -> Lease:
         if len(self.procedures.owed) >= _MOST_OWED:
-            message = f"the client holds {len(self.procedures.owed)} items that it could not put back: close it to get them"
+            message = (
+                f"the client holds {len(self.procedures.owed)} items that it could not put back: close it to get them"
+            )
             raise RequestFailedError(DidNotHappenError(Status.FULL, message))
         return super()._new_lease()
 
@@ -84,7 +86,8 @@ def report_of(owed: dict[Lease, Call], why: str) -> MusterError | None:
     if not owed:
         return None
     failures = (
-        f"{frames.describe(call.operation)} of lease {lease.name().number} ({call.result.value if call.result else why})" for lease, call in owed.items()
+        f"{frames.describe(call.operation)}, lease {lease.name().number} ({call.result.value if call.result else why})"
+        for lease, call in owed.items()
     )
     error = OutcomeUnknownError(
         Status.NO_ANSWER,

@@ -1,7 +1,7 @@
 package io.muster.client.engine;
 
-import io.muster.client.MusterException;
 import io.muster.client.DidNotHappenException;
+import io.muster.client.MusterException;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import java.util.List;

@@ -5,7 +5,6 @@ import static io.muster.client.engine.Time.NEVER;
 
 import io.muster.client.MusterException;
 import io.muster.client.OutcomeUnknownException;
-import org.jspecify.annotations.Nullable;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
@@ -111,8 +110,13 @@ final class OwnLeases {
         if (unreleased.isEmpty()) {
             return null;
         }
-        List<String> leases = unreleased.stream().map(lease -> lease.type + " " + lease.object + " " + lease.number).toList();
-        return new OutcomeUnknownException(Status.NO_ANSWER, "the client is closed, but may have failed to release these leases, whose callers had given up: " + leases);
+        List<String> leases = unreleased.stream()
+                .map(lease -> lease.type + " " + lease.object + " " + lease.number)
+                .toList();
+        return new OutcomeUnknownException(
+                Status.NO_ANSWER,
+                "the client is closed, but may have failed to release these leases, whose callers had given up: "
+                        + leases);
     }
 
     /** Calls the lease's object. */

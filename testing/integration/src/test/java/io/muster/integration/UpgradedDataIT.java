@@ -2,7 +2,6 @@ package io.muster.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import io.muster.cli.local.JvmFlags;
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
@@ -14,6 +13,7 @@ import io.muster.storage.memory.EarlierRelease;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

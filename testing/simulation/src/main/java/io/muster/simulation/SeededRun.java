@@ -315,11 +315,11 @@ public final class SeededRun {
         });
     }
 
-    private long extraTime() {
+    private long deadline(long usual) {
         return workloads.stream()
                 .filter(work -> !work.isFinished())
-                .mapToLong(Workload::extraTime)
-                .sum();
+                .mapToLong(work -> work.deadline(usual))
+                .reduce(usual, Math::max);
     }
 
     private void await(String what, BooleanSupplier goal) {
@@ -332,8 +332,8 @@ public final class SeededRun {
                 giveMoreRoom();
             }
         }
-        while (!world.pollUntil(goal, 100 * MILLISECOND, end + extraTime() - world.now())) {
-            if (end + extraTime() > world.now()) {
+        while (!world.pollUntil(goal, 100 * MILLISECOND, deadline(end) - world.now())) {
+            if (deadline(end) > world.now()) {
                 continue;
             }
             cluster.history().check(); // A wrong answer matters more, and may be the cause.

@@ -139,14 +139,14 @@ public final class LeaseLoad implements Load, LeaseContest.Host {
         }
 
         @Override
-        public void close(Runnable next) {
+        public void close(Consumer<Boolean> next) {
             Thread.startVirtualThread(() -> {
                 try {
                     muster.close();
-                } catch (MusterException e) {
-                    violations.add("close threw " + e);
+                    onceAnswered(() -> next.accept(true));
+                } catch (MusterException _) {
+                    onceAnswered(() -> next.accept(false));
                 }
-                onceAnswered(next);
             });
         }
 

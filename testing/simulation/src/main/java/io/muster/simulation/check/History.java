@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class History {
     public final ChainedCalls chainedCalls = new ChainedCalls();
+    public final Receives receives = new Receives(this::nextInstant);
 
     private final Map<Long, Namespace> namespaces = new TreeMap<>();
 
@@ -120,6 +121,7 @@ public final class History {
         if (in.u8() == Frames.CALL) {
             in.varint(); // The request id.
             CallView call = new CallView().wrap(frame, in.position(), in.remaining());
+            receives.sent(caller, call);
             if (call.method().toString().equals("confirm")) {
                 sentConfirm(caller, call.name().toString());
             }
@@ -143,6 +145,19 @@ public final class History {
                 ? time.millis()
                 : millisByInstant.get((int) attempt.answered() - 1);
         return end - millisByInstant.get((int) attempt.sent() - 1);
+    }
+
+    /** A real cluster's clocks are not known, so there it is the sending. */
+    private long lastInstantWithinLimit(Exchange wait) {
+        if (millisByInstant.isEmpty()) {
+            return wait.sent();
+        }
+        int instant = (int) wait.sent();
+        long limit = millisByInstant.get(instant - 1) + wait.request().waitLimitMillis() - LeaseLedger.ROUNDING_MILLIS;
+        while (instant + 1 < wait.answered() && millisByInstant.get(instant) < limit) {
+            instant++;
+        }
+        return instant;
     }
 
     private boolean hasSentConfirm(Exchange take) {
@@ -240,7 +255,9 @@ public final class History {
                         ? new Takes(
                                         calls,
                                         take -> time.mostRepeats(millisTaken(take), LeaseLedger.TERM_MILLIS),
-                                        this::hasSentConfirm)
+                                        this::hasSentConfirm,
+                                        this::lastInstantWithinLimit,
+                                        receives.at(first.name()))
                                 .inSteps(takes)
                         : calls);
     }

@@ -4,8 +4,10 @@ import io.muster.protocol.Status;
 import io.muster.simulation.model.ModelResult;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -20,13 +22,14 @@ public final class LeaseLedger {
     private static final long NEVER = Long.MAX_VALUE;
 
     /** A group counts in whole milliseconds, and so does the ledger. */
-    private static final long ROUNDING_MILLIS = 2;
+    static final long ROUNDING_MILLIS = 2;
 
     private final int lots;
     private final long lotSize;
     private final ClusterTime time;
     private final List<Request> requests = new ArrayList<>();
     private final Map<String, Long> closings = new HashMap<>();
+    private final Set<String> closedCleanly = new HashSet<>();
     private long ticks;
 
     public enum Verb {
@@ -183,11 +186,16 @@ public final class LeaseLedger {
         closings.put(client, now().tick);
     }
 
+    /** Its {@code close} did not throw, so no request that it gave up has left a lease for longer than a term. */
+    public void closedCleanly(String client) {
+        closedCleanly.add(client);
+    }
+
     /** The permits that may be held for long, since their callers asked for that and never learned their numbers. */
     public long permitsInDoubt() {
         return requests.stream()
                 .filter(request -> request.ttlMillis > TERM_MILLIS && !request.isGranted())
-                .filter(request -> request.asking.mayHaveRun())
+                .filter(request -> request.asking.mayHaveRun() && !closedCleanly.contains(request.client))
                 .mapToLong(request -> request.amount)
                 .sum();
     }

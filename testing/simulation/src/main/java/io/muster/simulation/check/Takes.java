@@ -1,12 +1,19 @@
 package io.muster.simulation.check;
 
 import io.muster.protocol.Status;
+import io.muster.simulation.check.Receives.Receive;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -16,11 +23,30 @@ final class Takes {
     private final List<Exchange> calls;
     private final ToLongFunction<Exchange> mostRepeats;
     private final Predicate<Exchange> hasSentConfirm;
+    private final ToLongFunction<Exchange> lastInstantWithinLimit;
 
-    Takes(List<Exchange> calls, ToLongFunction<Exchange> mostRepeats, Predicate<Exchange> hasSentConfirm) {
+    /** Empty if the clients' frames were not seen. */
+    private final List<Receive> receives;
+
+    /** For the takes that are known to have made just one, and were told what became of it. */
+    private final Map<Exchange, Receive> soleReceives = new HashMap<>();
+
+    private final Set<Receive> followed = new HashSet<>();
+
+    Takes(
+            List<Exchange> calls,
+            ToLongFunction<Exchange> mostRepeats,
+            Predicate<Exchange> hasSentConfirm,
+            ToLongFunction<Exchange> lastInstantWithinLimit,
+            List<Receive> receives) {
         this.calls = calls;
         this.mostRepeats = mostRepeats;
         this.hasSentConfirm = hasSentConfirm;
+        this.lastInstantWithinLimit = lastInstantWithinLimit;
+        this.receives = receives;
+        calls.stream()
+                .filter(call -> call.request().isTake() && call.identity() == null && call.isConclusive())
+                .forEach(this::findSoleReceive);
     }
 
     /** Each list holds all the attempts at one take, since even one that had no effect may have held an item for a while. */
@@ -28,7 +54,7 @@ final class Takes {
         List<Exchange> steps = new ArrayList<>();
         for (int taker = 0; taker < calls.size(); taker++) {
             Exchange call = calls.get(taker);
-            stepsOf(call, taker).forEach(step -> steps.add(call.asking(step)));
+            stepsOf(call, taker).forEach(step -> steps.add(narrowed(call).asking(step)));
         }
         takes.forEach(attempts -> attempts.forEach(attempt -> {
             long strays = straysOf(attempt, attempts.size() > 1);
@@ -43,7 +69,10 @@ final class Takes {
     private List<ModelRequest> stepsOf(Exchange call, int taker) {
         Object item = call.result().item();
         if (call.request().method().equals("peek") && call.isOk()) {
-            return List.of(item == null ? step(call, "find-none") : step(call, "see", item));
+            return List.of(
+                    item == null
+                            ? step(call, "find-none", straysDuring(call))
+                            : step(call, "see", item, straysDuring(call)));
         } else if (!call.request().isTake()) {
             return List.of(call.request());
         } else if (call.isUnknown() && item != null) {
@@ -53,14 +82,50 @@ final class Takes {
                     ? List.of(step(call, "take-unseen", taker, itemsReturned()))
                     : List.of();
         } else if (item != null) {
-            return List.of(step(call, "receive", taker, item), step(call, "confirm", taker));
+            return List.of(receiveOf(call, taker, item), step(call, "confirm", taker));
         } else if (call.isOk()
                 || (call.ended(Status.WAIT_LIMIT) && call.request().hasWaitLimit())) {
-            return List.of(step(call, "find-none"));
+            return List.of(step(call, "find-none", straysDuring(narrowed(call))));
         } else if (call.ended(Status.DELETED) && call.request().isWait()) {
-            return List.of(step(call, "park"));
+            return List.of(step(call, "park", straysDuring(call)));
         }
         throw new Violation("no take may end like this: " + call);
+    }
+
+    private void findSoleReceive(Exchange take) {
+        List<Receive> made = receives.stream()
+                .filter(each ->
+                        each.caller.equals(take.caller()) && take.sent() < each.sent && each.sent < take.answered())
+                .toList();
+        if (made.size() == 1) {
+            soleReceives.put(take, made.getFirst());
+            followed.addAll(made);
+        }
+    }
+
+    /** A take that reached its limit found no item then, however it was when it began. A named one has several limits. */
+    private Exchange narrowed(Exchange call) {
+        return call.ended(Status.WAIT_LIMIT) && call.identity() == null
+                ? call.during(lastInstantWithinLimit.applyAsLong(call), call.answered())
+                : call;
+    }
+
+    private ModelRequest receiveOf(Exchange take, int taker, Object item) {
+        Receive sole = soleReceives.get(take);
+        SortedSet<Long> logged = sole == null ? new TreeSet<>() : sole.applied.headSet(take.answered());
+        long earliest = logged.isEmpty() ? 0 : logged.first();
+        long latest = logged.isEmpty() ? Exchange.NEVER : logged.last();
+        return step(take, "receive", taker, item, straysDuring(take), earliest, latest);
+    }
+
+    /** How many leases that the model does not follow may not have expired by the call's start. */
+    private long straysDuring(Exchange call) {
+        return receives.isEmpty()
+                ? Long.MAX_VALUE
+                : receives.stream()
+                        .filter(each -> each.sent < call.answered() && call.sent() < each.expired)
+                        .filter(each -> !followed.contains(each))
+                        .count();
     }
 
     private List<Object> itemsReturned() {

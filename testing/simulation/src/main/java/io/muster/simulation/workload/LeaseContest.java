@@ -65,8 +65,8 @@ public final class LeaseContest {
 
         void follow(CompletableFuture<?> call, Consumer<ModelResult> next);
 
-        /** Goes on once all calls have ended. */
-        void close(Runnable next);
+        /** Goes on once all calls have ended, and says whether closing threw nothing. */
+        void close(Consumer<Boolean> next);
 
         /** Returns false if this host cannot. */
         default boolean kill() {
@@ -225,6 +225,7 @@ public final class LeaseContest {
         private int roundsLeft = dice.between(1, 4);
         private boolean mayEnd;
         private boolean ended;
+        private boolean missedLeaseOfADay;
 
         Life(int user, int number) {
             this.user = user;
@@ -255,6 +256,7 @@ public final class LeaseContest {
                 request.answered(result);
                 mayEnd = !mustFinish;
                 if (!result.isOk()) {
+                    missedLeaseOfADay |= ttlMillis == DAY.toMillis();
                     nextRound();
                     return;
                 }
@@ -333,8 +335,18 @@ public final class LeaseContest {
                 gone();
             } else {
                 ledger.closing(label);
-                client.close(this::gone);
+                client.close(this::closed);
             }
+        }
+
+        private void closed(boolean cleanly) {
+            host.count(cleanly ? "lease's user closed" : "lease's user warned by close");
+            if (cleanly) {
+                ledger.closedCleanly(label);
+            } else if (!missedLeaseOfADay) {
+                found.add(label + " owed nothing, but its close threw");
+            }
+            gone();
         }
 
         private void gone() {

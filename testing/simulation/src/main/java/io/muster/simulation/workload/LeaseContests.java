@@ -103,16 +103,16 @@ public final class LeaseContests implements Workload, LeaseContest.Host {
         }
 
         @Override
-        public void close(Runnable next) {
+        public void close(Consumer<Boolean> next) {
             client.process().run(() -> {
                 world.note(client, "closes");
                 client.muster().close();
                 client.process().after(DEADLINE.toNanos() + SECOND / 10, () -> {
-                    if (client.awaitsAnswers() || !client.thrownByClose().isEmpty()) {
-                        throw new Violation(client + " has closed, but left a call or threw " + client.thrownByClose());
+                    if (client.awaitsAnswers()) {
+                        throw new Violation(client + " has closed, but left a call");
                     }
                     client.kill();
-                    next.run();
+                    next.accept(client.thrownByClose().isEmpty());
                 });
             });
         }

@@ -1,5 +1,6 @@
 package io.muster.simulation.workload;
 
+import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +32,7 @@ public final class Restoration implements Workload {
     private final NavigableMap<Integer, Lane> lanes = new TreeMap<>();
     private int lanesLoaded;
     private long repeatedBytes;
+    private long advancedAt;
     private boolean restored;
     private boolean finishing;
     private int compared;
@@ -71,6 +73,7 @@ public final class Restoration implements Workload {
             Set<Integer> reached = new HashSet<>();
             IntFunction<List<Object>> arguments = slot -> {
                 if (reached.add(slot) && reached.size() > FEW_PARTS) {
+                    advancedAt = cluster.world().now();
                     repeatedBytes += lane.batches.get(sent).size();
                 }
                 return List.of(ATTEMPT, sent + 1, lane.batches.get(sent).toArray(), true);
@@ -99,8 +102,8 @@ public final class Restoration implements Workload {
 
     /** Only many parts on a tiny queue take minutes, so a few earn no time. A call that is made again earns none. */
     @Override
-    public long extraTime() {
-        return repeatedBytes * SECOND / SLOWEST_BYTES_PER_SECOND;
+    public long deadline(long usual) {
+        return Math.clamp(advancedAt + MINUTE, usual, usual + repeatedBytes * SECOND / SLOWEST_BYTES_PER_SECOND);
     }
 
     @Override

@@ -7,8 +7,8 @@ public interface Workload {
 
     boolean isFinished();
 
-    /** What the work's size adds to the time in which it must finish. */
-    default long extraTime() {
-        return 0;
+    /** When it must have finished. Large work may put the usual time off while it advances. */
+    default long deadline(long usual) {
+        return usual;
     }
 }

@@ -3,7 +3,12 @@ package io.muster.simulation.check;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
+import io.muster.protocol.Values;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
@@ -26,7 +31,9 @@ class HistoryTest {
     private static final ModelRequest SIZE = ModelRequest.of("queue", "jobs", "size");
 
     private long millis;
+    private int takers;
     private final History history = new History(new ClusterTime(() -> millis));
+    private final Receives.LogReader replica = history.receives.newReader();
 
     @Test
     void overlappingCallsTakeEitherOrderButNeverTheSameValue() {
@@ -210,6 +217,52 @@ class HistoryTest {
         call(POLL, 2);
         call(POLL, 1);
         isBrokenBy(() -> call(POLL, 1), "not linearizable");
+    }
+
+    @Test
+    void aParkedTakeMissesNoPutWithinItsLimit() {
+        Exchange over = send(TAKE.withWaitLimit(100));
+        millis += 100;
+        call(put(1), 1);
+        fail(over, Status.WAIT_LIMIT);
+        call(POLL, 1);
+        Exchange parked = send(TAKE.withWaitLimit(100));
+        millis += 50;
+        call(put(2), 1);
+        millis += 50;
+        isBrokenBy(() -> fail(parked, Status.WAIT_LIMIT), "not linearizable");
+    }
+
+    @Test
+    void parkedTakersAreServedInTheOrderOfTheLog() {
+        Exchange first = sendAndLog(TAKE);
+        Exchange second = sendAndLog(TAKE);
+        call(put(1), 1);
+        call(put(2), 2);
+        answer(second, 1);
+        isBrokenBy(() -> answer(first, 2), "not linearizable");
+    }
+
+    @Test
+    void aTakeThatWasGivenUpHidesAnItemForOneTerm() {
+        fail(sendAndLog(TAKE), Status.NO_ANSWER);
+        call(put(1), 1);
+        replica.advance(LeaseLedger.TERM_MILLIS);
+        answer(sendAndLog(POLL), null);
+        replica.advance(1);
+        isBrokenBy(() -> answer(sendAndLog(POLL), null), "not linearizable");
+    }
+
+    private Exchange sendAndLog(ModelRequest take) {
+        String taker = "taker " + takers++;
+        Exchange attempt = history.sent(taker, RUN, null, take);
+        ByteWriter out = new ByteWriter();
+        CallHeader.unrecorded(out, 0, RUN);
+        Values.write(Operation.begin(out, "queue", "jobs", "receive"), attempt.sent());
+        CallView receive = new CallView().wrap(out.array(), 0, out.size());
+        history.receives.sent(taker, receive);
+        replica.apply(receive);
+        return attempt;
     }
 
     private static ModelRequest put(int item) {

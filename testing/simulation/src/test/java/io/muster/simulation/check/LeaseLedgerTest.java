@@ -129,6 +129,14 @@ class LeaseLedgerTest {
         assertThat(ledger.violationsOfItems()).hasSize(next).allMatch(found -> found.contains("passed over"));
     }
 
+    @Test
+    void aLongLeaseThatWasGivenUpIsInDoubtUntilItsClientHasClosedCleanly() {
+        ledger.asked("ada", 1, 2 * TERM_MILLIS).answered(ModelResult.NO_ANSWER);
+        assertThat(ledger.permitsInDoubt()).isOne();
+        ledger.closedCleanly("ada");
+        assertThat(ledger.permitsInDoubt()).isZero();
+    }
+
     private void confirm(int number, int item) {
         grant("bob", 0, List.of(number, item)).sent(Verb.CONFIRM).answered(ok(true));
     }

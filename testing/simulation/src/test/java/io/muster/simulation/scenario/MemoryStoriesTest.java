@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Namespace;
 import io.muster.protocol.NdArray;
+import io.muster.protocol.SparseArray;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.ClientSocket;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
@@ -51,6 +53,34 @@ class MemoryStoriesTest extends Story {
         assertThat(answers.stream().map(answer -> resultOf(answer).status())).containsOnly(Status.OK, Status.FULL);
         world.runFor(SECOND);
         assertThat(bytesOn(c)).isBetween(SMALL_LIMIT_BYTES * 3 / 4, SMALL_LIMIT_BYTES * 17 / 16);
+    }
+
+    /** The stories that fill heaps are only as hard as their calls are small. */
+    @Test
+    void aBulkyArrayTakesWhatItClaimsAndMoreForItsBytesThanAnySparseOne() {
+        long before = bytesOn(a);
+        double worst = heapPerByteOf(BULKY, "sum");
+        assertThat(bytesOn(a) - before).isGreaterThanOrEqualTo(32 << 10);
+
+        for (String op : List.of("sum", "min", "max")) {
+            for (Object one : List.of(new int[] {1}, new long[] {1}, new float[] {1}, new double[] {1})) {
+                for (int length : new int[] {1 << 8, 4 << 10, 128 << 10, 1 << 20}) {
+                    assertThat(heapPerByteOf(SparseArray.of(new int[] {7}, one, length), op))
+                            .as("%s of %d in a %s", op, length, one.getClass().getSimpleName())
+                            .isLessThan(worst);
+                }
+            }
+        }
+    }
+
+    private double heapPerByteOf(Object array, String op) {
+        resultOf(writer.call(GET));
+        ClientSocket socket = writer.openSockets().getFirst();
+        long heap = bytesOn(a);
+        long sent = socket.sentBytes();
+        assertReturns(writer.follow(writer.muster().callAsync("map", "m" + sent, "merge", "key", array, op)), null);
+        world.runFor(SECOND / 4);
+        return (double) (bytesOn(a) - heap) / (socket.sentBytes() - sent);
     }
 
     @Test

@@ -67,6 +67,20 @@ class SteadyStateTest extends Story {
     }
 
     @Test
+    void smallCallsPassTheBulkThatASlowFollowerHoldsBack() {
+        c.drive().slowBy(20 * MILLISECOND);
+        write(2 * LOG_LIMIT_BYTES);
+        SimulatedClient adder = clientOnlyOf(a);
+
+        int adds = 0;
+        for (int end = writes + 20 * WRITERS; writes < end; adds++) {
+            resultOf(adder.call(ADD));
+        }
+
+        assertThat(adds).as("while each writer made 20 calls").isGreaterThan(5 * 20);
+    }
+
+    @Test
     void aFollowerThatWasDownNeedsOneSnapshot() {
         c.crash();
         write(2 * LOG_LIMIT_BYTES);

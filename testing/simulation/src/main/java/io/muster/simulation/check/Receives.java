@@ -1,0 +1,98 @@
+package io.muster.simulation.check;
+
+import io.muster.protocol.CallView;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The requests for leases that takes and polls make inside their clients: when each was sent and logged, and ran out. */
+public final class Receives {
+    private static final Set<String> REQUESTS = Set.of("receive", "try-receive");
+
+    private final Map<String, Receive> byKey = new HashMap<>();
+    private final LongSupplier nextInstant;
+
+    static final class Receive {
+        final String caller;
+        final String queue;
+        final long sent;
+
+        /** When any replica applied a copy of it. */
+        final NavigableSet<Long> applied = new TreeSet<>();
+
+        long expired = Exchange.NEVER;
+
+        Receive(String caller, String queue, long sent) {
+            this.caller = caller;
+            this.queue = queue;
+            this.sent = sent;
+        }
+    }
+
+    Receives(LongSupplier nextInstant) {
+        this.nextInstant = nextInstant;
+    }
+
+    void sent(String caller, CallView call) {
+        if (REQUESTS.contains(call.method().toString())) {
+            byKey.computeIfAbsent(
+                    keyOf(call), _ -> new Receive(caller, call.name().toString(), nextInstant.getAsLong()));
+        }
+    }
+
+    List<Receive> at(String queue) {
+        return byKey.values().stream().filter(each -> each.queue.equals(queue)).toList();
+    }
+
+    public LogReader newReader() {
+        return new LogReader();
+    }
+
+    private @Nullable Receive renewedBy(CallView call) {
+        String method = call.method().toString();
+        return (REQUESTS.contains(method) || method.equals("renew")) ? byKey.get(keyOf(call)) : null;
+    }
+
+    private static String keyOf(CallView call) {
+        return HexFormat.of().formatHex(call.bytes(), call.argumentsOffset(), call.end());
+    }
+
+    /** Follows what one replica applies. It works out from the log alone when a lease must have expired. */
+    public final class LogReader {
+        private final Map<Receive, Long> expiries = new HashMap<>();
+        private long groupMillis;
+
+        public void apply(CallView call) {
+            Receive receive = byKey.isEmpty() ? null : renewedBy(call);
+            if (receive != null) {
+                expiries.put(receive, groupMillis + LeaseLedger.TERM_MILLIS);
+                receive.expired = Exchange.NEVER;
+                if (REQUESTS.contains(call.method().toString())) {
+                    receive.applied.add(nextInstant.getAsLong());
+                }
+            }
+        }
+
+        public void advance(long elapsedMillis) {
+            groupMillis += elapsedMillis;
+            expiries.entrySet().removeIf(each -> {
+                boolean isOver = each.getValue() < groupMillis;
+                if (isOver) {
+                    each.getKey().expired = nextInstant.getAsLong();
+                }
+                return isOver;
+            });
+        }
+
+        /** Their renewals may now go to another log. */
+        public void split() {
+            expiries.clear();
+        }
+    }
+}
