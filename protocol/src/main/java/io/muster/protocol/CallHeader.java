@@ -71,7 +71,7 @@ public final class CallHeader {
 
     private CallHeader() {}
 
-    static int kindIn(int flags) {
+    public static int kindIn(int flags) {
         int kind = kindBitsIn(flags);
         return switch (kind) {
             case NUMBERED_IN_FLAGS -> NUMBERED;

@@ -85,6 +85,12 @@ public final class CallView {
         in.wrap(bytes(), argumentsOffset, argumentsLength);
     }
 
+    /** Moves to a call in the same array that differs from this one only in its client. */
+    public void takeClient(int offset, int length) {
+        client.offset = offset;
+        client.length = length;
+    }
+
     private void readHeader(byte[] bytes, int offset, int length) {
         in.wrap(bytes, offset, length);
         flags = in.u8();

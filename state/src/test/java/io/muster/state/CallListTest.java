@@ -41,7 +41,10 @@ class CallListTest {
         }
         assertThat(listed.inbox.results).containsExactlyInAnyOrderEntriesOf(oneByOne.inbox.results);
         assertThat(listed.digest()).isEqualTo(oneByOne.digest());
-        assertThat(listed.state.view().bytes()).isEqualTo(oneByOne.state.view().bytes());
+        // Only the workers' rows in the two namespaces are more, once the digests have given each worker its own
+        // records.
+        assertThat(listed.state.view().bytes() - oneByOne.state.view().bytes())
+                .isBetween(0L, 2 * CrowdTest.MOST_BYTES_PER_ROW * WORKERS);
     }
 
     private static Caller caller(SplittableRandom random, int step) {

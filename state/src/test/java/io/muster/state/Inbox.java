@@ -16,6 +16,9 @@ public final class Inbox implements Replies {
 
     public final Map<Long, byte[]> results = new HashMap<>();
 
+    /** How many answers needed no message of their own. */
+    int answeredInRanges;
+
     @Override
     public void send(int origin, long tag, byte[] result) {
         assertThat(results.put(tag, result)).as("an earlier answer to %d", tag).isNull();
@@ -24,6 +27,18 @@ public final class Inbox implements Replies {
     @Override
     public void send(int origin, long tag, long value) {
         send(origin, tag, Values.result(value));
+    }
+
+    @Override
+    public void send(int origin, long firstTag, int count, byte[] result) {
+        answeredInRanges += count - 1;
+        Replies.super.send(origin, firstTag, count, result);
+    }
+
+    @Override
+    public void send(int origin, long firstTag, int count, long first, long step) {
+        answeredInRanges += count - 1;
+        Replies.super.send(origin, firstTag, count, first, step);
     }
 
     /** The value, or the status if that is not OK. */

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /** Holds the answers of calls that another thread applies, until the node thread sends them on. */
-final class LateReplies implements Replies {
+final class LateReplies implements Replies.InRanges {
     private static final long MOST_READ_BYTES = 8 << 20;
     private static final long MOST_READING_NANOS = 50_000_000;
     private static final byte[] CONGESTED = Status.LATER.result("too many results are on their way");
@@ -34,15 +34,15 @@ final class LateReplies implements Replies {
     }
 
     @Override
-    public synchronized void send(int origin, long tag, byte[] result) {
+    public synchronized void send(int origin, long tag, int count, byte[] result) {
         heldBytes += result == lastResult ? 0 : result.length;
         lastResult = result;
-        hold(() -> outlet.send(origin, tag, result));
+        hold(() -> outlet.send(origin, tag, count, result));
     }
 
     @Override
-    public void send(int origin, long tag, long value) {
-        hold(() -> outlet.send(origin, tag, value));
+    public void send(int origin, long tag, int count, long first, long step) {
+        hold(() -> outlet.send(origin, tag, count, first, step));
     }
 
     @Override
@@ -51,8 +51,8 @@ final class LateReplies implements Replies {
     }
 
     @Override
-    public void parked(int origin, long tag) {
-        hold(() -> outlet.parked(origin, tag));
+    public void parked(int origin, long tag, int count) {
+        hold(() -> outlet.parked(origin, tag, count));
     }
 
     @Override

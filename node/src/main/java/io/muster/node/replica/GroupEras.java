@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A replica's eras, as far as it has applied its log, and the way out for its answers, which say how far that was. Eras
  * belong to a log and not to its state, so a backup has none, and a restored cluster begins its own.
  */
-final class GroupEras implements Replies {
+final class GroupEras implements Replies.InRanges {
     private static final byte[] WRONG_GROUP = Status.WRONG_GROUP.result("the group does not own that slot");
 
     private final ReplyBatcher outlet;
@@ -47,13 +47,13 @@ final class GroupEras implements Replies {
     }
 
     @Override
-    public void send(int origin, long tag, byte[] result) {
-        outlet.send(origin, tag, result, range(), index());
+    public void send(int origin, long tag, int count, byte[] result) {
+        outlet.send(origin, tag, count, result, range(), index());
     }
 
     @Override
-    public void send(int origin, long tag, long value) {
-        outlet.send(origin, tag, value, range(), index());
+    public void send(int origin, long tag, int count, long first, long step) {
+        outlet.send(origin, tag, count, first, step, range(), index());
     }
 
     @Override
@@ -64,8 +64,8 @@ final class GroupEras implements Replies {
     }
 
     @Override
-    public void parked(int origin, long tag) {
-        outlet.parked(origin, tag);
+    public void parked(int origin, long tag, int count) {
+        outlet.parked(origin, tag, count);
     }
 
     @Override

@@ -8,7 +8,7 @@ import java.util.Queue;
  * A primary's answers. After an exception in an object's code they wait until most voters are known to have had it too, so
  * that no caller hears what only this replica did. If it is outvoted they are never sent, and the next primary answers.
  */
-final class VouchedReplies implements Replies {
+final class VouchedReplies implements Replies.InRanges {
     private record Held(long faults, Runnable send) {}
 
     private final Replies outlet;
@@ -29,29 +29,29 @@ final class VouchedReplies implements Replies {
     }
 
     @Override
-    public void send(int origin, long tag, byte[] result) {
+    public void send(int origin, long tag, int count, byte[] result) {
         if (isOpen()) {
-            outlet.send(origin, tag, result);
+            outlet.send(origin, tag, count, result);
         } else {
-            hold(() -> outlet.send(origin, tag, result));
+            hold(() -> outlet.send(origin, tag, count, result));
         }
     }
 
     @Override
-    public void send(int origin, long tag, long value) {
+    public void send(int origin, long tag, int count, long first, long step) {
         if (isOpen()) {
-            outlet.send(origin, tag, value);
+            outlet.send(origin, tag, count, first, step);
         } else {
-            hold(() -> outlet.send(origin, tag, value));
+            hold(() -> outlet.send(origin, tag, count, first, step));
         }
     }
 
     @Override
-    public void parked(int origin, long tag) {
+    public void parked(int origin, long tag, int count) {
         if (isOpen()) {
-            outlet.parked(origin, tag);
+            outlet.parked(origin, tag, count);
         } else {
-            hold(() -> outlet.parked(origin, tag));
+            hold(() -> outlet.parked(origin, tag, count));
         }
     }
 

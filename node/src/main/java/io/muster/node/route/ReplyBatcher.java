@@ -85,17 +85,17 @@ public final class ReplyBatcher implements Replies {
 
     @Override
     public void send(int origin, long tag, byte[] result) {
-        send(origin, tag, result, null, 0);
+        send(origin, tag, 1, result, null, 0);
     }
 
     /** For a result from a group's state, which had been applied up to that index of that era. */
-    public void send(int origin, long tag, byte[] result, @Nullable EraRange range, long index) {
+    public void send(int origin, long tag, int count, byte[] result, @Nullable EraRange range, long index) {
         if (PileVerdict.isAddress(origin) && piles != null) {
             piles.onReply(origin, tag, result);
             return;
         }
         if (result.length < SMALL_RESULT_BYTES) {
-            batchFor(origin).from(range, index).add(tag, result);
+            batchFor(origin).from(range, index).add(tag, count, result);
             return;
         }
         SharedResults.Shared shared = sharedResults.find(result);
@@ -107,16 +107,16 @@ public final class ReplyBatcher implements Replies {
                     && (shared != null || peers.tryAdmit(Inflow.OWN_RESULT, result.length));
             // A result that is kept anyway can be pulled.
             if (!hasRoom && (shared == null || Envelopes.nodeOf(origin) == self)) {
-                batchFor(origin).add(tag, CONGESTED);
+                batchFor(origin).add(tag, count, CONGESTED);
                 refusedThisTurn += result == lastRefused ? 0 : result.length; // A shared one cost nothing to make.
                 lastRefused = result;
                 return;
             }
             sentThisTurn += hasRoom ? result.length : 0;
         }
-        if (shared == null && result.length < LARGE_RESULT_BYTES && result != lastBatched) {
+        if (shared == null && result.length < LARGE_RESULT_BYTES && result != lastBatched && count == 1) {
             lastBatched = result;
-            batchFor(origin).from(range, index).add(tag, result);
+            batchFor(origin).from(range, index).add(tag, count, result);
         } else {
             flushIfManyGathered();
             sharedResults.reply(
@@ -124,7 +124,7 @@ public final class ReplyBatcher implements Replies {
                     hasRoom,
                     origin,
                     tag,
-                    1,
+                    count,
                     range,
                     index);
         }
@@ -137,9 +137,9 @@ public final class ReplyBatcher implements Replies {
     }
 
     @Override
-    public void parked(int origin, long tag) {
+    public void parked(int origin, long tag, int count) {
         if (Envelopes.asksIfParked(tag)) {
-            batchFor(origin).add(tag, PARKED);
+            batchFor(origin).add(tag, count, PARKED);
         }
     }
 
@@ -170,11 +170,11 @@ public final class ReplyBatcher implements Replies {
 
     @Override
     public void send(int origin, long tag, long value) {
-        send(origin, tag, value, null, 0);
+        send(origin, tag, 1, value, 0, null, 0);
     }
 
-    public void send(int origin, long tag, long value, @Nullable EraRange range, long index) {
-        batchFor(origin).from(range, index).add(tag, value);
+    public void send(int origin, long tag, int count, long first, long step, @Nullable EraRange range, long index) {
+        batchFor(origin).from(range, index).addNumbers(tag, count, first, step);
     }
 
     public void flush() {

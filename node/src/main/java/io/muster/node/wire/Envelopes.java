@@ -204,14 +204,18 @@ public final class Envelopes {
     private void readRow() {
         MemberRows row = Objects.requireNonNull(rows);
         row.read(in);
-        if (in.position() > rowsEnd) {
-            throw new MalformedException("a member goes past the end of its list");
-        }
+        requireWithinRows();
         origin = row.origin;
         tag = row.tag;
         fingerprint = row.fingerprint;
         callOffset = 0;
         callLength = row.headerLength;
+    }
+
+    private void requireWithinRows() {
+        if (in.position() > rowsEnd) {
+            throw new MalformedException("a member goes past the end of its list");
+        }
     }
 
     /** Whether the next call has this one's operation. */
@@ -223,12 +227,19 @@ public final class Envelopes {
 
     /** If this call begins a list, passes over its rows without reading them. */
     public void skipRows() {
-        if (isWhole() && listGoesOn() && (LittleEndian.getInt(in.array(), in.position()) & ~LENGTH_MASK) == ROWS) {
+        if (beginsRows()) {
             in.skip(in.i32() & LENGTH_MASK);
         }
     }
 
-    /** This call, which must be whole, and the members after it. It moves to the last of them. */
+    private boolean beginsRows() {
+        return isWhole()
+                && wholeLength >= 0
+                && listGoesOn()
+                && (LittleEndian.getInt(in.array(), in.position()) & ~LENGTH_MASK) == ROWS;
+    }
+
+    /** This call, which must be whole, and the members after it. It moves past them all. */
     public CallList takeList() {
         CallList.Builder list = beginList();
         addTo(list);
@@ -257,6 +268,12 @@ public final class Envelopes {
 
     private void addTo(CallList.Builder list) {
         list.add(origin, tag, fingerprint, isWhole(), callArray(), callOffset, callLength);
+        if (beginsRows()) {
+            for (beginRows(in.i32() & LENGTH_MASK); in.position() < rowsEnd; ) {
+                Objects.requireNonNull(rows).readInto(in, list);
+            }
+            requireWithinRows();
+        }
     }
 
     /** False for a list's later members. */

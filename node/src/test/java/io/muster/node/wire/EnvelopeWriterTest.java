@@ -28,7 +28,9 @@ class EnvelopeWriterTest {
     void everyCallIsReadAsItWasWritten(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         List<EnvelopeWriter.Call> calls = IntStream.range(0, 50)
-                .mapToObj(worker -> anyCall(worker, random, random.nextInt(5) / 4))
+                .mapToObj(worker -> seed % 2 == 0 && random.nextInt(8) > 0
+                        ? inStep(worker, random)
+                        : anyCall(worker, random, random.nextInt(5) / 4))
                 .toList();
         byte[] run = write(calls);
 
@@ -67,11 +69,26 @@ class EnvelopeWriterTest {
         assertThat(write(calls)).hasSizeLessThan(8 * calls.size());
     }
 
-    @Property(tries = 2000, seed = "1")
+    @Test
+    void aCohortsMemberTakesLittleMoreThanTheEndOfItsName() {
+        EnvelopeWriter out = new EnvelopeWriter(0);
+        out.add(call(named("worker-1000", 500), 0, 0, 0, 1));
+        for (int tag = 1; tag < 2000; tag++) {
+            ByteWriter header = named("worker-" + (1000 + tag * 37 % 5000), 500);
+            out.addMember(tag, 0, header.array(), 0, header.size());
+        }
+        byte[] run = out.take();
+
+        assertThat(run).hasSizeLessThan(5 * 2000 + 400);
+        Envelope last = new Envelopes().listOf(new ByteReader(run)).getLast();
+        assertThat(List.of(last.tag(), last.call().client().toString())).isEqualTo(List.of(1999L, "worker-4963"));
+    }
+
+    @Property(tries = 4000, seed = "1")
     void aDamagedListIsReadOrCalledMalformed(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         byte[] run = write(IntStream.range(0, 8)
-                .mapToObj(worker -> anyCall(worker, random, 1))
+                .mapToObj(worker -> seed % 2 == 0 ? inStep(worker, random) : anyCall(worker, random, 1))
                 .toList());
         run[random.nextInt(run.length)] = (byte) random.nextInt();
         Throwable thrown = catchThrowable(() -> new Envelopes().listOf(new ByteReader(run)));
@@ -122,6 +139,11 @@ class EnvelopeWriterTest {
         String name = "w".repeat(random.nextInt(10) == 0 ? random.nextInt(1, 300) : 1) + random.nextInt(20);
         return call(
                 named(name, random.nextInt(126, 130)), random.nextInt(2), random.nextLong(), random.nextInt(2), amount);
+    }
+
+    private static EnvelopeWriter.Call inStep(int worker, SplittableRandom random) {
+        String name = "w".repeat(random.nextInt(10) == 0 ? random.nextInt(200) : 12) + random.nextInt(200);
+        return call(named(name, 500), 0, worker, 0, 0);
     }
 
     private static ByteWriter named(String name, long number) {

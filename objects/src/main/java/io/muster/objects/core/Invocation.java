@@ -32,6 +32,20 @@ public interface Invocation extends Context {
     /** Answers with a long, without allocating. */
     void complete(long value);
 
+    /**
+     * Has this run of the method stand for up to so many callers, and returns for how many it does. The others have made the same
+     * call, and would run next. The method must then do what it would for each in turn, and may neither refuse nor take room.
+     * They get its result, or wait under the numbers after the one that {@link #park} returns.
+     */
+    default int takeCallers(long most) {
+        return 1;
+    }
+
+    /** Answers the first of its callers with a long, and each of the others with a step more than the one before. */
+    default void completeEach(long first, long step) {
+        complete(first);
+    }
+
     /** Answers a request that has been granted a lease. Only the lease's number is recorded. */
     default void completeWithGrant(long number, byte[] result) {
         complete(result);

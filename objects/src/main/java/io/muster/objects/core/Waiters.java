@@ -27,6 +27,13 @@ public final class Waiters {
         size++;
     }
 
+    /** Adds so many consecutive numbers. */
+    public void add(long first, int count) {
+        for (int i = 0; i < count; i++) {
+            add(first + i);
+        }
+    }
+
     public boolean remove(long waiter) {
         int low = head;
         int high = end - 1;

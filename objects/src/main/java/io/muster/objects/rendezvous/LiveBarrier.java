@@ -105,10 +105,11 @@ public final class LiveBarrier extends Rendezvous {
             call.roundEnded(round, latecomers);
             call.complete(open(call));
         } else if (!waits) {
-            goneOn += party == null ? 1 : 0;
+            goneOn += party == null ? call.takeCallers(parties - place) : 0;
             call.complete(round);
         } else if (party == null) {
-            anonymous.add(call.park());
+            int callers = call.takeCallers(parties - place);
+            anonymous.add(call.park(), callers);
         } else {
             addWaiters(round, call.park(), 1);
         }

@@ -60,7 +60,7 @@ abstract sealed class Rendezvous implements LiveObject permits LiveLatch, LiveBa
     /** Gives a call that is not an arrival the round's result, now or once there is one. */
     final void await(long round, Invocation call) {
         requireAwaitable(round);
-        answerOrPark(round, 1, call);
+        answerOrPark(round, resultOf(round) == null ? call.takeCallers(Long.MAX_VALUE) : 1, call);
     }
 
     /** The members of a combined call wait under consecutive numbers. */
@@ -74,10 +74,7 @@ abstract sealed class Rendezvous implements LiveObject permits LiveLatch, LiveBa
     }
 
     final void addWaiters(long round, long first, int count) {
-        Waiters waiters = byRound.computeIfAbsent(round, absent -> new Waiters());
-        for (int i = 0; i < count; i++) {
-            waiters.add(first + i);
-        }
+        byRound.computeIfAbsent(round, absent -> new Waiters()).add(first, count);
         waiting += count;
     }
 

@@ -46,11 +46,8 @@ public final class LiveCounter implements LiveObject {
         Arguments arguments = new Arguments(call);
         long old = value;
         switch (call.method()) {
-            case "add" -> call.complete(add(arguments));
-            case "get-and-add" -> {
-                add(arguments);
-                call.complete(old);
-            }
+            case "add" -> add(arguments, call, true);
+            case "get-and-add" -> add(arguments, call, false);
             case "get" -> {
                 arguments.end();
                 call.complete(value);
@@ -73,15 +70,19 @@ public final class LiveCounter implements LiveObject {
         }
     }
 
-    private long add(Arguments arguments) {
+    private void add(Arguments arguments, Invocation call, boolean givesSum) {
         long amount = arguments.integer("N");
         arguments.end();
-        try {
-            value = Math.addExact(value, amount);
-        } catch (ArithmeticException e) {
+        if (overflows(amount)) {
             throw new Refusal(Status.OVERFLOW, value + " + " + amount + " does not fit 64 bits");
         }
-        return value;
+        boolean fitsForAll = amount == (int) amount && !overflows(amount * Integer.MAX_VALUE);
+        call.completeEach(givesSum ? value + amount : value, amount);
+        value += amount * call.takeCallers(fitsForAll ? Integer.MAX_VALUE : 1);
+    }
+
+    private boolean overflows(long amount) {
+        return amount > 0 ? value > Long.MAX_VALUE - amount : value < Long.MIN_VALUE - amount;
     }
 
     private long claim(Arguments arguments) {

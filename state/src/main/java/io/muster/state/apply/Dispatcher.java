@@ -52,7 +52,7 @@ public final class Dispatcher {
     /** What the members of a list all call. */
     static final class Callee {
         private final TypeTable.Method method;
-        private final StoredObject object;
+        final StoredObject object;
 
         /** Of a method that only reads, once it has run. */
         private byte @Nullable [] result;
@@ -279,6 +279,8 @@ public final class Dispatcher {
     private void checkResult(ResultPool results) {
         if (host.ending() == ObjectHost.Ending.BYTES && host.needsRoomFor(host.result(), results)) {
             host.account.checkResult(host.result().length);
+        } else {
+            host.takeCallers(Long.MAX_VALUE);
         }
     }
 

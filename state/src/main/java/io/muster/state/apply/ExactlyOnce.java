@@ -24,6 +24,7 @@ import io.muster.state.records.Clients;
 import io.muster.state.records.CombinedMembers;
 import io.muster.state.records.Envelope;
 import io.muster.state.records.Refusals;
+import io.muster.state.records.ResultPool;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -56,14 +57,14 @@ final class ExactlyOnce {
 
     void apply(Envelope envelope, boolean full, Replies replies) {
         NamespaceState space = namespaces.change(envelope.call().namespace());
-        apply(space, space.clients.find(envelope), envelope, null, full, replies);
+        apply(space, space.clients.find(envelope), envelope, null, null, full, replies);
     }
 
     /**
      * Applies a list's members from this one on, whose operation the group serves, and looks that up once for them all. Returns
      * the place of the first that must be applied by itself.
      */
-    int applyAlike(CallList calls, ListedClients clients, int from, boolean full, Replies replies) {
+    int applyAlike(CallList calls, int from, boolean full, Replies replies) {
         Envelope first = calls.moveTo(from);
         long namespace = first.call().namespace();
         Dispatcher.Callee callee = dispatcher.calleeOf(first);
@@ -71,18 +72,23 @@ final class ExactlyOnce {
             return from;
         }
         NamespaceState space = namespaces.change(namespace);
-        for (int place = from; place < calls.size(); place++) {
+        ListedClients clients = new ListedClients(calls, space.clients, prefetcher);
+        host.offerCallers(most -> clients.countAlike(most, this::isNew));
+        int place = from;
+        for (; place < calls.size(); place = clients.next()) {
             Envelope member = calls.moveTo(place);
             CallView call = member.call();
             if (call.namespace() != namespace
                     || call.kind() == CallHeader.UNRECORDED
                     || call.isWithdrawal()
                     || old.include(call)) {
-                return place;
+                break;
             }
-            apply(space, clients.find(space.clients, place, member), member, callee, full, replies);
+            apply(space, clients.take(place, member), member, callee, clients, full, replies);
+            sampler.count(namespace, callee.object, clients.next() - place - 1);
         }
-        return calls.size();
+        host.offerCallers(null);
+        return place;
     }
 
     private void apply(
@@ -90,6 +96,7 @@ final class ExactlyOnce {
             @Nullable Client client,
             Envelope envelope,
             Dispatcher.@Nullable Callee callee,
+            @Nullable ListedClients list,
             boolean full,
             Replies replies) {
         CallView call = envelope.call();
@@ -128,7 +135,9 @@ final class ExactlyOnce {
         if (client != null) {
             clients.heardFrom(client, call);
         }
-        if (!runs(space, client, envelope, callee, full, replies)) {
+        boolean ran = runs(space, client, envelope, callee, full, replies);
+        int callers = host.callersTaken();
+        if (!ran) {
             byte[] refusal = refusalForWantOfRoom(space, call);
             boolean hopeless = Status.of(refusal[0]) == Status.NO_ROOM && couldNeverJoinItsRound(space, envelope);
             host.account.cancel();
@@ -155,7 +164,12 @@ final class ExactlyOnce {
         } else if (OldCalls.claimsPlace(call)) {
             host.complete(call.place());
         }
-        finish(space, client == null ? create(clients, call) : client, envelope, replies);
+        if (callers > 1 && client != null && list != null) {
+            finishCrowd(space, envelope, list, callers, replies);
+            clients.table.reweigh(client.key, client);
+        } else {
+            finish(space, client == null ? create(clients, call) : client, envelope, replies);
+        }
         host.releaseResult();
     }
 
@@ -188,7 +202,7 @@ final class ExactlyOnce {
             return Combined.REFUSED;
         }
         NamespaceState space = namespaces.change(members.moveTo(0).call().namespace());
-        ListedClients clients = new ListedClients(members, prefetcher);
+        ListedClients clients = new ListedClients(members, space.clients, prefetcher);
         if (!areAllNew(space, members, clients)) {
             known.reportRepeats(space.clients, members, replies);
             return Combined.NOT_NEW;
@@ -214,7 +228,7 @@ final class ExactlyOnce {
         Envelope total = members.getFirst();
         if (total.call().method().toString().equals("merge") && !host.hasSpentLegacyBudget()) {
             NamespaceState space = namespaces.change(total.call().namespace());
-            ListedClients clients = new ListedClients(members, prefetcher);
+            ListedClients clients = new ListedClients(members, space.clients, prefetcher);
             if (areAllNew(space, members, clients)
                     && runs(space, null, total, null, full, replies)
                     && !host.hasFailed()) {
@@ -229,20 +243,22 @@ final class ExactlyOnce {
     private void recordMembers(NamespaceState space, CallList members, ListedClients clients, Replies replies) {
         Envelope total = members.moveTo(0);
         StoredObject map = Objects.requireNonNull(space.objectOf(total.call(), total.objectKey()));
-        for (int place = 0; place < members.size(); place++) {
+        for (int place = 0; place < members.size(); place = clients.next()) {
             Envelope member = memberAt(members, place);
-            Client client = clients.find(space.clients, place, member);
+            int callers = old.include(member.call()) ? 0 : clients.takeCrowdOfTotal(place);
+            if (callers > 0) {
+                finishCrowd(space, member, clients, callers, replies);
+                continue;
+            }
+            Client client = clients.take(place, member);
             if (client == null) {
                 client = create(space.clients, member.call());
             } else {
                 space.clients.heardFrom(client, member.call());
             }
             finish(space, client, member, replies);
-            host.parkNextMember();
         }
-        for (int uncounted = members.size() - 1; uncounted > 0; uncounted--) {
-            sampler.count(space.generation, map);
-        }
+        sampler.count(space.generation, map, members.size() - 1);
     }
 
     private Client create(Clients clients, CallView call) {
@@ -252,15 +268,30 @@ final class ExactlyOnce {
     /** Whether each member would run if they came one by one, in any order. */
     private boolean areAllNew(NamespaceState space, CallList members, ListedClients clients) {
         long objectKey = members.moveTo(0).objectKey();
+        boolean mayBeOld = false;
+        for (int place = 0; place < members.size(); place++) {
+            if (!members.isLikeLast(place)) {
+                Envelope member = members.moveTo(place);
+                mayBeOld |= old.include(member.call());
+                if (!member.isRecordedAt(space.generation, objectKey)) {
+                    return false;
+                }
+            }
+        }
+        if (!mayBeOld && clients.areAllNewByRows()) {
+            return true;
+        }
         for (int place = 0; place < members.size(); place++) {
             Envelope member = memberAt(members, place);
-            if (!member.isRecordedAt(space.generation, objectKey)
-                    || isStampedFarAhead(member.call())
-                    || known.include(clients.find(space.clients, place, member), member)) {
+            if (!isNew(clients.find(place, member), member)) {
                 return false;
             }
         }
         return CombinedMembers.areIndependent(members);
+    }
+
+    private boolean isNew(@Nullable Client client, Envelope call) {
+        return !isStampedFarAhead(call.call()) && !known.include(client, call);
     }
 
     /** An old call's envelope keeps the number that was found for its record. */
@@ -332,23 +363,7 @@ final class ExactlyOnce {
         CallView call = envelope.call();
         Waiter waiter = host.ending() == ObjectHost.Ending.PARKED ? host.addWaiter(client, envelope) : null;
         if (client != null) {
-            record.sequence = envelope.sequence();
-            record.fingerprint = envelope.fingerprint();
-            record.slot = Slots.ofKey(envelope.objectKey());
-            record.mark = 0;
-            if (waiter != null) {
-                record.set(CallRecord.PARKED, waiter.number);
-            } else if (host.ending() == ObjectHost.Ending.LONG) {
-                record.set(CallRecord.LONG, host.value());
-            } else if (host.grantNumber() != 0) {
-                record.set(CallRecord.LONG, host.grantNumber());
-            } else {
-                record.setResult(host.result(), client.results);
-                host.budget.onRecorded(host.result(), record.fingerprint);
-                if (record.form == CallRecord.SHARED && client.results.get(record.value).holders == 1) {
-                    host.account.addResult(host.result().length);
-                }
-            }
+            fillRecord(client.results, envelope, waiter == null ? 0 : waiter.number);
             if (old.include(call)) {
                 old.addRecord(client, envelope, record);
             } else {
@@ -365,6 +380,33 @@ final class ExactlyOnce {
         if (call.waitLimitMillis() == 0
                 || (waiter.waits.object.live instanceof LiveObject.Deferring && TaskCalls.isWriteOfFormat2(call))) {
             host.ring(space, waiter, replies);
+        }
+    }
+
+    /** The same for a list's member and those after it, for which its method has stood. */
+    private void finishCrowd(NamespaceState space, Envelope first, ListedClients list, int size, Replies replies) {
+        fillRecord(space.clients.results, first, host.nextWaiter());
+        host.account.settle();
+        host.answerOrPark(list.recordAlike(size, record, host.step()), first.call(), replies);
+    }
+
+    private void fillRecord(ResultPool results, Envelope envelope, long waiter) {
+        record.sequence = envelope.sequence();
+        record.fingerprint = envelope.fingerprint();
+        record.slot = Slots.ofKey(envelope.objectKey());
+        record.mark = 0;
+        if (host.ending() == ObjectHost.Ending.PARKED) {
+            record.set(CallRecord.PARKED, waiter);
+        } else if (host.ending() == ObjectHost.Ending.LONG) {
+            record.set(CallRecord.LONG, host.value());
+        } else if (host.grantNumber() != 0) {
+            record.set(CallRecord.LONG, host.grantNumber());
+        } else {
+            record.setResult(host.result(), results);
+            host.budget.onRecorded(host.result(), record.fingerprint);
+            if (record.form == CallRecord.SHARED && results.get(record.value).holders == 1) {
+                host.account.addResult(host.result().length);
+            }
         }
     }
 }

@@ -23,6 +23,15 @@ final class HotSampler {
     private long nextSampledCall;
     private long samples;
 
+    void count(long namespace, StoredObject object, int times) {
+        long end = calls + times;
+        while (nextSampledCall < end && calls < end) {
+            calls = Math.max(calls, nextSampledCall);
+            count(namespace, object);
+        }
+        calls = end;
+    }
+
     void count(long namespace, StoredObject object) {
         if (calls++ < nextSampledCall) {
             return;

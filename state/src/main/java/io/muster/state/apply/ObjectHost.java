@@ -29,6 +29,7 @@ import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.namespace.Waiter;
 import io.muster.state.namespace.Waits;
+import io.muster.state.records.CallCrowd;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
 import io.muster.state.records.Envelope;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +91,11 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     private @Nullable ByteReader combined;
 
     private int callsInOne = 1;
+
+    /** While a list is applied: how many callers, up to a limit, the call in hand may stand for. */
+    private @Nullable LongToIntFunction alike;
+
+    private long step;
     private boolean timerChanged;
     private long timerTime;
     private boolean changedOutsideCalls;
@@ -198,11 +205,36 @@ public final class ObjectHost implements Invocation, ObjectChanges {
         return reached;
     }
 
-    /** A combined call that parks has taken a number for each member. */
-    void parkNextMember() {
-        if (ending() == Ending.PARKED) {
-            parkedAs++;
+    void offerCallers(@Nullable LongToIntFunction count) {
+        alike = count;
+    }
+
+    @Override
+    public int takeCallers(long most) {
+        if (alike != null && account.admitsAlike()) {
+            callsInOne = alike.applyAsInt(most);
         }
+        return callsInOne;
+    }
+
+    /** For how many callers the last method stood. It is asked once. */
+    int callersTaken() {
+        int taken = callsInOne == 1 || hasFailed() ? 1 : callsInOne;
+        callsInOne = 1;
+        return taken;
+    }
+
+    /** By how much each of those callers' result, or number as a waiter, exceeds that of the one before. */
+    long step() {
+        return switch (ending()) {
+            case PARKED -> 1;
+            case LONG -> step;
+            default -> 0;
+        };
+    }
+
+    long nextWaiter() {
+        return parkedAs;
     }
 
     boolean hasFailed() {
@@ -213,18 +245,35 @@ public final class ObjectHost implements Invocation, ObjectChanges {
         return hasResult && result[0] == Status.LEASE_LOST.code();
     }
 
-    /** Makes a waiter of the call that the last method parked. */
+    /** Makes a waiter of the call that the last method parked. A combined call has taken a number for each member. */
     Waiter addWaiter(@Nullable Client client, Envelope call) {
-        Waits waits = space().room.open(key, object());
-        if (waits.waiterCount() == 0) {
-            waits.since = clocks.steadyTime();
-        }
-        Waiter waiter = new Waiter(waits, parkedAs, endOfLimit(call.call()), client, call.sequence());
+        Waiter waiter = new Waiter(openWaits(), parkedAs++, endOfLimit(call.call()), client, call.sequence());
         space().room.add(waiter);
         if (client != null) {
             client.waits++;
         }
         return waiter;
+    }
+
+    /** Answers the crowd that the last method stood for, or makes one waiter of it. The call is any member's. */
+    void answerOrPark(CallCrowd crowd, CallView call, Replies to) {
+        switch (ending()) {
+            case LONG -> crowd.answer(value, step, to);
+            case BYTES -> crowd.answer(result, to);
+            default -> {
+                space().room.add(new Waiter(openWaits(), parkedAs, endOfLimit(call), crowd));
+                parkedAs += crowd.size();
+                crowd.park(to);
+            }
+        }
+    }
+
+    private Waits openWaits() {
+        Waits waits = space().room.open(key, object());
+        if (waits.waiterCount() == 0) {
+            waits.since = clocks.steadyTime();
+        }
+        return waits;
     }
 
     void extendLimit(NamespaceState in, Waiter waiter, CallView copy) {
@@ -246,7 +295,8 @@ public final class ObjectHost implements Invocation, ObjectChanges {
         enter(in, alarm.waits.key, target, to);
         parkedAs = NOT_PARKED;
         if (alarm instanceof Waiter) {
-            in.room.silence(alarm);
+            in.room.silence(Objects.requireNonNull(alarm.waits.find(alarm.number))); // Without the rest of its crowd.
+
             if (withdraws(target, alarm.number)) {
                 wake(alarm.number, Status.WAIT_LIMIT.result("the wait limit passed"));
             }
@@ -352,7 +402,13 @@ public final class ObjectHost implements Invocation, ObjectChanges {
 
     @Override
     public void complete(long newValue) {
-        value = newValue;
+        completeEach(newValue, 0);
+    }
+
+    @Override
+    public void completeEach(long first, long newStep) {
+        value = first;
+        step = newStep;
         hasValue = true;
         hasResult = false;
     }
@@ -467,10 +523,11 @@ public final class ObjectHost implements Invocation, ObjectChanges {
             return;
         }
         byte[] answer = withinLimit(wakeResult);
+        boolean areMany = waits.waiterCount() > RELEASED_TOGETHER;
         List<Waiter> waiters = space().room.removeWaiters(waits);
         // The log has decided, so the relays can be at work while the records are brought up to date.
         waiters.forEach(waiter -> tell(waiter, answer));
-        if (waiters.size() > RELEASED_TOGETHER) {
+        if (areMany) {
             replies.hurry();
         }
         for (int from = 0; from < waiters.size(); from += RELEASED_TOGETHER) {
@@ -608,7 +665,10 @@ public final class ObjectHost implements Invocation, ObjectChanges {
 
     private void record(Waiter waiter, byte[] answer) {
         clocks.oldNumbers.noteEndOfWait(OldNumbers.idOf(space().generation, key), clocks.now);
-        if (waiter.client != null) {
+        CallCrowd crowd = waiter.crowd();
+        if (crowd != null) {
+            space().clients.released(crowd, answer, scratch);
+        } else if (waiter.client != null) {
             space().clients.released(waiter.client, waiter.sequence, answer, scratch);
         } else {
             Staging.onAnswer(space(), snapshots, waiter, answer, rules());

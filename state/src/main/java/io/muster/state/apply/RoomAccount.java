@@ -236,6 +236,11 @@ final class RoomAccount {
         return isStoppedByQuota;
     }
 
+    /** Whether known clients' calls that add only a record would pass as the call in hand has, and like it be charged nothing. */
+    boolean admitsAlike() {
+        return checked && !freeing && !checkpoint && data == 0 && expected == 0 && records <= prepaid;
+    }
+
     boolean isChecking() {
         return checked;
     }

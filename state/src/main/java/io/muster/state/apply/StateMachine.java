@@ -122,13 +122,11 @@ public final class StateMachine implements GroupState {
 
     @Override
     public void applyAll(CallList calls, boolean full, Replies replies) {
-        long namespace = calls.moveTo(0).call().namespace();
-        ListedClients clients = new ListedClients(calls, prefetcher);
+
         for (int next = 0; next < calls.size(); ) {
             Envelope call = calls.moveTo(next);
-            boolean isOrdinary =
-                    !call.call().isSystem() && call.call().namespace() == namespace && refusalOf(call) == null;
-            next = isOrdinary ? once.applyAlike(calls, clients, next, full, replies) : next;
+            boolean isOrdinary = !call.call().isSystem() && refusalOf(call) == null;
+            next = isOrdinary ? once.applyAlike(calls, next, full, replies) : next;
             if (next < calls.size()) {
                 apply(calls.moveTo(next++), full, replies);
             }

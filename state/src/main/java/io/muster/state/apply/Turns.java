@@ -150,7 +150,7 @@ public final class Turns {
                 answer.add(-Status.EXPIRED.code());
             } else {
                 OldWorkers.raiseFloor(space.clients, name, inheritedFloor);
-                worker.turn = Math.max(worker.turn, turn);
+                worker.raiseTurn(turn);
                 answer.add(worker.countFrom(number, slot, end));
             }
         }

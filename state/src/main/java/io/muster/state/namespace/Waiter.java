@@ -2,7 +2,10 @@ package io.muster.state.namespace;
 
 import io.muster.protocol.Status;
 import io.muster.state.core.Replies;
+import io.muster.state.records.CallCrowd;
 import io.muster.state.records.Client;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,10 @@ public final class Waiter extends Alarm {
 
     public final long sequence;
     boolean hasEnded;
+
+    /** The calls that it stands for, itself first, under consecutive numbers. Whoever wants one of them alone disperses them. */
+    @Nullable
+    CallCrowd crowd;
 
     // A late copy must not take the place of a live one, and a named worker may run twice at once.
     private @Nullable Address newest;
@@ -36,10 +43,15 @@ public final class Waiter extends Alarm {
         this.sequence = sequence;
     }
 
+    public Waiter(Waits waits, long firstNumber, long time, CallCrowd crowd) {
+        this(waits, firstNumber, time, crowd.clientOf(0), crowd.sequenceOf(0));
+        this.crowd = crowd;
+    }
+
     /** Adds a return address. If that pushes the oldest out, it is told to ask again, in case it is still alive. */
     public void attach(int origin, long tag, Replies replies) {
 
-        replies.parked(origin, tag);
+        replies.parked(origin, tag, 1);
         int count = 0;
         for (Address address = newest; address != null; address = address.older, count++) {
             if (address.origin == origin && address.tag == tag) {
@@ -50,7 +62,36 @@ public final class Waiter extends Alarm {
         newest = count < MAX_ADDRESSES ? added : added.withoutOldest(replies);
     }
 
+    public int size() {
+        return crowd == null ? 1 : crowd.size();
+    }
+
+    public @Nullable CallCrowd crowd() {
+        return crowd;
+    }
+
+    /** Leaves it standing only for itself, and returns a waiter for each of the others. */
+    List<Waiter> disperse() {
+        CallCrowd all = Objects.requireNonNull(crowd);
+        crowd = null;
+        List<Waiter> each = new ArrayList<>();
+        all.forEachRange((origin, firstTag, count, firstMember) -> {
+            for (int member = firstMember; member < firstMember + count; member++) {
+                each.add(
+                        member == 0
+                                ? this
+                                : new Waiter(
+                                        waits, number + member, time, all.clientOf(member), all.sequenceOf(member)));
+                each.getLast().newest = new Address(origin, firstTag + member - firstMember, null);
+            }
+        });
+        return each.subList(1, each.size());
+    }
+
     public void answer(byte[] result, Replies replies) {
+        if (crowd != null) {
+            crowd.answer(result, replies);
+        }
         for (Address address = newest; address != null; address = address.older) {
             replies.send(address.origin, address.tag, result);
         }

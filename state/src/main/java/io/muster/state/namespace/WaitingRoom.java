@@ -52,7 +52,7 @@ public final class WaitingRoom {
 
     public Waits open(long key, StoredObject object) {
         if (object.waits == null) {
-            object.waits = new Waits(key, object);
+            object.waits = new Waits(key, object, this);
             list(object.waits);
         }
         return object.waits;
@@ -62,14 +62,14 @@ public final class WaitingRoom {
     public void add(Alarm alarm) {
         if (alarm instanceof Waiter waiter) {
             waiter.waits.add(waiter);
-            waiterCount++;
+            waiterCount += waiter.size();
         } else {
             alarm.waits.timer = alarm;
         }
         schedule(alarm);
     }
 
-    private void schedule(Alarm alarm) {
+    void schedule(Alarm alarm) {
         if (alarm.time != GroupClocks.NEVER) {
             alarms.add(alarm);
         }
@@ -87,10 +87,10 @@ public final class WaitingRoom {
         closeIfEmpty(waits);
     }
 
-    /** Removes and returns an object's waiters, and leaves their limits to be silenced. */
+    /** Removes and returns an object's waiters, which may stand for crowds, and leaves their limits to be silenced. */
     public List<Waiter> removeWaiters(Waits waits) {
+        waiterCount -= waits.waiterCount();
         List<Waiter> waiters = waits.removeAll();
-        waiterCount -= waiters.size();
         closeIfEmpty(waits);
         return waiters;
     }
@@ -139,6 +139,7 @@ public final class WaitingRoom {
 
     private void list(Waits waits) {
         byObject.add(waits);
+        waits.room = this;
         if (waits.object.live instanceof Intent intent && intents.add(intent) && intent.locks) {
             lockedSlots.add(Slots.ofKey(waits.key));
         }

@@ -20,61 +20,85 @@ public final class Waits {
     private List<Waiter> waiters = new ArrayList<>(1);
 
     private int ended;
+    private int calls;
 
-    Waits(long key, StoredObject object) {
+    /** It changes with a split. */
+    WaitingRoom room;
+
+    Waits(long key, StoredObject object, WaitingRoom room) {
         this.key = key;
         this.object = object;
+        this.room = room;
     }
 
     public int waiterCount() {
-        return waiters.size() - ended;
+        return calls;
     }
 
-    /** Valid until the next change. */
+    /** One for each call. Valid until the next change. */
     public List<Waiter> waiters() {
-        if (ended > 0) {
-            sweep();
+        sweep();
+        if (waiters.size() < calls) {
+            List<Waiter> each = new ArrayList<>(calls);
+            for (Waiter waiter : waiters) {
+                each.add(waiter);
+                each.addAll(disperse(waiter));
+            }
+            waiters = each;
         }
         return waiters;
     }
 
+    /** The waiter that stands for this call alone. */
     public @Nullable Waiter find(long number) {
         int low = 0;
         int high = waiters.size() - 1;
         while (low <= high) {
             int middle = (low + high) >>> 1;
             Waiter waiter = waiters.get(middle);
-            if (waiter.number == number) {
-                return waiter.hasEnded ? null : waiter;
-            }
-            if (waiter.number < number) {
+            if (number < waiter.number) {
+                high = middle - 1;
+            } else if (number >= waiter.number + waiter.size()) {
                 low = middle + 1;
             } else {
-                high = middle - 1;
+                waiters.addAll(middle + 1, disperse(waiter));
+                return waiter.hasEnded ? null : waiters.get(middle + (int) (number - waiter.number));
             }
         }
         return null;
     }
 
+    private List<Waiter> disperse(Waiter waiter) {
+        List<Waiter> others = waiter.crowd == null ? List.of() : waiter.disperse();
+        others.forEach(room::schedule);
+        return others;
+    }
+
     void add(Waiter waiter) {
         waiters.add(waiter);
+        calls += waiter.size();
     }
 
     void remove(Waiter waiter) {
         waiter.hasEnded = true;
+        calls--;
         if (++ended > waiters.size() / 2) {
             sweep();
         }
     }
 
     List<Waiter> removeAll() {
-        List<Waiter> all = waiters();
+        sweep();
+        List<Waiter> all = waiters;
+        calls = 0;
         waiters = new ArrayList<>(1);
         return all;
     }
 
     private void sweep() {
-        waiters.removeIf(waiter -> waiter.hasEnded);
-        ended = 0;
+        if (ended > 0) {
+            waiters.removeIf(waiter -> waiter.hasEnded);
+            ended = 0;
+        }
     }
 }

@@ -1,86 +1,168 @@
 package io.muster.state.records;
 
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.LittleEndian;
+import io.muster.protocol.MalformedException;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.AbstractList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Many callers' calls that have one operation, or a few: those that ask for the same thing, or the members of a total. A member
- * is a row of numbers and a header, and has no object of its own unless somebody asks for one.
+ * Many callers' calls that have one operation, or a few: those that ask for the same thing, or the members of a total. A member has no
+ * object of its own unless somebody asks for one. Named workers whose calls differ only in their names, and have consecutive tags, also
+ * share one header.
  */
 public final class CallList extends AbstractList<Envelope> {
+    // The cells of a header.
     private static final int TAG = 0;
     private static final int FINGERPRINT = 1;
     private static final int CLIENT_KEY = 2;
     private static final int ORIGIN_AND_WHOLE = 3;
     private static final int OFFSET_AND_LENGTH = 4;
-    private static final int CELLS = 5;
+    private static final int FIRST_MEMBER_AND_ALIKE = 5;
+    private static final int SEQUENCE = 6;
+    private static final int FLOOR = 7;
+    private static final int TURN = 8;
+    private static final int CELLS = 9;
 
-    private final byte[] bytes;
+    /** It goes on for a word past the last name, so that names can be read by words. */
+    final byte[] bytes;
+
     private final long[] cells;
+
+    /** For each member, its header and where its name's length is. That is 0 unless it is a named worker's, and one byte. */
+    private final long[] members;
+
     private final boolean mayBeCombined;
     private final Envelope cursor = new Envelope();
 
-    /** The member whose operation the cursor has. */
+    /** The header whose operation the cursor has. */
     private int parsedWhole = -1;
 
+    private int parsedMember = -1;
     private @Nullable Envelope @Nullable [] kept;
 
     /** Gathers one list after another. */
     public static final class Builder {
-        private static final int KEPT_CELLS = 4096 * CELLS;
+        private static final int KEPT_MEMBERS = 4096;
 
         private final ByteWriter bytes = new ByteWriter(0);
         private long[] cells = {};
+        private long[] members = {};
         private int end;
+        private int size;
         private int lastWhole;
-
-        public int size() {
-            return end / CELLS;
-        }
 
         /** Adds a whole call, or a header that has the operation of the last whole one. */
         public void add(int origin, long tag, long fingerprint, boolean isWhole, byte[] call, int offset, int length) {
-            if (end == cells.length) {
-                cells = Arrays.copyOf(cells, 2 * end + CELLS);
-            }
-            lastWhole = isWhole ? size() : lastWhole;
+            cells = LongArrays.grow(cells, end + CELLS);
+            members = LongArrays.grow(members, size + 1);
+            lastWhole = isWhole ? end : lastWhole;
             cells[end + TAG] = tag;
             cells[end + FINGERPRINT] = fingerprint;
             cells[end + CLIENT_KEY] = Envelope.NOT_YET;
             cells[end + ORIGIN_AND_WHOLE] = pair(origin, lastWhole);
             cells[end + OFFSET_AND_LENGTH] = pair(bytes.size(), length);
+            cells[end + FIRST_MEMBER_AND_ALIKE] = pair(size, 0);
+            members[size++] = pair(end, 0);
             bytes.raw(call, offset, length);
             end += CELLS;
         }
 
-        /** Throws {@link io.muster.protocol.MalformedException} unless every member can be parsed. */
+        /**
+         * Adds members that have the last header and the next tags. Their names have one start, and each end follows a byte with its length.
+         * Returns where the last end began.
+         */
+        public int addNames(ByteReader start, ByteReader ends, int count) {
+            members = LongArrays.grow(members, size + count);
+            int shared = start.remaining();
+            byte[] from = ends.array();
+            int next = ends.position();
+            int last = next;
+            for (int i = 0; i < count; i++) {
+                last = ends.position();
+                ends.skip(ends.u8());
+            }
+            int at = bytes.reserve(count * shared + ends.position() - next + Long.BYTES);
+            byte[] to = bytes.array();
+            for (int i = 0; i < count; i++) {
+                int own = from[next] & 0xFF;
+                if (shared + own == 0 || shared + own > Byte.MAX_VALUE) {
+                    throw new MalformedException("a member's name is empty or too long");
+                }
+                members[size++] = pair(end - CELLS, at);
+                to[at] = (byte) (shared + own);
+                copyShort(start.array(), start.position(), to, at + 1, shared);
+                copyShort(from, next + 1, to, at + 1 + shared, own);
+                at += 1 + shared + own;
+                next += 1 + own;
+            }
+            return last;
+        }
+
+        /** It may write a whole word, which is quicker than copying a few bytes. */
+        private static void copyShort(byte[] from, int offset, byte[] to, int at, int length) {
+            if (length <= Long.BYTES && offset <= from.length - Long.BYTES) {
+                LittleEndian.putLong(to, at, LittleEndian.getLong(from, offset));
+            } else {
+                System.arraycopy(from, offset, to, at, length);
+            }
+        }
+
+        /** Throws {@link MalformedException} unless every member can be parsed. */
         public CallList build() {
-            return new CallList(bytes.toArray(), Arrays.copyOf(cells, end));
+            return new CallList(
+                    Arrays.copyOf(bytes.array(), bytes.size() + Long.BYTES),
+                    Arrays.copyOf(cells, end),
+                    Arrays.copyOf(members, size));
         }
 
         public void clear() {
             bytes.clear();
-            end = 0;
-            if (cells.length > KEPT_CELLS) {
-                cells = new long[0];
+            end = size = 0;
+            if (members.length > KEPT_MEMBERS) {
+                cells = members = new long[0];
             }
         }
     }
 
-    private CallList(byte[] bytes, long[] cells) {
+    private CallList(byte[] bytes, long[] cells, long[] members) {
         this.bytes = bytes;
         this.cells = cells;
-        int kind = cells.length == 0 ? CallHeader.UNRECORDED : moveTo(0).call().kind();
+        this.members = members;
+        int kind = isEmpty() ? CallHeader.UNRECORDED : moveTo(0).call().kind();
         boolean allMay = true;
-        for (int i = 0, size = size(); i < size; i++) {
-            Envelope member = moveTo(i);
-            CallView call = member.call();
-            cells[i * CELLS + CLIENT_KEY] = call.kind() == CallHeader.UNRECORDED ? 0 : member.clientKey();
+        long namespace = 0;
+        long waitLimit = 0;
+        for (int header = 0; header < cells.length; header += CELLS) {
+            int member = firstMemberOf(header);
+            CallView call = moveTo(member).call();
+            cells[header + SEQUENCE] = call.sequence();
+            cells[header + FLOOR] = call.floor();
+            cells[header + TURN] = call.turn();
             allMay &= call.kind() == kind && CombinedMembers.mayInclude(call);
+
+            boolean hasShortName = call.kind() == CallHeader.NUMBERED
+                    && bytes[call.client().offset() - 1] == call.client().length();
+            if (hasShortName) {
+                members[member] = pair(header, call.client().offset() - 1);
+            } else if (endOfHeader(member) > member + 1) {
+                throw new MalformedException("only named workers share a header");
+            } else {
+                cells[header + CLIENT_KEY] = call.kind() == CallHeader.UNRECORDED ? 0 : cursor.clientKey();
+            }
+            boolean isAlike = (hasShortName || call.kind() == CallHeader.GENERATED)
+                    && wholeOf(header) != header
+                    && bytes[offsetOf(header)] == bytes[offsetOf(header - CELLS)]
+                    && call.namespace() == namespace
+                    && call.waitLimitMillis() == waitLimit;
+            cells[header + FIRST_MEMBER_AND_ALIKE] |= isAlike ? 1 : 0;
+            namespace = call.namespace();
+            waitLimit = call.waitLimitMillis();
         }
         mayBeCombined = allMay;
     }
@@ -92,22 +174,68 @@ public final class CallList extends AbstractList<Envelope> {
 
     @Override
     public int size() {
-        return cells.length / CELLS;
+        return members.length;
+    }
+
+    /** Whether a member has the operation, flags, namespace and wait limit of the one before, and may be in a {@link CallCrowd}. */
+    public boolean isLikeLast(int member) {
+        int header = headerOf(member);
+        return firstMemberOf(header) < member || (int) cells[header + FIRST_MEMBER_AND_ALIKE] != 0;
+    }
+
+    /** The first later member that does not share this one's header. */
+    int endOfHeader(int member) {
+        int next = headerOf(member) + CELLS;
+        return next == cells.length ? size() : firstMemberOf(next);
+    }
+
+    int originOf(int member) {
+        return firstOf(cells[headerOf(member) + ORIGIN_AND_WHOLE]);
+    }
+
+    long tagOf(int member) {
+        return cells[headerOf(member) + TAG] + member - firstMemberOf(headerOf(member));
+    }
+
+    long fingerprintOf(int member) {
+        return cells[headerOf(member) + FINGERPRINT];
+    }
+
+    long sequenceOf(int member) {
+        return cells[headerOf(member) + SEQUENCE];
+    }
+
+    long floorOf(int member) {
+        return cells[headerOf(member) + FLOOR];
+    }
+
+    long turnOf(int member) {
+        return cells[headerOf(member) + TURN];
+    }
+
+    int nameAt(int member) {
+        return (int) members[member];
     }
 
     /** As {@link Envelope#clientKey}, or 0 if the member has no client. */
     public long clientKeyOf(int member) {
-        return cells[member * CELLS + CLIENT_KEY];
+        return nameAt(member) == 0
+                ? cells[headerOf(member) + CLIENT_KEY]
+                : ClientKeys.of(CallHeader.NUMBERED, bytes, nameAt(member) + 1, bytes[nameAt(member)]);
     }
 
     /** The list's one envelope, which stands for this member until it is moved again. */
     public Envelope moveTo(int member) {
-        int whole = wholeOf(member);
+        int whole = wholeOf(headerOf(member));
         if (whole != parsedWhole) {
             parseWhole(whole, cursor);
             parsedWhole = whole;
         }
-        return parseHeader(member, cursor);
+        if (member != parsedMember) {
+            parseHeader(member, cursor);
+            parsedMember = member;
+        }
+        return address(member, cursor);
     }
 
     /** An envelope that is the member's own. */
@@ -118,27 +246,44 @@ public final class CallList extends AbstractList<Envelope> {
         }
         Envelope own = kept[member];
         if (own == null) {
-            own = parseHeader(member, parseWhole(wholeOf(member), new Envelope()));
-            kept[member] = own;
+            own = parseWhole(wholeOf(headerOf(member)), new Envelope());
+            parseHeader(member, own);
+            kept[member] = address(member, own);
         }
         return own;
     }
 
-    private int wholeOf(int member) {
-        return (int) cells[member * CELLS + ORIGIN_AND_WHOLE];
+    private int headerOf(int member) {
+        return firstOf(members[member]);
     }
 
-    private Envelope parseWhole(int member, Envelope into) {
-        long span = cells[member * CELLS + OFFSET_AND_LENGTH];
-        return into.wrap(0, 0, 0, bytes, firstOf(span), (int) span);
+    private int firstMemberOf(int header) {
+        return firstOf(cells[header + FIRST_MEMBER_AND_ALIKE]);
     }
 
-    private Envelope parseHeader(int member, Envelope into) {
-        int at = member * CELLS;
-        long span = cells[at + OFFSET_AND_LENGTH];
-        int origin = firstOf(cells[at + ORIGIN_AND_WHOLE]);
-        return into.takeHeader(
-                origin, cells[at + TAG], cells[at + FINGERPRINT], cells[at + CLIENT_KEY], firstOf(span), (int) span);
+    private int wholeOf(int header) {
+        return (int) cells[header + ORIGIN_AND_WHOLE];
+    }
+
+    private int offsetOf(int header) {
+        return firstOf(cells[header + OFFSET_AND_LENGTH]);
+    }
+
+    private Envelope parseWhole(int header, Envelope into) {
+        return into.wrap(0, 0, 0, bytes, offsetOf(header), (int) cells[header + OFFSET_AND_LENGTH]);
+    }
+
+    private void parseHeader(int member, Envelope into) {
+        int header = headerOf(member);
+        into.call().takeHeader(offsetOf(header), (int) cells[header + OFFSET_AND_LENGTH]);
+        if (firstMemberOf(header) < member) {
+            into.call().takeClient(nameAt(member) + 1, bytes[nameAt(member)]);
+        }
+    }
+
+    private Envelope address(int member, Envelope into) {
+        return into.takeCaller(
+                originOf(member), tagOf(member), fingerprintOf(member), cells[headerOf(member) + CLIENT_KEY]);
     }
 
     private static long pair(int first, int second) {

@@ -58,6 +58,27 @@ public final class CallRecord {
         cells[at + VALUE] = value;
     }
 
+    CallRecord copy() {
+        CallRecord copy = new CallRecord();
+        copy.sequence = sequence;
+        copy.fingerprint = fingerprint;
+        copy.slot = slot;
+        copy.takeResultOf(this);
+        return copy;
+    }
+
+    void takeResultOf(CallRecord other) {
+        set(other.form, other.value);
+        rest = other.rest;
+    }
+
+    /** So many more records have been given its result, or so many fewer. */
+    public void addHolders(int count, ResultPool pool) {
+        if (form == SHARED) {
+            pool.addHolders(pool.get(value), count);
+        }
+    }
+
     public static void releaseResult(long[] cells, int at, ResultPool pool) {
         if (formAt(cells, at) == SHARED) {
             pool.release(pool.get(cells[at + VALUE]));

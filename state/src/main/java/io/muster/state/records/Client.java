@@ -6,7 +6,6 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.TurnCalls;
-import io.muster.state.core.Hashes;
 import io.muster.state.table.Item;
 import io.muster.state.table.SavedItem;
 import io.muster.state.table.SharedResult;
@@ -28,7 +27,7 @@ public abstract class Client extends Item {
 
     private static final byte[] CHECKPOINT_PREFIX = TurnCalls.CHECKPOINT_PREFIX.getBytes(UTF_8);
     private static final long[] NO_WITHDRAWALS = {};
-    private static final int KIND_BITS = 3;
+
     private static final int OVERHEAD_BYTES = 180;
     public static final int BYTES_PER_RECORD = 48;
 
@@ -37,13 +36,16 @@ public abstract class Client extends Item {
     /** Where its long results are. */
     public final ResultPool results;
 
-    /** How many records it has. */
+    /** How many records of its own it has. */
     protected int count;
 
     protected long floor;
 
-    /** Its parked calls, also those below the floor. */
+    /** Its parked calls, also those below the floor. Like the time below, it is not kept for a named worker, which is never forgotten. */
     public int waits;
+
+    /** Its place in the last list in which a crowd was looked for. */
+    int listedAt;
 
     /** The highest stamp of its calls. */
     public long stamp;
@@ -60,7 +62,7 @@ public abstract class Client extends Item {
     protected Client(int kind, byte[] name, ResultPool results) {
         super(name);
         this.results = results;
-        key = key(kind, name, 0, name.length);
+        key = ClientKeys.of(kind, name, 0, name.length);
     }
 
     public static Client of(int kind, byte[] name, ResultPool results) {
@@ -98,6 +100,7 @@ public abstract class Client extends Item {
         return 0;
     }
 
+    /** It comes before any look at all its records, since it makes them all its own. */
     public int recordCount() {
         return count;
     }
@@ -121,20 +124,6 @@ public abstract class Client extends Item {
         return bytes;
     }
 
-    /** The kind comes first, so that clients of different kinds never match. */
-    static long key(int kind, byte[] name, int offset, int length) {
-        return (long) kind << (Long.SIZE - 1 - KIND_BITS) | Hashes.of(name, offset, length) >>> (1 + KIND_BITS);
-    }
-
-    public static long keyOf(CallView call) {
-        if (call.kind() == CallHeader.STEP) {
-            byte[] name = Clients.nameOf(call);
-            return key(CallHeader.STEP, name, 0, name.length);
-        }
-        return key(
-                call.kind(), call.bytes(), call.client().offset(), call.client().length());
-    }
-
     /** About what recording the call adds, apart from a long result. */
     public static long bytesOfRecord(CallView call, boolean isFirstOfClient) {
         return BYTES_PER_RECORD + (isFirstOfClient ? bytesOfClient(call.client().length()) : 0);
@@ -146,7 +135,7 @@ public abstract class Client extends Item {
     }
 
     public int kind() {
-        return (int) (key >>> (Long.SIZE - 1 - KIND_BITS));
+        return ClientKeys.kindOf(key);
     }
 
     public boolean isGenerated() {
@@ -155,7 +144,7 @@ public abstract class Client extends Item {
 
     /** Whether its floor has passed the call. */
     public boolean hasPassed(CallView call) {
-        return call.sequence() < floor;
+        return call.sequence() < floor();
     }
 
     /** Takes in a call's floor and stamp. */
@@ -179,6 +168,8 @@ public abstract class Client extends Item {
         return !isGenerated() && floor() == 0 && recordCount() == 0;
     }
 
+    void onRemoved() {}
+
     protected Client emptyCopy(ResultPool pool) {
         return of(kind(), name, pool);
     }
@@ -198,7 +189,7 @@ public abstract class Client extends Item {
         return OVERHEAD_BYTES
                 + name.length
                 + (long) Long.BYTES * replacedWithdrawals.length
-                + Math.max((long) recordCount() * BYTES_PER_RECORD, allocatedBytes());
+                + Math.max((long) count * BYTES_PER_RECORD, allocatedBytes());
     }
 
     @Override

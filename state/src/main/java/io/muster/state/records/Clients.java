@@ -1,6 +1,5 @@
 package io.muster.state.records;
 
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.state.core.GroupClocks;
@@ -21,6 +20,8 @@ public final class Clients {
     public final KeyTable<Client> table = new KeyTable<>();
     public final ResultPool results = new ResultPool();
 
+    final JointRecords joint = new JointRecords(table, results);
+
     private final long namespace;
     private final GroupClocks clocks;
     private final CopyOnWrite snapshots;
@@ -36,13 +37,13 @@ public final class Clients {
     }
 
     public long bytes() {
-        return table.bytes() + results.bytes();
+        return table.bytes() + results.bytes() + joint.bytes();
     }
 
     public @Nullable Client find(Envelope envelope) {
         CallView call = envelope.call();
         if (call.kind() == CallHeader.STEP) {
-            return find(CallHeader.STEP, nameOf(call));
+            return find(CallHeader.STEP, ClientKeys.nameOf(call));
         }
         return table.find(
                 envelope.clientKey(),
@@ -52,7 +53,7 @@ public final class Clients {
     }
 
     public @Nullable Client find(int kind, byte[] name) {
-        return table.find(Client.key(kind, name, 0, name.length), name, 0, name.length);
+        return table.find(ClientKeys.of(kind, name, 0, name.length), name, 0, name.length);
     }
 
     /** The client of another kind that has the call's name. */
@@ -62,7 +63,7 @@ public final class Clients {
         }
         int offset = call.client().offset();
         int length = call.client().length();
-        return table.find(Client.key(kind, call.bytes(), offset, length), call.bytes(), offset, length);
+        return table.find(ClientKeys.of(kind, call.bytes(), offset, length), call.bytes(), offset, length);
     }
 
     public @Nullable NamedWorker findWorker(byte[] name) {
@@ -86,7 +87,7 @@ public final class Clients {
     }
 
     public Client create(CallView call) {
-        Client client = Client.of(call.kind(), nameOf(call), results);
+        Client client = Client.of(call.kind(), ClientKeys.nameOf(call), results);
         if (client.isGenerated()) {
             client.reviewAt = reviewTime(clocks.forgetAfterMillis);
         }
@@ -124,6 +125,27 @@ public final class Clients {
         if (client.findRecord(sequence, scratch)) {
             scratch.setResult(result, results);
             client.replaceRecord(scratch);
+        }
+    }
+
+    public void released(CallCrowd crowd, byte[] result, CallRecord scratch) {
+        for (int member = 0; member < crowd.clients.length; member++) {
+            released(crowd.clients[member], crowd.sequenceOf(member), result, scratch);
+        }
+        JointRecord record = crowd.record;
+        if (record == null) {
+            return;
+        }
+        // Saving a worker for a snapshot gives it a record of its own.
+        for (int member = 0; member < record.size() && (snapshots.isOpen() || record.hasSeparated); member++) {
+            beforeChange(record.rowOf(member));
+            if (record.earlierOf(member) == JointRecord.SEPARATE) {
+                released(joint.rows.workerOf(record.rowOf(member)), record.sequenceOf(member), result, scratch);
+            }
+        }
+        if (record.keeper < record.size()) {
+            record.first.setResult(result, results);
+            record.step = 0;
         }
     }
 
@@ -168,6 +190,7 @@ public final class Clients {
             table.reweigh(client.key, client);
             if (client.isBlank()) {
                 table.remove(client.key, client);
+                client.onRemoved();
             }
             if (!copy.isBlank()) {
                 upper.add(copy);
@@ -177,19 +200,19 @@ public final class Clients {
 
     private void touch(Client client) {
         snapshots.beforeChange(namespace, client);
-        client.touchedAt = clocks.now;
+        client.touchedAt = client instanceof NamedWorker ? 0 : clocks.now;
+    }
+
+    /** Comes before a change that is made only to a worker's row or joint records. */
+    void beforeChange(int row) {
+        if (snapshots.isOpen()) {
+            snapshots.beforeChange(namespace, joint.rows.workerOf(row));
+        }
     }
 
     /** Rounded up to a step, so that reviews come in batches and an idle group writes few entries for them. */
     private long reviewTime(long delayMillis) {
         long step = Math.clamp(clocks.forgetAfterMillis / MIN_REVIEW_STEPS, 1, MAX_REVIEW_STEP_MILLIS);
         return Math.ceilDiv(clocks.now + delayMillis, step) * step;
-    }
-
-    static byte[] nameOf(CallView call) {
-        byte[] client = call.client().toArray();
-        return call.kind() == CallHeader.STEP
-                ? new ByteWriter().blob(client).raw(call.step().toArray()).toArray()
-                : client;
     }
 }

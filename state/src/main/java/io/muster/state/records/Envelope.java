@@ -66,14 +66,14 @@ public final class Envelope {
         return this;
     }
 
-    /** As {@link CallView#takeHeader}. The client's key is {@link #NOT_YET} unless it is known. */
-    Envelope takeHeader(int newOrigin, long newTag, long newFingerprint, long newClientKey, int offset, int length) {
+    /** For when its call has moved to another header. The client's key is {@link #NOT_YET} unless it is known. */
+    Envelope takeCaller(int newOrigin, long newTag, long newFingerprint, long newClientKey) {
         origin = newOrigin;
         tag = newTag;
         fingerprint = newFingerprint;
         clientKey = newClientKey;
         sequence = NOT_YET;
-        call.takeHeader(offset, length);
+
         return this;
     }
 
@@ -103,7 +103,7 @@ public final class Envelope {
 
     public long clientKey() {
         if (clientKey == NOT_YET) {
-            clientKey = Client.keyOf(call);
+            clientKey = ClientKeys.of(call);
         }
         return clientKey;
     }

@@ -10,7 +10,7 @@ public final class NamedWorker extends NumberedClient {
     public static final long FIRST_TURN = 1;
 
     /** A call that has no record runs only if its turn is no lower. */
-    public long turn = FIRST_TURN;
+    private long turn = FIRST_TURN;
 
     // The rest counts only in the name's own group, which is that of its checkpoint.
 
@@ -22,6 +22,10 @@ public final class NamedWorker extends NumberedClient {
 
     /** Whether the name is kept for calls whose numbers their user chooses. */
     public boolean choosesNumbers;
+
+    // Once it has come in a crowd, its row must follow its changes, and some of its records may be joint ones.
+    private @Nullable JointRecords joint;
+    private int row = WorkerRows.NONE;
 
     NamedWorker(byte[] name, ResultPool results) {
         super(CallHeader.NUMBERED, name, results);
@@ -45,10 +49,82 @@ public final class NamedWorker extends NumberedClient {
 
     /** Takes in what a snapshot or another group knew. */
     public void merge(SavedTurns other) {
-        turn = Math.max(turn, other.turn());
+        raiseTurn(other.turn());
         drawn = Math.max(drawn, other.drawn());
         inheritedFloor = Math.max(inheritedFloor, other.inheritedFloor());
         choosesNumbers |= other.choosesNumbers();
+    }
+
+    public void raiseTurn(long newTurn) {
+        turn = Math.max(turn, newTurn);
+        updateRow();
+    }
+
+    /** Its row, which is made if need be. */
+    int rowAmong(JointRecords records) {
+        if (joint == null) {
+            joint = records;
+            row = records.rows.add(this);
+            records.rows.setFloor(row, floor);
+            updateRow();
+        }
+        return row;
+    }
+
+    private void updateRow() {
+        if (joint != null) {
+            joint.rows.update(row, lowestNew(), turn, count > 0);
+        }
+    }
+
+    @Override
+    public void addRecord(CallRecord record) {
+        super.addRecord(record);
+        updateRow();
+    }
+
+    @Override
+    public void raiseFloor(long newFloor) {
+        if (newFloor > floor()) {
+            super.raiseFloor(newFloor);
+            if (joint != null) {
+                joint.raiseFloor(row, newFloor);
+                updateRow();
+            }
+        }
+    }
+
+    @Override
+    public long floor() {
+        return joint == null ? floor : joint.rows.floorOf(row);
+    }
+
+    @Override
+    public boolean findRecord(long sequence, CallRecord found) {
+        if (joint != null && joint.mayHave(row, sequence)) {
+            joint.separate(row);
+        }
+        return super.findRecord(sequence, found);
+    }
+
+    @Override
+    public int recordCount() {
+        if (joint != null) {
+            joint.separate(row);
+        }
+        return count;
+    }
+
+    @Override
+    public long touchRecords() {
+        return super.touchRecords() + (joint == null ? 0 : joint.rows.lowestNewOf(row));
+    }
+
+    @Override
+    void onRemoved() {
+        if (joint != null) {
+            joint.rows.retire(row);
+        }
     }
 
     @Override

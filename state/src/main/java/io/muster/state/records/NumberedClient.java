@@ -41,7 +41,7 @@ sealed class NumberedClient extends Client permits NamedWorker {
 
     @Override
     public boolean mayHold(long sequence) {
-        return sequence >= floor;
+        return sequence >= floor();
     }
 
     @Override
@@ -66,6 +66,11 @@ sealed class NumberedClient extends Client permits NamedWorker {
     protected void replaceRecord(CallRecord record) {
         long[] page = page(pageIndexOf(record.sequence));
         record.writeTo(page, search(page, record.sequence));
+    }
+
+    /** No record has this number or a higher one, and the floor has not passed it. */
+    long lowestNew() {
+        return Math.max(floor, highest + 1);
     }
 
     @Override
@@ -125,7 +130,7 @@ sealed class NumberedClient extends Client permits NamedWorker {
 
     @Override
     public long[] copyRecords() {
-        long[] cells = new long[count * CELLS];
+        long[] cells = new long[recordCount() * CELLS];
         for (int index = 0, from = dropped, at = 0; at < cells.length; index++, from = 0) {
             long[] page = page(index);
             int length = endOf(page) - from;
@@ -147,6 +152,9 @@ sealed class NumberedClient extends Client permits NamedWorker {
 
     /** How many of its records in a range of slots have this number or a higher one. It looks at no lower ones. */
     public long countFrom(long sequence, int fromSlot, int toSlot) {
+        if (recordCount() == 0) {
+            return 0;
+        }
         CallRecord record = new CallRecord();
         long found = 0;
         for (int index = pageIndexOf(Long.MAX_VALUE); index >= 0; index--) {

@@ -96,7 +96,12 @@ public final class ResultPool {
     }
 
     void release(SharedResult shared) {
-        if (--shared.holders == 0) {
+        addHolders(shared, -1);
+    }
+
+    void addHolders(SharedResult shared, int count) {
+        shared.holders += count;
+        if (shared.holders == 0) {
             remove(shared);
         }
     }

@@ -31,6 +31,10 @@ public final class CopyOnWrite {
         return opened;
     }
 
+    public boolean isOpen() {
+        return open != null;
+    }
+
     public void closed() {
         open = null;
     }

@@ -62,6 +62,9 @@ class SeedsTest {
     private static Set<String> rarePaths() {
         Set<String> paths = new TreeSet<>(List.of(
                 "combined contributions parked",
+                "crowd answered",
+                "crowd given numbers",
+                "crowd parked",
                 "digests compared",
                 "twin compared",
                 "unequal heaps",

@@ -211,7 +211,7 @@ final class WatchedStates implements GroupState.Factory {
             calls.forEach(call -> onTwin(other -> other.apply(call, full, Replies.NONE)));
             calls.forEach(WatchedStates.this::reportBeginning);
             long waiters = state.view().waiterCount();
-            state.applyAll(calls, full, replies);
+            state.applyAll(calls, full, new WatchedReplies(replies, machine));
             machine.count("list applied");
             reportEnd(calls.getLast(), waiters);
         }

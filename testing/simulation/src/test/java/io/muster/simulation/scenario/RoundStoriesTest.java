@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults in the middle of a round whose calls travel in totals and lists. Each story begins when a first round has ended. */
 class RoundStoriesTest extends RoundStory {
@@ -204,6 +205,41 @@ class RoundStoriesTest extends RoundStory {
             world.runFor(100 * MILLISECOND);
         }
         waits.forEach(this::valueOf);
+    }
+
+    @Test
+    void aCrowdsLimitWithdrawsAllItsMembers() {
+        long crowds = world.tally().of("crowd parked");
+        inLists(
+                        WORKERS,
+                        worker -> workers.get(worker)
+                                .muster()
+                                .withWaitLimit(Duration.ofMillis(50))
+                                .barrier(BARRIER, WORKERS + 1)
+                                .awaitAsync())
+                .forEach(wait -> assertRefused(wait, Status.WAIT_LIMIT));
+        assertThat(world.tally().of("crowd parked")).isGreaterThan(crowds);
+
+        assertExact(2, begin(workers));
+    }
+
+    /** The rerun's takeover must count a record that the worker shares with its crowd, and its arrival must find its place there. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 6, 9})
+    void aRerunJoinsTheWaitThatItsFirstRunBeganInACrowd(int dead) {
+        long crowds = world.tally().of("crowd parked");
+        List<CompletableFuture<?>> waits = inLists(
+                WORKERS - 1,
+                worker -> workers.get(worker).muster().barrier(BARRIER, WORKERS).awaitAsync());
+        assertThat(world.tally().of("crowd parked")).isGreaterThan(crowds);
+        workers.get(dead).kill();
+        waits.set(dead, runAgain(dead).muster().barrier(BARRIER, WORKERS).awaitAsync());
+        world.runFor(200 * MILLISECOND);
+        assertThat(waits).noneMatch(CompletableFuture::isDone);
+
+        Object round =
+                valueOf(workers.getLast().muster().barrier(BARRIER, WORKERS).awaitAsync());
+        assertThat(waits).allMatch(wait -> round.equals(valueOf(wait)));
     }
 
     /** So many workers make a call at one instant. */

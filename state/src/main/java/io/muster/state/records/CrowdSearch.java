@@ -1,0 +1,139 @@
+package io.muster.state.records;
+
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the members of a list that can go with one whose call is running, and then records them as a {@link CallCrowd}. */
+public final class CrowdSearch {
+    private final CallList calls;
+    private final Clients clients;
+
+    /** Each member's row, once they are wanted. Some that have none here may have one by now. */
+    private int[] rows = {};
+
+    public CrowdSearch(CallList calls, Clients clients) {
+        this.calls = calls;
+        this.clients = clients;
+    }
+
+    /** Where the crowd ends that begins with this member, at the latest at the limit. It takes each client that the function gives, once. */
+    public int endByClients(int first, int limit, IntFunction<@Nullable Client> clientIfNew) {
+        for (int member = first; member < limit; member++) {
+            Client client = member == first || calls.isLikeLast(member) ? clientIfNew.apply(member) : null;
+            if (client == null
+                    || (client.listedAt >= first
+                            && client.listedAt < member
+                            && calls.clientKeyOf(client.listedAt) == client.key)) {
+                return member;
+            }
+            client.listedAt = member;
+        }
+        return limit;
+    }
+
+    /** The same for named workers, of which it takes those whose rows show their calls to be new. */
+    public int endByRows(int first, int limit) {
+        return endOfNew(first, Math.min(limit, first + JointRecords.MOST_MEMBERS), true);
+    }
+
+    /** Whether rows show all the members to be new, in whatever order they run. */
+    public boolean areAllNewByRows() {
+        return endOfNew(0, calls.size(), false) == calls.size();
+    }
+
+    /** As {@link #endByRows}, once that is so. */
+    public int endAmongNew(int first) {
+        int limit = Math.min(calls.size(), first + JointRecords.MOST_MEMBERS);
+        int end = first + 1;
+        while (end < limit && calls.isLikeLast(end)) {
+            end++;
+        }
+        return end;
+    }
+
+    private int endOfNew(int first, int limit, boolean whileAlike) {
+        if (calls.nameAt(first) == 0 || !clients.joint.hasHandles(calls.size())) {
+            return first;
+        }
+        WorkerRows table = clients.joint.rows;
+        rows = rows.length == 0 ? table.findAll(calls) : rows;
+        int member = first;
+        while (member < limit && (member == first || !whileAlike || calls.isLikeLast(member))) {
+            long number = calls.sequenceOf(member);
+            long turn = calls.turnOf(member);
+            for (int stop = Math.min(limit, calls.endOfHeader(member)); member < stop; member++) {
+                int row = rows[member] == WorkerRows.NONE ? makeRow(member) : rows[member];
+                if (row == WorkerRows.NONE || !clients.joint.isNew(row, number, turn)) {
+                    return member;
+                }
+                int last = table.swapMember(row, member);
+                if (last >= first && last < member && rows[last] == row && !isBesideEarlier(member, last)) {
+                    return member;
+                }
+            }
+        }
+        return member;
+    }
+
+    /** Whether two calls of one worker come in order, and neither can keep the other from running. */
+    private boolean isBesideEarlier(int member, int earlier) {
+        return calls.sequenceOf(member) > calls.sequenceOf(earlier) && calls.floorOf(member) == calls.floorOf(earlier);
+    }
+
+    private int makeRow(int member) {
+        if (calls.nameAt(member) != 0 && clients.find(calls.moveTo(member)) instanceof NamedWorker worker) {
+            rows[member] = worker.rowAmong(clients.joint);
+        }
+        return rows[member];
+    }
+
+    /** The record has the first member's result, and holds it once. Each other member's is a step more than the last. */
+    public CallCrowd recordEach(int first, int end, IntFunction<Client> clientOf, CallRecord record, long step) {
+        CallCrowd crowd = new CallCrowd(end - first, null, clients.joint.rows);
+        record.addHolders(end - first - 1, clients.results);
+        for (int member = first; member < end; member++, record.value += step) {
+            Client client = clientOf.apply(member);
+            clients.heardFrom(client, calls.moveTo(member).call());
+            record.sequence = calls.sequenceOf(member);
+            record.fingerprint = calls.fingerprintOf(member);
+            client.addRecord(record);
+            clients.table.reweigh(client.key, client);
+            crowd.clients[member - first] = client;
+            crowd.sequences[member - first] = record.sequence;
+            crowd.addAddresses(calls.originOf(member), calls.tagOf(member), 1);
+        }
+        return crowd;
+    }
+
+    /** The same for a crowd that was found by its rows. */
+    public CallCrowd recordJointly(int first, int end, CallRecord record, long step) {
+        for (int member = first; member < end; member++) {
+            heardFrom(rows[member], calls.floorOf(member));
+        }
+        JointRecord joint = new JointRecord(record.copy(), step, end - first);
+        CallCrowd crowd = new CallCrowd(0, joint, clients.joint.rows);
+        int link = clients.joint.add(joint, rows[first]);
+        for (int member = first; member < end; ) {
+            long number = calls.sequenceOf(member);
+            long fingerprint = calls.fingerprintOf(member);
+            int stop = Math.min(end, calls.endOfHeader(member));
+            crowd.addAddresses(calls.originOf(member), calls.tagOf(member), stop - member);
+            for (; member < stop; member++) {
+                clients.joint.join(joint, link++, rows[member], number, fingerprint);
+            }
+        }
+        return crowd;
+    }
+
+    private void heardFrom(int row, long floor) {
+        WorkerRows table = clients.joint.rows;
+        clients.beforeChange(row);
+        if (floor > table.floorOf(row)) {
+            if (table.hasOwnRecords(row)) {
+                clients.heardOfCheckpoint(table.workerOf(row), floor);
+            } else {
+                clients.joint.raiseFloor(row, floor);
+            }
+        }
+    }
+}

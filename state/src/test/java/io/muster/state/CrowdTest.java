@@ -1,0 +1,321 @@
+package io.muster.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.objects.core.Partial;
+import io.muster.objects.map.LiveMap;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.state.api.GroupState;
+import io.muster.state.apply.StateMachine;
+import io.muster.state.apply.Turns;
+import io.muster.state.core.Room;
+import io.muster.state.core.Slots;
+import io.muster.state.records.Client;
+import io.muster.state.records.Envelope;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** Fleets whose calls come in lists, beside a group that is given the same calls one by one. */
+class CrowdTest {
+    static final long MOST_BYTES_PER_ROW = 130;
+
+    private static final int WORKERS = 40;
+
+    private final List<Twins> groups = new ArrayList<>();
+    private final List<Worker> workers = new ArrayList<>();
+    private final List<CallView> sent = new ArrayList<>();
+    private SplittableRandom random = new SplittableRandom(1);
+    private long lastTag;
+
+    private record Twins(Replica listed, Replica oneByOne) {
+        void forEach(Consumer<Replica> step) {
+            step.accept(listed);
+            step.accept(oneByOne);
+        }
+    }
+
+    private static final class Worker {
+        final int index;
+        final boolean isNamed;
+        long next = 1;
+        long floor = 1;
+        long turn = 1;
+
+        Worker(int index, boolean isNamed) {
+            this.index = index;
+            this.isNamed = isNamed;
+        }
+
+        /** Some names differ only in their middles, and one is too long for a row. */
+        String name() {
+            return index == 7
+                    ? "w".repeat(200)
+                    : "worker-of-fleet-".substring(0, index % 17) + index + "-x".repeat(index % 5);
+        }
+
+        Caller at(long number) {
+            return (isNamed ? Caller.numbered(name(), number, turn) : Caller.generated(index, number))
+                    .floor(Math.min(floor, number));
+        }
+    }
+
+    @Property(tries = 300, seed = "1")
+    void crowdsLeaveWhatTheirCallsWouldOneByOne(@ForAll long seed) {
+        begin(seed, seed % 4 != 0);
+        int calmness = random.nextBoolean() ? 10 : 200;
+        for (int step = 0; step < 120; step++) {
+            switch (random.nextInt(40)) {
+                case 0 -> takeSnapshotsAcross(() -> IntStream.range(0, 4).forEach(_ -> step(calmness)));
+                case 1 -> split();
+                default -> step(calmness);
+            }
+        }
+        sent.forEach(this::retry);
+
+        for (Twins twins : groups) {
+            assertThat(answersOf(twins.listed)).isEqualTo(answersOf(twins.oneByOne));
+            assertThat(twins.listed.digest()).isEqualTo(twins.oneByOne.digest());
+            assertThat(twins.listed.restored().digest()).isEqualTo(twins.oneByOne.digest());
+        }
+        assertThat(groups).anyMatch(twins -> twins.listed.inbox.answeredInRanges > 0);
+    }
+
+    @Test
+    void aWorkerThatSavesNoCheckpointKeepsOnlyItsOwnRecords() {
+        begin(1, true);
+        for (int round = 0; round < 500; round++) {
+            workers.stream().skip(1).forEach(worker -> worker.floor = worker.next);
+            send(List.of(
+                    Caller.generated(1, round).floor(round).call("value", "model", "set", "x".repeat(100) + round)));
+            send(workers.stream()
+                    .map(worker -> worker.at(worker.next++).call("value", "model", "get"))
+                    .toList());
+        }
+        assertThat(bytesBeyondOneByOne()).isLessThan(20L * Client.BYTES_PER_RECORD * WORKERS);
+
+        workers.forEach(worker -> worker.floor = worker.next);
+        send(workers.stream()
+                .map(worker -> worker.at(worker.next++).add("done"))
+                .toList());
+        assertThat(bytesBeyondOneByOne()).isLessThan(2 * MOST_BYTES_PER_ROW * WORKERS);
+    }
+
+    @Test
+    void jointRecordsAreCounted() {
+        begin(1, true);
+        for (int round = 0; round < 500; round++) {
+            send(workers.stream()
+                    .map(worker -> worker.at(worker.next++).add("indices"))
+                    .toList());
+        }
+        assertThat(bytesBeyondOneByOne()).isPositive();
+        assertThat(groups.getFirst().listed.inbox.answeredInRanges).isEqualTo(499 * (WORKERS - 3));
+    }
+
+    private long bytesBeyondOneByOne() {
+        Twins twins = groups.getFirst();
+        return twins.listed.state.view().bytes() - twins.oneByOne.state.view().bytes();
+    }
+
+    private void begin(long seed, boolean named) {
+        random = new SplittableRandom(seed);
+        groups.clear();
+        workers.clear();
+        sent.clear();
+        groups.add(new Twins(new Replica(), new Replica()));
+        IntStream.range(0, WORKERS).forEach(index -> workers.add(new Worker(index, named)));
+    }
+
+    private void step(int calmness) {
+        int millis = random.nextInt(3);
+        long ceiling = groups.getFirst().oneByOne.state.view().charges().total() + random.nextInt(600);
+        Room room = switch (random.nextInt(20)) {
+            case 0 -> new Room(0, 0, 100, false);
+            case 1 -> new Room(ceiling, 1 << 20, 2 << 20, false);
+            default -> Room.UNLIMITED;
+        };
+        onAll(replica -> {
+            replica.state.allow(room);
+            replica.pass(millis);
+        });
+        switch (random.nextInt(12)) {
+            case 0 -> some().forEach(worker -> worker.floor = Math.max(worker.floor, worker.next - random.nextInt(3)));
+            case 1 -> takeOver(workers.get(random.nextInt(WORKERS)));
+            case 2 ->
+                sent.stream()
+                        .skip(Math.max(0, sent.size() - 200))
+                        .filter(_ -> random.nextInt(calmness) == 0)
+                        .forEach(this::retry);
+            case 3, 4 -> sendSideBySide(calmness);
+            default ->
+                send(some().stream()
+                        .map(worker -> callerOf(worker, calmness))
+                        .map(operation())
+                        .toList());
+        }
+    }
+
+    private List<Worker> some() {
+        List<Worker> some = new ArrayList<>(workers);
+        Collections.shuffle(some, random);
+        if (random.nextInt(4) == 0) {
+            some.add(1, some.get(2));
+        }
+        return some.subList(0, random.nextInt(2, WORKERS));
+    }
+
+    /** Now and then a call has the number of an earlier one, or leaves a gap. */
+    private Caller callerOf(Worker worker, int calmness) {
+        worker.next += random.nextInt(calmness) == 0 ? 1 : 0;
+        return worker.at(
+                random.nextInt(calmness) == 0 ? Math.max(1, worker.next - random.nextInt(1, 5)) : worker.next++);
+    }
+
+    private Function<Caller, CallView> operation() {
+        String value = "v".repeat(100 * random.nextInt(4));
+        long limit = random.nextInt(4) == 0 ? random.nextInt(6) : CallHeader.NO_WAIT_LIMIT;
+        long amount = random.nextInt(4) == 0 ? Long.MAX_VALUE / 50 : random.nextInt(-3, 4);
+        int round = random.nextInt(6);
+        return switch (random.nextInt(13)) {
+            case 0, 1 -> caller -> caller.call("counter", "indices", "add", amount);
+            case 2 -> caller -> caller.call("counter", "indices", "get-and-add", amount);
+            case 3 -> caller -> caller.call("counter", "indices", "get");
+            case 4 -> caller -> caller.call("counter", "indices", "set", Long.MAX_VALUE * (round % 2) - 10);
+            case 5, 6, 7 -> caller -> caller.limit(limit).await("step", 50);
+            case 8 -> caller -> caller.call("barrier", "step", "arrive", 50);
+            case 9 -> caller -> caller.limit(limit).call("barrier", "step", "await-round", round);
+            case 10 -> caller -> caller.call("map", "stats", "put", "key", value);
+            default -> caller -> caller.call("map", "stats", "get", "key");
+        };
+    }
+
+    /** Each worker's two merges go into the same total or into different ones, of which either may come first. */
+    private void sendSideBySide(int calmness) {
+        List<List<CallView>> totals = List.of(new ArrayList<>(), new ArrayList<>());
+        for (Worker worker : some()) {
+            for (int side = 0; side < 2; side++) {
+                int map = random.nextInt(2);
+                totals.get(map)
+                        .add(callerOf(worker, 5 * calmness)
+                                .call("map", "sums" + map, "merge", "key", new long[] {random.nextInt(9)}));
+            }
+        }
+        totals.stream().filter(merges -> !merges.isEmpty()).forEach(this::sendTotal);
+    }
+
+    private void sendTotal(List<CallView> merges) {
+        sent.addAll(merges);
+        List<Envelope> whole = address(merges);
+        List<Envelope> members = whole.stream()
+                .map(each -> new Envelope()
+                        .wrap(
+                                each.origin(),
+                                each.tag(),
+                                each.fingerprint(),
+                                each.call().bytes(),
+                                0,
+                                each.call().argumentsOffset()))
+                .toList();
+        Partial total = LiveMap.TYPE.combiner().of(merges.getFirst());
+        merges.stream()
+                .skip(1)
+                .forEach(
+                        merge -> assertThat(total.absorb(LiveMap.TYPE.combiner().of(merge)))
+                                .isTrue());
+        ByteWriter out = new ByteWriter();
+        total.writeTo(out);
+        for (Twins twins : groups) {
+            if (twins.listed.state.applyCombined(
+                            CallLists.of(members), new ByteReader(out.toArray()), false, twins.listed.inbox)
+                    == GroupState.Combined.RAN) {
+                whole.forEach(merge -> twins.oneByOne.state.apply(merge, false, twins.oneByOne.inbox));
+            }
+            // A total is charged as a whole.
+            ((StateMachine) twins.oneByOne.state).namespaces().clocks.charged =
+                    twins.listed.state.view().charges().total();
+        }
+    }
+
+    private void send(List<CallView> calls) {
+        sent.addAll(calls);
+        List<Envelope> members = address(calls);
+        for (Twins twins : groups) {
+            twins.listed.state.applyAll(CallLists.of(members), false, twins.listed.inbox);
+            members.forEach(member -> twins.oneByOne.state.apply(member, false, twins.oneByOne.inbox));
+        }
+    }
+
+    private List<Envelope> address(List<CallView> calls) {
+        return calls.stream()
+                .map(call -> new Envelope(call, 1, lastTag += random.nextInt(20) == 0 && groups.size() > 1 ? 2 : 1))
+                .toList();
+    }
+
+    private void retry(CallView call) {
+        Envelope copy = new Envelope(call, 2, ++lastTag);
+        onAll(replica -> replica.state.answerRetry(copy, replica.inbox));
+    }
+
+    /** Its answer counts the worker's records. Half the time the old run goes on, and is refused. */
+    private void takeOver(Worker worker) {
+        long turn = worker.turn + 1;
+        worker.turn += random.nextInt(2);
+        for (Twins twins : groups) {
+            Envelope raise = new Envelope(
+                    Caller.logged()
+                            .call(
+                                    "$range",
+                                    Integer.toString(twins.listed.state.start()),
+                                    Turns.RAISE,
+                                    Slots.COUNT,
+                                    worker.name().getBytes(StandardCharsets.UTF_8),
+                                    turn,
+                                    worker.floor,
+                                    0),
+                    1,
+                    ++lastTag);
+            twins.forEach(replica -> replica.state.apply(raise, false, replica.inbox));
+        }
+    }
+
+    private void takeSnapshotsAcross(Runnable steps) {
+        Twins twins = groups.get(random.nextInt(groups.size()));
+        long before = twins.oneByOne.digest();
+        GroupState.Snapshot snapshot = twins.listed.state.freeze();
+        steps.run();
+        assertThat(Replica.digestOf(Replica.restore(Replica.drain(snapshot)))).isEqualTo(before);
+    }
+
+    private void split() {
+        Twins last = groups.getLast();
+        if (groups.size() < 3) {
+            int slot = (last.listed.state.start() + Slots.COUNT) / 2;
+            groups.add(new Twins(
+                    new Replica(last.listed.state.splitOff(slot)), new Replica(last.oneByOne.state.splitOff(slot))));
+        }
+    }
+
+    private void onAll(Consumer<Replica> step) {
+        groups.forEach(twins -> twins.forEach(step));
+    }
+
+    private static Map<Long, ByteBuffer> answersOf(Replica replica) {
+        return replica.inbox.results.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, answer -> ByteBuffer.wrap(answer.getValue())));
+    }
+}
