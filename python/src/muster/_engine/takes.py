@@ -91,8 +91,8 @@ def report_of(owed: dict[Lease, Call], why: str) -> MusterError | None:
     )
     error = OutcomeUnknownError(
         Status.NO_ANSWER,
-        "the client is closed, but may still have what it got for callers who had given up. Any items are in this "
-        f"error's `items`. These calls failed: {'; '.join(failures)}",
+        "the client is closed, but what it got for callers who had given up may be lost or still held. Any items are "
+        f"in this error's `items`. These calls failed: {'; '.join(failures)}",
     )
     error.items = tuple(lease.grant()[1] for lease in owed if lease.confirm)
     return error
