@@ -23,11 +23,11 @@ Every check that was put back passes, so none of these gaps hid a bug that its t
 | `CombinerTest`, on a sparse partial | Its bound went from 1,000 to 1,500 bytes. It takes 1,260, against 8 MiB if dense. | That stays, and its encoding must be under 100 bytes. |
 | `MapTest`, on snapshots | It compared a snapshot with another of the same map. | The snapshot is also restored and compared with the model. |
 | `StoredValuesTest` on small parts, and `WorkingCopiesTest` | They ran under old rules, which now have code of their own. | They run under today's too. |
+| `HeldCallsTest`, on the pace | Small calls passing bulk that a follower's pace holds back | `SteadyStateTest` needs 100 small calls beside 20 of each writer's. It gets 472, and 20 if they share a line. |
+| `Bulky` | It takes 100 times its bytes, where a sparse vector took up to 50,000 times. | `MemoryStoriesTest` checks what it takes, and that 48 kinds of sparse merge now take less. Its stories catch a reservation that is cut to 2 KiB. |
 
 ## Weaker, and left so
 
-- `Bulky` takes 100 times its bytes, where a sparse vector took up to 50,000 times. Its stories keep their heaps and assertions. The old input is harmless now, which `PackedSumsTest` checks.
-- Nothing checks that small calls pass bulk which the followers' pace holds back, rather than the window.
 - `AppendLanesTest` went with its rule. An append is now bulk by its length alone, and a story checks the order of lanes.
 - Under half of `TaskLevel`'s attempts still check the order of writes, since the others must join waves.
 - In two runs of nine, `TaskRun` lets one failure abort a set, and reopens it. Only the other seven would notice an abort without a cause.
@@ -55,8 +55,14 @@ Every check that was put back passes, so none of these gaps hid a bug that its t
 ## The checks that the strict rules replaced
 
 A reader who wrote none of them compared ten of the simulator's checks with 0.4.0's. Two gaps are closed: a lease's user that gets `SUPERSEDED` fails the
-run again, and `LessorTest` checks the order of several waiting receivers. These checks are still weaker:
+run again, and `LessorTest` checks the order of several waiting receivers. A second reader confirmed both, the latter with a planted bug. The other gaps are closed too:
 
-- `LeaseLedger` lets a client that closed cleanly leave a long lease behind, if it had given up that `acquire`.
-- `QueueModel` does not check the order of parked takers, or a parked take that misses a put. Its allowance for unseen grants never expires.
-- `SeededRun` bounds a restore's whole time, but no longer a minute without progress.
+| Check | Now | Shown by |
+|---|---|---|
+| `LeaseLedger` | A client that closed cleanly has left no long lease behind. | This gap hid a bug. Both clients stopped releasing after ten seconds, or after one while closing. A published trace catches that, and 120 seeds did not. |
+| `QueueModel`, on order | Takers are served in the order in which their requests were logged. | Serving the last waiter first fails one seed of 40. |
+| `QueueModel`, on missed puts | A take that reaches its limit found no item at that time. | `HistoryTest` |
+| `QueueModel`, on unseen grants | Each hides an item only until a term after its last renewal in the log. | `HistoryTest` |
+| `SeededRun`, on restores | A restore earns time by its size, and only while it has advanced within a minute. | No bug was planted. |
+
+The checks of order and of limits leave out named takes, whose requests and limits cannot be told from their twins'.

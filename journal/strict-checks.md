@@ -15,8 +15,8 @@ leases that expire made all four needless.
 ## Queues
 
 A take is now two instants, and a request whose grant nobody saw can hide an item for a term. As calls of unknown outcome, such requests
-would multiply the orders to search. So the model counts them, and spends one when an item is passed over. The price is that a record no longer
-shows the order of parked takers, which stories check.
+would multiply the orders to search. So the model counts them, and spends one when an item is passed over. The order of parked takers, and the end
+of such a request's term, come from what the replicas apply.
 
 ## What the seeds found
 

@@ -91,11 +91,31 @@ The timings on a busy machine suggested a loss of up to a fifth. On a quiet one 
 Clones of a snapshot inherit a named client's turn, so two of them could make different calls under one number in different groups.
 The first guard dropped the turn when the wall clock jumped against the monotonic one. That misses a platform that stops or advances both.
 
-| Option | Finds | Cost when a home dies |
+| Option | Finds | Verdict |
 |---|---|---|
-| The clocks alone | Clones whose clocks disagree | None |
-| A takeover on every new connection | Every clone | By the table above, 196 entries for a lone worker and 220 bytes in every group for each name. One stuck group would stop every worker that reconnects. Not built. |
-| **A draw on every new connection,** with the clocks | Every clone whose original stopped at the snapshot, as on SnapStart and CRaC | One logged call in the name's group, and no new state |
+| The clocks alone | Clones whose clocks disagree | Removed |
+| A draw of the name's next turn on every new connection (5c38973c) | Clones whose original stopped at the snapshot | Removed. It missed an original that ran on. |
+| Asking the old home how far the name has got | Every clone, while that home lives | Not built. A dead home is the usual reason to reconnect. |
+| **A takeover whenever a connection breaks** | Every clone | Chosen |
 
-The draw uses the counter that takeovers already have. A run that gets the number after its last knows that no other has drawn. What is left
-is an original that runs on after its snapshot, with a clone whose clocks show no gap. That clone sees just what a worker sees whose home has died.
+Nothing cheaper can be right. A clone sees just what a worker sees whose home is cut off, and the original's next call may be in any group. The price is that a
+worker which reconnects makes no new call while any group is stuck, and keeps 220 bytes in each. It still gets its records, and stays in a wait that is parked.
+
+Most first runs change connections at once, to spread over the nodes, and would all have taken over. So a move that can wait keeps the turn if the old connection echoes
+the new one's id. Clones share the old connection, so only one can hear that. A `PONG` would not do, since nodes also send those unasked.
+
+One node of three was killed under `bench round` with 6,000 workers, on 16 cores of a busy machine. Its 2,000 workers share their new homes' rounds of takeovers.
+
+| | With draws | With takeovers |
+|---|---|---|
+| The worst round, in ms | 386, 361, 412 | 443, 528 |
+
+**A wrong guess.** The first tests tried eight different calls in a row, and passed without the fix: the first fell into the original's own group, and its `DIVERGED` dropped the turn.
+
+## What a first run let go of
+
+| Case | Chosen | Rejected |
+|---|---|---|
+| An item is released or lost. | The client records it, with the item, before whatever follows. | Recording the release or the receive itself. A worker that died of an exception in its block could then never confirm that item. |
+| A set is done and deleted. | Its `DELETED` says so, and a named loop ends as done. | A record for each loop, which costs a call. Telling unnamed workers too, who would go on to read deleted results. |
+| A checkpoint is given up and repeated. | An equal repeat keeps its serial. | Counting only successes, which lets a late copy overwrite a different checkpoint. |

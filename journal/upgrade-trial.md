@@ -35,6 +35,7 @@ The old release takes part without knowing it: an operator may start it on any f
   nodes after the commonest slip, a lone node that was upgraded too early. So this is one more refusal.
 - **A refusal abandons the trial,** or its snapshots would hide the doubtful entry from the next start. It binds only the trials that met the refuser.
 - **An empty folder is no member.** It could not throw away what it got on trial.
+- **A folder that the old release left blank is committed before it gets an identity.** In the other order, a node that died in between stayed on trial for good.
 - **The directory serves only the map and announcements,** so that nobody is added, removed or repaired.
 
 ## What counts as a guess
