@@ -27,7 +27,7 @@ class Crew(NamedTuple):
         """Calls `function(common, item)` for each item, and sends `common` only once."""
         if self.run is None:
             return map(partial(function, common), items)
-        results = self.run.executor.map(partial(_compressed_result, function, self.run.share(common)), items)
+        results = self.run.executor.map(partial(_Compressing(function), self.run.share(common)), items)
         return (pickle.loads(zlib.decompress(result)) for result in results)
 
     def begin_importing(self, module: str, most_workers: int) -> None:
@@ -41,6 +41,12 @@ def _import(module: str) -> None:
     importlib.import_module(module)
 
 
-def _compressed_result(function: Callable[..., object], *arguments: object) -> bytes:
-    """A tree with many classes is mostly zeros."""
-    return zlib.compress(cloudpickle.dumps(function(*arguments)), level=1)
+class _Compressing:
+    """Compresses a function's result, since a tree with many classes is mostly zeros."""
+
+    def __init__(self, function: Callable[..., object]) -> None:
+        self._function = function
+        self.__qualname__ = function.__qualname__  # Workers foresee a call's time by its function's name.
+
+    def __call__(self, *arguments: object) -> bytes:
+        return zlib.compress(cloudpickle.dumps(self._function(*arguments)), level=1)
