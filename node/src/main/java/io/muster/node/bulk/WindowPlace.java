@@ -29,7 +29,6 @@ final class WindowPlace {
 
     private final HomeWindow window;
     private final Executor thread;
-    private final BooleanSupplier heapHasRoom;
     private final Runnable opened;
 
     /** Where all its bytes are charged, while it is open. */
@@ -43,11 +42,10 @@ final class WindowPlace {
     private long stalledMillis;
     private long arrivedAtProgress;
 
-    WindowPlace(HomeWindow window, long bytes, Executor thread, BooleanSupplier heapHasRoom, Runnable opened) {
+    WindowPlace(HomeWindow window, long bytes, Executor thread, Runnable opened) {
         this.window = window;
         this.bytes = bytes;
         this.thread = thread;
-        this.heapHasRoom = heapHasRoom;
         this.opened = opened;
     }
 
@@ -127,18 +125,12 @@ final class WindowPlace {
         }
         leaveLine = null;
         openIn(granted);
-        if (isOpen()) {
-            opened.run();
-        }
+        opened.run();
     }
 
     private void openIn(Credits granted) {
-        if (heapHasRoom.getAsBoolean()) {
-            share = granted;
-            window.setAside.giveBack(setAsideBytes);
-        } else {
-            granted.giveBack(bytes); // Calls that are on the heap already need it to get out.
-        }
+        share = granted;
+        window.setAside.giveBack(setAsideBytes);
         openMillis = stalledMillis = 0;
     }
 }

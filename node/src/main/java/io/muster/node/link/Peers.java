@@ -2,7 +2,6 @@ package io.muster.node.link;
 
 import static java.util.Objects.requireNonNull;
 
-import io.muster.node.env.Inflow;
 import io.muster.node.env.Lane;
 import io.muster.node.env.Network;
 import io.muster.node.env.NodeClock;
@@ -241,10 +240,6 @@ public final class Peers {
     /** As {@link Network#hasRoomFor}. */
     public boolean hasRoomFor(long bytes) {
         return network.hasRoomFor(bytes);
-    }
-
-    public boolean tryAdmit(Inflow inflow, int bytes) {
-        return network.tryAdmit(inflow, bytes);
     }
 
     public long backlogBytes(int node) {

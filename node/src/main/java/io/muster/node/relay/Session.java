@@ -3,7 +3,6 @@ package io.muster.node.relay;
 import io.muster.node.bulk.BulkLimits;
 import io.muster.node.bulk.BulkSender;
 import io.muster.node.bulk.Inlet;
-import io.muster.node.flow.Loans.Loan;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
@@ -50,7 +49,6 @@ public final class Session implements BulkSender {
 
     private @Nullable ByteWriter gathered;
     private @Nullable Inlet inlet;
-    private @Nullable Loan unsentBulk;
     private int pauses;
     private int unfinishedFrameBytes;
     private int unanswered;
@@ -242,11 +240,6 @@ public final class Session implements BulkSender {
         return !closed && connection.hasRoomFor(bytes);
     }
 
-    @Override
-    public boolean tryAdmit(int bytes) {
-        return connection.tryAdmit(bytes);
-    }
-
     boolean isClosed() {
         return closed;
     }
@@ -346,27 +339,10 @@ public final class Session implements BulkSender {
             }
             writes.countWrite();
             if (bytes >= Frames.BULK_BYTES) {
-                onBulkWritten(bytes);
+                writes.countBulk(connection, bytes, home.nowMillis());
             }
         }
         writes.returnBuffer(out);
-    }
-
-    /** Only its latest counts, since a connection that is far behind is given no more. */
-    private void onBulkWritten(int bytes) {
-        writes.countBulk(bytes);
-        onCaughtUp();
-        if (connection.isBehind()) {
-            unsentBulk = writes.lendUntilSent(bytes, home.nowMillis());
-        }
-    }
-
-    /** The socket has taken all that was sent. */
-    public void onCaughtUp() {
-        if (unsentBulk != null) {
-            unsentBulk.repay();
-            unsentBulk = null;
-        }
     }
 
     void flush() {

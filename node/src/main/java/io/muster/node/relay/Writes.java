@@ -1,8 +1,9 @@
 package io.muster.node.relay;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.muster.node.flow.Credits;
 import io.muster.node.flow.Credits.Fill;
-import io.muster.node.flow.Loans;
 import io.muster.protocol.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,14 +27,16 @@ final class Writes {
     private static final int UNSENT_BULK_BYTES = 4 << 20;
     private static final long BULK_PATIENCE_MILLIS = 20;
 
-    private final Credits unsentBulk = new Credits(UNSENT_BULK_BYTES);
-    private final Loans bulkLoans = new Loans(unsentBulk, BULK_PATIENCE_MILLIS);
+    /** Only a connection's latest counts, since one that is far behind is given no more. */
+    private final Map<Connection, Unsent> unsentBulk = new LinkedHashMap<>();
 
     private final List<Session> toFlush = new ArrayList<>();
     private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
     private int callsRead;
     private int left;
     private long bulkBytesLeft;
+
+    private record Unsent(int bytes, long countsUntil) {}
 
     void countCall() {
         callsRead++;
@@ -58,7 +61,9 @@ final class Writes {
 
     void beginBulk(long now) {
         bulkBytesLeft = BULK_BYTES_PER_TURN;
-        bulkLoans.collectDue(now);
+        if (!unsentBulk.isEmpty()) {
+            unsentBulk.entrySet().removeIf(unsent -> !unsent.getKey().isBehind() || now >= unsent.getValue().countsUntil);
+        }
     }
 
     boolean hasRoomForBulkInTurn() {
@@ -66,17 +71,14 @@ final class Writes {
     }
 
     boolean hasCreditForBulk() {
-        return unsentBulk.hasRoomFor(1, Fill.ALL);
+        return unsentBulk.values().stream().mapToLong(Unsent::bytes).sum() < UNSENT_BULK_BYTES;
     }
 
-    void countBulk(int bytes) {
+    void countBulk(Connection connection, int bytes, long now) {
         bulkBytesLeft -= bytes;
-    }
-
-    /** For bulk that its socket has not taken at once. */
-    Loans.Loan lendUntilSent(int bytes, long now) {
-        unsentBulk.take(bytes);
-        return bulkLoans.lend(bytes, now);
+        if (connection.isBehind()) {
+            unsentBulk.put(connection, new Unsent(bytes, now + BULK_PATIENCE_MILLIS));
+        }
     }
 
     void flushAtEndOfTurn(Session session) {

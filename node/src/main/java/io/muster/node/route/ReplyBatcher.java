@@ -1,7 +1,6 @@
 package io.muster.node.route;
 
 import io.muster.node.combine.PileReceiver;
-import io.muster.node.env.Inflow;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.Peers;
 import io.muster.node.wire.Envelopes;
@@ -103,8 +102,7 @@ public final class ReplyBatcher implements Replies {
         if (shared == null || !shared.isKnownTo(origin)) {
             boolean isFree = shared != null && Envelopes.nodeOf(origin) == self;
             hasRoom = (isFree ? 0 : sentThisTurn) + backlogTo(origin) <= maxBytesUnderWay
-                    && linksHaveRoomFor(origin, result)
-                    && (shared != null || peers.tryAdmit(Inflow.OWN_RESULT, result.length));
+                    && linksHaveRoomFor(origin, result);
             // A result that is kept anyway can be pulled.
             if (!hasRoom && (shared == null || Envelopes.nodeOf(origin) == self)) {
                 batchFor(origin).add(tag, count, CONGESTED);

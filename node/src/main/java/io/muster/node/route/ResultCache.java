@@ -1,6 +1,5 @@
 package io.muster.node.route;
 
-import io.muster.node.env.Inflow;
 import io.muster.node.env.NodeClock;
 import io.muster.node.link.ForwardingHeader;
 import io.muster.node.link.Junctions;
@@ -147,7 +146,7 @@ public final class ResultCache {
             then.accept(cached.result());
         } else if (waiting != null) {
             waiting.takers.add(then);
-        } else if (awaitedBytes >= maxBytes || !peers.tryAdmit(Inflow.PEERS_RESULT, length)) {
+        } else if (awaitedBytes >= maxBytes) {
             then.accept(null);
         } else {
             awaited.put(key, new AwaitedResult(new ArrayList<>(List.of(then)), new IntOpenHashSet()));
@@ -177,8 +176,7 @@ public final class ResultCache {
 
     private @Nullable Cached find(int sender, SharedReplies replies) {
         Key key = new Key(sender, replies.id());
-        if (replies.carried().hasMore()
-                && peers.tryAdmit(Inflow.PEERS_RESULT, replies.carried().remaining())) {
+        if (replies.carried().hasMore()) {
             add(key, new Cached(replies.carried(), clock.now(), new IntOpenHashSet(0)));
         }
         return leastUsedFirst.get(key);

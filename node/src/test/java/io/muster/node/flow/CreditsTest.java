@@ -50,21 +50,6 @@ class CreditsTest {
     }
 
     @Test
-    void aLoanComesBackOnceWhetherItIsRepaidOrFallsDue() {
-        Loans loans = new Loans(credits, 10);
-        credits.take(800);
-        Loans.Loan late = loans.lend(500, 0);
-        loans.lend(300, 0).repay();
-        loans.collectDue(9);
-        assertThat(credits.hasRoomFor(300, Fill.ALL)).isTrue();
-        assertThat(credits.hasRoomFor(301, Fill.ALL)).isFalse();
-        loans.collectDue(10);
-        late.repay();
-        assertThat(credits.hasRoomFor(800, Fill.ALL)).isTrue();
-        assertThat(credits.hasRoomFor(801, Fill.ALL)).isFalse();
-    }
-
-    @Test
     @Timeout(120)
     void noThreadIsLeftInLineWhileOthersGiveBack() {
         IntStream.range(0, 4).parallel().forEach(_ -> {

@@ -2,7 +2,6 @@ package io.muster.server.client;
 
 import io.muster.node.bulk.BulkLimits;
 import io.muster.node.bulk.Inlet;
-import io.muster.node.env.Inflow;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Session;
@@ -15,7 +14,6 @@ import io.muster.server.net.DirectMemory.Use;
 import io.muster.server.net.DirectReads;
 import io.muster.server.net.FrameCredit;
 import io.muster.server.net.FrameReader;
-import io.muster.server.net.HeapMemory;
 import io.muster.server.net.SendBuffer;
 import io.muster.server.net.SharedReadBuffer;
 import io.muster.server.net.SocketWriter;
@@ -310,11 +308,6 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     }
 
     @Override
-    public boolean tryAdmit(int bytes) {
-        return HeapMemory.OF_NODE.tryAdmit(Inflow.CLIENTS_CALL, bytes);
-    }
-
-    @Override
     public @Nullable String loopbackAddress() {
         return localAddress instanceof InetSocketAddress local
                         && local.getAddress().isLoopbackAddress()
@@ -374,9 +367,6 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
             return;
         }
         backlogBytes = backlog;
-        if (backlog == 0) {
-            session.onCaughtUp();
-        }
         readIfAble();
         watch();
     }
