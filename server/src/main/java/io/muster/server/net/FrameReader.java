@@ -54,8 +54,13 @@ public abstract class FrameReader extends ChannelInboundHandlerAdapter {
         return SharedReadBuffer.BYTES;
     }
 
+    /** Whether it gets the rest of a frame by {@link #readIntoFrame}. */
+    protected boolean readsRestItself() {
+        return false;
+    }
+
     final int mostToRead() {
-        return readAheadBytes() + (frame == null ? 0 : length - filled);
+        return readAheadBytes() + (frame == null || readsRestItself() ? 0 : length - filled);
     }
 
     /**
@@ -127,7 +132,7 @@ public abstract class FrameReader extends ChannelInboundHandlerAdapter {
         if (target == null || target.length < length || !heldBack.isEmpty()) {
             return 0;
         }
-        int count = ArrayReads.read(socket, target, filled, length - filled);
+        int count = HeapTransfers.read(socket, target, filled, length - filled);
         filled += count;
         if (filled == length) {
             deliver(target);

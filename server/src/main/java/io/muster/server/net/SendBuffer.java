@@ -23,26 +23,13 @@ public final class SendBuffer {
 
     /** Adds the bytes behind their 32-bit length. */
     public void addFrame(byte[] source, int length) {
-        beginFrame(length);
-        add(source, 0, length);
-    }
-
-    /** Adds the length of a frame whose bytes are to follow. */
-    public void beginFrame(int length) {
         ByteBuf last = chunks.peekLast();
         if (last == null || last.writableBytes() < Integer.BYTES) {
             last = addChunk(Integer.BYTES + length + bytes);
         }
         last.writeIntLE(length);
         bytes += Integer.BYTES;
-    }
-
-    /** Hands over all its bytes, without a copy. */
-    public void moveTo(SendBuffer other) {
-        other.chunks.addAll(chunks);
-        other.bytes += bytes;
-        chunks.clear();
-        bytes = 0;
+        add(source, 0, length);
     }
 
     public void add(byte[] source, int offset, int length) {

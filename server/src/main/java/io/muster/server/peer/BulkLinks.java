@@ -1,5 +1,6 @@
 package io.muster.server.peer;
 
+import io.muster.protocol.Payload;
 import io.muster.node.env.Lane;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.SendBuffer;
@@ -42,19 +43,16 @@ final class BulkLinks {
         shards.forEach(shard -> shard.thread.start());
     }
 
-    void send(int peer, @Nullable String address, byte[] packet, int length) {
-        SendBuffer framed = new SendBuffer();
-        framed.addFrame(packet, length);
-        handOver(peer, address, length, () -> framed);
-    }
-
-    /** The packet is framed on the peer's thread. */
-    void send(int peer, @Nullable String address, int length, Supplier<SendBuffer> framing) {
-        unframedBytes.addAndGet(length);
-        handOver(peer, address, length, () -> {
-            SendBuffer framed = framing.get();
-            unframedBytes.addAndGet(-length);
-            return framed;
+    void send(int peer, @Nullable String address, Payload packet) {
+        Route route = routeTo(peer);
+        unframedBytes.addAndGet(packet.length());
+        route.handedOver.addAndGet(packet.length());
+        route.shard.thread.execute(() -> {
+            route.shard.network.peer(peer, address).link(Lane.BULK).send(packet);
+            unframedBytes.addAndGet(-packet.length());
+            route.shard.backedUp.add(route);
+            route.shard.publishBacklog(route);
+            route.handedOver.addAndGet(-packet.length());
         });
     }
 
@@ -70,17 +68,6 @@ final class BulkLinks {
 
     Set<Integer> peers() {
         return routes.keySet();
-    }
-
-    private void handOver(int peer, @Nullable String address, int length, Supplier<SendBuffer> framing) {
-        Route route = routeTo(peer);
-        route.handedOver.addAndGet(length);
-        route.shard.thread.execute(() -> {
-            route.shard.network.send(peer, address, Lane.BULK, framing.get());
-            route.shard.backedUp.add(route);
-            route.shard.publishBacklog(route);
-            route.handedOver.addAndGet(-length);
-        });
     }
 
     void keepOpen(int peer, @Nullable String address) {

@@ -1,5 +1,11 @@
 package io.muster.server.peer;
 
+import io.muster.protocol.Payload;
+import io.muster.node.env.Lane;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.muster.server.net.HeapTransfers;
+import io.muster.server.net.SocketWriter;
+import io.netty.channel.unix.Socket;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.protocol.Limits;
 import io.muster.server.net.FrameCredit;
@@ -16,6 +22,9 @@ final class LinkSocket extends FrameReader {
     private static final int MAX_PACKET_BYTES = 2 * Limits.MAX_FRAME_BYTES;
     private static final int UNCOUNTED_BYTES = 32 << 10;
 
+    /** Less is cheaper to copy than to move by a system call of its own. */
+    private static final int COPIED_BYTES = 16 << 10;
+
     /** A peer that stops halfway through a packet makes way for those that wait. A pause of this node costs it one check. */
     private static final int PATIENCE_CHECKS = 4;
 
@@ -25,6 +34,10 @@ final class LinkSocket extends FrameReader {
     private final PeerNetwork network;
     private final FrameCredit credit;
     private final ArrivalCount arrivals;
+
+    /** Null unless the socket is for bulk, which may go straight between it and the heap. */
+    private final @Nullable Socket bare;
+
     private boolean paused;
     private long receivedBytes;
     private boolean watched;
@@ -35,12 +48,36 @@ final class LinkSocket extends FrameReader {
         network = link.network();
         credit = new FrameCredit(network.thread());
         arrivals = link.arrivals();
+        bare = link.lane() == Lane.BULK ? SocketWriter.bareSocket(channel) : null;
+    }
+
+    /** Writes what the socket takes at once with no copy, and returns the rest. */
+    Payload writeBare(Payload bytes) {
+        ChannelOutboundBuffer queue = channel().unsafe().outboundBuffer();
+        if (bare == null || !bare.isOpen() || queue == null || queue.totalPendingWriteBytes() > 0) {
+            return bytes;
+        }
+        boolean pays = bytes.length() / bytes.chunkCount() >= COPIED_BYTES;
+        return pays ? bytes.slice(HeapTransfers.write(bare, bytes), bytes.length()) : bytes;
+    }
+
+    @Override
+    protected int readAheadBytes() {
+        return readsRestItself() ? COPIED_BYTES : super.readAheadBytes();
+    }
+
+    @Override
+    protected boolean readsRestItself() {
+        return bare != null;
     }
 
     /** Unlike the bytes themselves, this comes for a part of a TLS record too. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         arrivals.onRead();
+        for (boolean goesOn = true; goesOn; ) {
+            goesOn = bare != null && bare.isOpen() && readIntoFrame(bare) > 0;
+        }
         context.fireChannelReadComplete();
     }
 

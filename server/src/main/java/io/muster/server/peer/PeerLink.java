@@ -1,5 +1,8 @@
 package io.muster.server.peer;
 
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -50,6 +53,10 @@ final class PeerLink {
         return network;
     }
 
+    Lane lane() {
+        return lane;
+    }
+
     ArrivalCount arrivals() {
         return network.memory().arrivals(peer.id(), lane);
     }
@@ -65,9 +72,13 @@ final class PeerLink {
         sendGathered(mayWait);
     }
 
-    /** Takes a packet that another thread has framed. */
-    void send(SendBuffer framed) {
-        framed.moveTo(outbox);
+    void send(Payload packet) {
+        Payload frame = Payload.join(new ByteWriter(Integer.BYTES).i32(packet.length()).takePayload(), packet);
+        Payload rest = open == null || outbox.bytes() > 0 ? frame : open.writeBare(frame);
+        for (int i = 0; i < rest.chunkCount(); i++) {
+            ByteReader chunk = rest.chunk(i);
+            outbox.add(chunk.array(), chunk.position(), chunk.remaining());
+        }
         sendGathered(false);
     }
 

@@ -140,7 +140,7 @@ public final class PeerNetwork implements Network {
             return;
         }
         if (bulk != null && lane == Lane.BULK) {
-            bulk.send(peer, address, packet, length);
+            bulk.send(peer, address, Payload.copyOf(packet, 0, length));
         } else {
             peer(peer, address).link(lane).send(packet, length, mayWait);
         }
@@ -152,19 +152,10 @@ public final class PeerNetwork implements Network {
         if (dropsForLackOfRoom(peer, address, lane, length)) {
             return;
         }
-        Supplier<SendBuffer> framing = () -> {
-            SendBuffer framed = new SendBuffer();
-            framed.beginFrame(length);
-            for (int i = 0; i < packet.chunkCount(); i++) {
-                ByteReader chunk = packet.chunk(i);
-                framed.add(chunk.array(), chunk.position(), chunk.remaining());
-            }
-            return framed;
-        };
         if (bulk != null && lane == Lane.BULK) {
-            bulk.send(peer, address, length, framing);
+            bulk.send(peer, address, packet);
         } else {
-            send(peer, address, lane, framing.get());
+            peer(peer, address).link(lane).send(packet);
         }
     }
 
@@ -200,10 +191,6 @@ public final class PeerNetwork implements Network {
         } else {
             peer(peer, address).link(lane).overflow();
         }
-    }
-
-    void send(int peer, @Nullable String address, Lane lane, SendBuffer framed) {
-        peer(peer, address).link(lane).send(framed);
     }
 
     /**
@@ -310,7 +297,7 @@ public final class PeerNetwork implements Network {
         }
     }
 
-    private Peer peer(int id, @Nullable String address) {
+    Peer peer(int id, @Nullable String address) {
         List<Peer> known = addressesOf(id);
         for (Peer peer : known) {
             if (Objects.equals(peer.address(), address)) {
