@@ -1,5 +1,6 @@
 package io.muster.storage.compat;
 
+import io.muster.protocol.Payload;
 import static io.muster.protocol.Invariants.invariant;
 
 import io.muster.storage.disk.Disk;
@@ -185,9 +186,9 @@ final class TrialDisk implements Disk {
         }
 
         @Override
-        public void write(long position, byte[] bytes, int length) throws IOException {
+        public void write(long position, Payload bytes) throws IOException {
             try (Held _ = share()) {
-                file.write(position, bytes, length);
+                file.write(position, bytes);
             }
         }
 

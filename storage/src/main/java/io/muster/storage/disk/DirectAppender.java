@@ -1,5 +1,7 @@
 package io.muster.storage.disk;
 
+import io.muster.protocol.Payload;
+import io.muster.protocol.ByteReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -48,14 +50,19 @@ final class DirectAppender implements Closeable {
         return file == null ? null : new DirectAppender(file, buffer.get(), witness);
     }
 
-    void write(long position, byte[] bytes, int length) throws IOException {
+    void write(long position, Payload bytes) throws IOException {
         if (position != start + buffer.position()) {
             moveTo(position);
         }
-        for (int at = 0; at < length; ) {
-            int count = Math.min(length - at, buffer.remaining());
-            buffer.put(bytes, at, count);
-            at += count;
+        for (int i = 0; i < bytes.chunkCount(); i++) {
+            append(bytes.chunk(i));
+        }
+    }
+
+    private void append(ByteReader bytes) throws IOException {
+        while (bytes.hasMore()) {
+            int count = Math.min(bytes.remaining(), buffer.remaining());
+            buffer.put(bytes.array(), bytes.skip(count), count);
             hasUnwritten = true;
             if (!buffer.hasRemaining()) {
                 flush();

@@ -1,5 +1,6 @@
 package io.muster.storage.disk;
 
+import io.muster.protocol.Payload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -67,8 +68,12 @@ public interface Disk {
         /** Reads exactly {@code length} bytes. */
         void read(long position, byte[] into, int offset, int length) throws IOException;
 
-        /** Writes the first {@code length} bytes of the array, growing the file if need be. */
-        void write(long position, byte[] bytes, int length) throws IOException;
+        /** Grows the file if need be, and keeps nothing of the payload. */
+        void write(long position, Payload bytes) throws IOException;
+
+        default void write(long position, byte[] bytes, int length) throws IOException {
+            write(position, Payload.of(bytes, 0, length));
+        }
 
         void sync() throws IOException;
     }

@@ -1,5 +1,10 @@
 package io.muster.storage.disk;
 
+import java.io.FileOutputStream;
+import java.io.BufferedOutputStream;
+import java.io.OutputStream;
+import io.muster.protocol.Payload;
+import io.muster.protocol.ByteReader;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -35,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * through {@code RandomAccessFile}, and syncs through {@code AsynchronousFileChannel.force}, which blocks all the same.
  */
 public final class FileDisk implements Disk, Closeable {
+    /** Shorter chunks of a cached write share a system call. */
+    private static final int GATHERED_BYTES = 64 << 10;
+
     private static final String LOCK = "lock";
     private static final long CHECK_EVERY_NANOS = 1_000_000_000;
     private static final long FREED_AT_ONCE_BYTES = 1 << 20;
@@ -273,6 +281,7 @@ public final class FileDisk implements Disk, Closeable {
 
     private final class FileHandle implements Handle, DirectAppender.Witness {
         private final RandomAccessFile file;
+        private final OutputStream cached;
         private final AsynchronousFileChannel syncs;
 
         private final FolderWatch.Watched watched;
@@ -285,6 +294,7 @@ public final class FileDisk implements Disk, Closeable {
         FileHandle(String name) throws IOException {
             Path path = folder.resolve(name);
             file = new RandomAccessFile(path.toFile(), "rw");
+            cached = new BufferedOutputStream(new FileOutputStream(file.getFD()), GATHERED_BYTES);
             syncs = AsynchronousFileChannel.open(path, WRITE);
             watched = watch.watch(name);
             this.name = name;
@@ -316,16 +326,20 @@ public final class FileDisk implements Disk, Closeable {
         }
 
         @Override
-        public void write(long position, byte[] bytes, int length) throws IOException {
-            recentWrites.onWrite(position, bytes, length);
+        public void write(long position, Payload bytes) throws IOException {
+            recentWrites.onWrite(position, bytes);
             if (direct != null) {
-                direct.write(position, bytes, length);
+                direct.write(position, bytes);
                 return;
             }
-            moveOver(position, length);
+            moveOver(position, bytes.length());
             beforeWrite();
-            file.write(bytes, 0, length);
-            afterWrite(position + length);
+            for (int i = 0; i < bytes.chunkCount(); i++) {
+                ByteReader chunk = bytes.chunk(i);
+                cached.write(chunk.array(), chunk.position(), chunk.remaining());
+            }
+            cached.flush();
+            afterWrite(position + bytes.length());
         }
 
         @Override

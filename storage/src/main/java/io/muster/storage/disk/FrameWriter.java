@@ -11,16 +11,12 @@ import java.util.zip.CRC32C;
 
 /** Adds frames to a file, each with one write unless it is large. */
 public final class FrameWriter implements Closeable {
-    /** Small enough to stay in the cache through the two copies that a write makes. */
-    private static final int WRITE_BYTES = 256 << 10;
-
     public static final int MAX_GROWTH_BYTES = 256 << 10;
 
     static final byte[] ZEROS = new byte[MAX_GROWTH_BYTES];
 
     private final Disk.Handle file;
     private final long salt;
-    private final ByteWriter gathered = new ByteWriter(0);
     private long position;
     private long fileBytes;
 
@@ -59,36 +55,13 @@ public final class FrameWriter implements Closeable {
             ByteReader chunk = frame.chunk(i);
             checksum.update(chunk.array(), chunk.position(), chunk.remaining());
         }
-        gathered.i64(salt).i32(frame.length()).i32((int) checksum.getValue());
-        gathered.i32(Framing.headerChecksum(gathered.array(), 0, salt, position));
+        ByteWriter header = new ByteWriter(HEADER_BYTES).i64(salt).i32(frame.length()).i32((int) checksum.getValue());
+        header.i32(Framing.headerChecksum(header.array(), 0, salt, position));
         long end = position + HEADER_BYTES + frame.length();
-        for (int i = 0; i < frame.chunkCount(); i++) {
-            gather(frame.chunk(i));
-        }
-        if (end > fileBytes) {
-            gather(new ByteReader(ZEROS, 0, growthBytes));
-            fileBytes = end + growthBytes;
-        }
-        writeGathered();
+        Payload zeros = Payload.of(ZEROS, 0, end > fileBytes ? growthBytes : 0);
+        file.write(position, Payload.join(header.takePayload(), frame, zeros));
+        fileBytes = Math.max(fileBytes, end + zeros.length());
         position = end;
-    }
-
-    private void gather(ByteReader bytes) throws IOException {
-        while (bytes.hasMore()) {
-            int count = Math.min(bytes.remaining(), WRITE_BYTES - gathered.size());
-            gathered.raw(bytes.array(), bytes.skip(count), count);
-            if (gathered.size() == WRITE_BYTES) {
-                writeGathered();
-            }
-        }
-    }
-
-    private void writeGathered() throws IOException {
-        if (!gathered.isEmpty()) {
-            file.write(position, gathered.array(), gathered.size());
-            position += gathered.size();
-            gathered.clear();
-        }
     }
 
     public void sync() throws IOException {

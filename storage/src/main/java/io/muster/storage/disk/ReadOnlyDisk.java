@@ -1,5 +1,6 @@
 package io.muster.storage.disk;
 
+import io.muster.protocol.Payload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -77,7 +78,7 @@ public final class ReadOnlyDisk extends UnwritableDisk implements Closeable {
         }
 
         @Override
-        public void write(long position, byte[] bytes, int length) throws IOException {
+        public void write(long position, Payload bytes) throws IOException {
             throw readOnly();
         }
 

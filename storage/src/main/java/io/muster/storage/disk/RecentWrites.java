@@ -1,5 +1,6 @@
 package io.muster.storage.disk;
 
+import io.muster.protocol.Payload;
 import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +28,13 @@ final class RecentWrites {
     private @Nullable Sample synced;
     private @Nullable Sample unsynced;
 
-    void onWrite(long position, byte[] bytes, int length) {
+    void onWrite(long position, Payload bytes) {
+        int length = bytes.length();
         if (synced != null && synced.overlaps(position, length)) {
             synced = null;
         }
         if (unsynced == null || unsynced.overlaps(position, length)) {
-            unsynced = new Sample(position, Arrays.copyOf(bytes, Math.min(length, Framing.HEADER_BYTES)));
+            unsynced = new Sample(position, bytes.slice(0, Math.min(length, Framing.HEADER_BYTES)).toArray());
         }
     }
 
