@@ -39,6 +39,7 @@ public final class ResultCache {
     private final long maxBytes;
     private final SequencedMap<Key, Cached> leastUsedFirst = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Key, AwaitedResult> awaited = new HashMap<>();
+    private final SequencedMap<Key, Delivery> unasked = new LinkedHashMap<>();
     private long bytes;
     private long awaitedBytes;
     private long passedOnSinceTick;
@@ -121,8 +122,10 @@ public final class ResultCache {
     private void serve(int asker, ByteReader request, Consumer<@Nullable Payload> answer) {
         Key key = new Key(request.natural(), request.i64());
         if (key.sender == self) {
-            byte[] result = own.resultWithId(key.id);
+            byte[] result = own.onPulled(key.id, asker);
             answer.accept(result == null ? null : Payload.of(result));
+        } else if (!leastUsedFirst.containsKey(key) && !isOnItsWay(key) && awaitedBytes >= maxBytes) {
+            answer.accept(null); // Or two nodes could each wait in the other's line.
         } else {
             obtain(
                     key,
@@ -133,12 +136,16 @@ public final class ResultCache {
         }
     }
 
+    private boolean isOnItsWay(Key key) {
+        return awaited.containsKey(key) && !unasked.containsKey(key);
+    }
+
     private IntSet askersOf(Key key) {
         AwaitedResult result = awaited.get(key);
         return result == null ? new IntOpenHashSet(0) : result.askers;
     }
 
-    /** Gives null if there is no room for the result, or its sender no longer has it. */
+    /** Waits for room. Gives null if the result's sender no longer has it. */
     private void obtain(Key key, int holder, int length, Consumer<@Nullable ByteReader> then) {
         Cached cached = leastUsedFirst.get(key);
         AwaitedResult waiting = awaited.get(key);
@@ -146,13 +153,19 @@ public final class ResultCache {
             then.accept(cached.result());
         } else if (waiting != null) {
             waiting.takers.add(then);
-        } else if (awaitedBytes >= maxBytes) {
-            then.accept(null);
         } else {
             awaited.put(key, new AwaitedResult(new ArrayList<>(List.of(then)), new IntOpenHashSet()));
-            awaitedBytes += length;
+            unasked.put(key, new Delivery(SharedReplies.NOTHING, holder, length));
+            pullWhileThereIsRoom();
+        }
+    }
+
+    private void pullWhileThereIsRoom() {
+        while (!unasked.isEmpty() && awaitedBytes < maxBytes) {
+            Map.Entry<Key, Delivery> next = unasked.pollFirstEntry();
+            awaitedBytes += next.getValue().length();
             counters.count(PathEvent.SHARED_RESULTS_PULLED);
-            pull(key, holder, length);
+            pull(next.getKey(), next.getValue().holder(), next.getValue().length());
         }
     }
 
@@ -172,6 +185,7 @@ public final class ResultCache {
         }
         Objects.requireNonNull(awaited.get(key)).takers.forEach(then -> then.accept(result));
         awaited.remove(key);
+        pullWhileThereIsRoom();
     }
 
     private @Nullable Cached find(int sender, SharedReplies replies) {

@@ -1,5 +1,8 @@
 package io.muster.node.route;
 
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.Deque;
 import io.muster.node.env.NodeClock;
 import io.muster.node.link.Junctions;
 import io.muster.node.pile.Pulls;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the large results that many calls share, as after a barrier. A result crosses each link once, under an
  * id, and waits at its far end in a {@link ResultCache} for the replies that name it. Results are told apart by their arrays.
- * A node that lacks one pulls it. Only the first few nodes get a heavy result from here, and the others pull it from those.
+ * A node that lacks one pulls it, and a long one moves in no other way. Only the first few nodes get a heavy result from here, and the others pull it from those.
  */
 public final class SharedResults {
     /** A result can be pulled for this long after it was last named. */
@@ -33,6 +36,9 @@ public final class SharedResults {
 
     /** And a long one for longer: a relay that asks again while it is on its way must not start a second copy. */
     private static final int KEPT_BYTES_PER_MILLI = 2 << 10;
+
+    /** A peer that has not pulled a result by then may never have heard of it. */
+    private static final long AWAITED_MILLIS = 2000;
 
     private static final int REMEMBERED = 8;
 
@@ -42,9 +48,8 @@ public final class SharedResults {
     private final Relays relays;
     private final Pulls pulls;
     private final long heavyBytes;
-    private final @Nullable Shared[] recent = new Shared[REMEMBERED];
+    private final Deque<Shared> newestFirst = new ArrayDeque<>();
     private final List<Shared> unsent = new ArrayList<>();
-    private int oldest;
     private long lastId;
 
     /** A result, the peers that have it, and the tags of each relay that is yet to be sent it. */
@@ -62,6 +67,9 @@ public final class SharedResults {
         /** Those that get it from this node. */
         private final IntList nearest = new IntArrayList(0);
 
+        /** Those that have yet to pull it from this node. */
+        private final IntSet awaiting = new IntOpenHashSet(0);
+
         private final Int2ObjectMap<TagRanges> tags = new Int2ObjectLinkedOpenHashMap<>(1);
         private @Nullable EraRange range;
         private long index;
@@ -74,6 +82,10 @@ public final class SharedResults {
         /** Whether another reply to the relay costs only a few bytes. */
         boolean isKnownTo(int origin) {
             return promised.contains(hopTo(origin));
+        }
+
+        private boolean isAwaited(long withinMillis) {
+            return (!awaiting.isEmpty() || (isLong(result) && !tags.isEmpty())) && clock.now() - namedAt < withinMillis;
         }
     }
 
@@ -91,36 +103,54 @@ public final class SharedResults {
 
     @Nullable
     Shared find(byte[] result) {
-        for (Shared shared : recent) {
-            if (shared != null && shared.result == result) {
+        for (Shared shared : newestFirst) {
+            if (shared.result == result) {
                 return shared;
             }
         }
         return null;
     }
 
-    byte @Nullable [] resultWithId(long id) {
-        for (Shared shared : recent) {
-            if (shared != null && shared.id == id) {
+    byte @Nullable [] onPulled(long id, int asker) {
+        for (Shared shared : newestFirst) {
+            if (shared.id == id) {
+                if (!shared.awaiting.remove(asker)) {
+                    shared.awaiting.clear(); // The node that was to get it for the asker has declined.
+                }
                 return shared.result;
             }
         }
         return null;
     }
 
-    /** Forgets the earlier results that do not fit in so many bytes beside this one. */
+    /** What a long result for that relay would wait behind. A peer that is slow to pull soon holds up only itself. */
+    long awaitedBytesBefore(byte[] result, int origin) {
+        if (!isLong(result)) {
+            return 0;
+        }
+        int peer = hopTo(origin);
+        return newestFirst.stream()
+                .filter(shared -> shared.isAwaited(shared.awaiting.contains(peer) ? AWAITED_MILLIS : KEPT_MILLIS))
+                .mapToLong(shared -> shared.result.length)
+                .sum();
+    }
+
+    /** Forgets the earlier results that do not fit in so many bytes beside this one, unless they are about to be pulled. */
     Shared remember(byte[] result, long maxBytes) {
         long bytes = result.length;
-        for (int age = 1; age < REMEMBERED; age++) {
-            int place = Math.floorMod(oldest - age, REMEMBERED);
-            Shared earlier = recent[place];
-            bytes += earlier == null ? 0 : earlier.result.length;
-            recent[place] = bytes > maxBytes ? null : earlier;
+        int count = 1;
+        for (Iterator<Shared> all = newestFirst.iterator(); all.hasNext(); ) {
+            Shared earlier = all.next();
+            bytes += earlier.result.length;
+            count++;
+            if (bytes > maxBytes
+                    ? !earlier.isAwaited(KEPT_MILLIS)
+                    : count > REMEMBERED && !earlier.isAwaited(AWAITED_MILLIS)) {
+                all.remove();
+            }
         }
-        Shared shared = new Shared(result, ++lastId);
-        recent[oldest] = shared;
-        oldest = (oldest + 1) % REMEMBERED;
-        return shared;
+        newestFirst.addFirst(new Shared(result, ++lastId));
+        return newestFirst.getFirst();
     }
 
     /** Unless there is room, the result is only named. */
@@ -172,13 +202,13 @@ public final class SharedResults {
     }
 
     public void tick() {
-        for (int i = 0; i < REMEMBERED; i++) {
-            Shared shared = recent[i];
-            if (shared != null
-                    && clock.now() - shared.namedAt >= KEPT_MILLIS + shared.result.length / KEPT_BYTES_PER_MILLI) {
-                recent[i] = null;
-            }
-        }
+        newestFirst.removeIf(
+                shared -> clock.now() - shared.namedAt >= KEPT_MILLIS + shared.result.length / KEPT_BYTES_PER_MILLI);
+    }
+
+    /** Longer than a node should get unasked from each of its peers at once. */
+    private boolean isLong(byte[] result) {
+        return result.length > heavyBytes / 4;
     }
 
     private void send(Shared shared, int origin, TagRanges tags, List<SharedReplies> own) {
@@ -206,15 +236,18 @@ public final class SharedResults {
         boolean mayBranch =
                 peer != self && !junctions.areAlwaysTaken() && width > 2 && (long) width * width * length > heavyBytes;
         // A branch pulls its copy, or a request from beyond it could overtake that copy and fetch a second.
-        boolean isPulled = mayBranch && !(shared.holders.isEmpty() && shared.tags.size() == 1);
+        boolean isBranched = mayBranch && !(shared.holders.isEmpty() && shared.tags.size() == 1);
         int branches = shared.nearest.size();
-        boolean isFar = isPulled && branches >= width - 1 && (branches + 1L) * length > heavyBytes;
+        boolean isFar = isBranched && branches >= width - 1 && (branches + 1L) * length > heavyBytes;
         int holder = isFar ? shared.nearest.getInt(shared.holders.size() % branches) : self;
         shared.holders.put(peer, holder);
-        if (isPulled && !isFar) {
+        if (isBranched && !isFar) {
             shared.nearest.add(peer);
         }
-        boolean carries = !isPulled && shared.promised.contains(peer);
+        boolean carries = !isBranched && (peer == self || !isLong(shared.result)) && shared.promised.contains(peer);
+        if (!carries && !isFar && peer != self) {
+            shared.awaiting.add(peer);
+        }
         return new Delivery(carries ? new ByteReader(shared.result) : SharedReplies.NOTHING, holder, length);
     }
 
