@@ -26,6 +26,8 @@ class Node:
         #: Each call's request id, and its bytes after that.
         self.calls: list[tuple[int, bytes]] = []
         self.pings = 0
+        self.room = b""
+        self.starts: list[bytes] = []
 
     def keep_in_touch(self) -> None:
         """A test takes every turn itself."""
@@ -68,7 +70,9 @@ class Node:
             frame, data = data[4:end], data[end:]
             self.pings += frame[0] == frames.PING
             if frame[0] == frames.ROOM_WANTED:
-                channel.received(frames.frame(frames.ROOM), self.now)
+                channel.received(frames.frame(frames.ROOM, self.room), self.now)
+            elif frame[0] == frames.START:
+                self.starts.append(frame[1:])
             elif frame[0] == frames.CALL:
                 reader = Reader(frame, 1)
                 self.calls.append((reader.varint(), frame[reader.position :]))

@@ -4,8 +4,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy
 import pytest
+from scripted_node import reply_to, scripted
 
 import muster
+from muster._wire import frames
+from muster._wire.primitives import Reader, varint
 
 
 def test_a_read_gets_one_version_of_a_model_that_is_being_replaced(client, run):
@@ -54,3 +57,18 @@ def test_a_histogram_of_four_million_elements_is_merged_and_reduced(client):
         client.allreduce("sums", 2).contribute(party, 0, histogram)
     assert numpy.array_equal(client.map("stats").get("level"), first + second)
     assert numpy.array_equal(client.allreduce("sums", 2).total(0), first + second)
+
+
+def test_only_the_start_is_sent_of_a_call_that_its_node_could_never_take(monkeypatch):
+    client, node = scripted(monkeypatch)
+    node.room = varint(500_000)
+    request = client.value("model").set(os.urandom(600_000))
+
+    (start,) = node.starts
+    reader = Reader(start)
+    assert 600_000 < reader.varint() < 600_100
+    assert len(start) - reader.position == 16 << 10
+    assert reader.byte() == frames.CALL
+    node.send(reply_to(reader.varint(), None, muster.Status.FULL.value))
+    assert request.error.status is muster.Status.FULL
+    assert not node.calls

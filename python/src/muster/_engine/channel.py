@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     from .settings import Settings
 
 _MAX_FIRST_FRAME_BYTES = 1 << 20
+#: What a node needs of a call that it must refuse for its size.
+_START_BYTES = 16 << 10
 _GATHERED_BYTES = 64 << 10
 _CONGESTED_BYTES = 256 << 10
 #: Enough of a reply to say which call it answers.
@@ -72,6 +74,7 @@ class Channel:
         self._is_doubted = False
         self.has_room_for_bulk = False
         self._room_asked = False
+        self._most_frame_bytes = MAX_FRAME_BYTES
         self.output: deque[bytes] = deque()
         #: The unfilled end of a frame that has partly arrived. Receive straight into it, then call `filled`.
         self.gap: memoryview | None = None
@@ -94,6 +97,9 @@ class Channel:
         return self._output_bytes > _CONGESTED_BYTES
 
     def send(self, head: bytes, rest: bytes = b"") -> None:
+        if len(head) + len(rest) - 4 > self._most_frame_bytes:
+            start = (head + rest[:_START_BYTES])[4 : 4 + _START_BYTES]
+            head, rest = frames.frame(frames.START, varint(len(head) + len(rest) - 4) + start), b""
         self._output_bytes += len(head) + len(rest)
         if len(rest) < _GATHERED_BYTES:
             self.output.append(head + rest)
@@ -188,6 +194,8 @@ class Channel:
                 keeper.echoed(bytes(reader.raw(16)))
             elif frame_type == frames.ROOM:
                 self.has_room_for_bulk = True
+                if reader.has_more():
+                    self._most_frame_bytes = reader.varint()
             elif frame_type == frames.WELCOME:
                 welcome = frames.read_welcome(reader)
                 self.is_indirect = welcome.sender not in (None, self.address, self.reached_address)

@@ -52,7 +52,7 @@ public final class Frames {
     /** Client: varint length of a bulk frame, which it will send after {@link #ROOM}. Its small frames can pass meanwhile. */
     public static final int ROOM_WANTED = 11;
 
-    /** Node: empty. */
+    /** Node: empty, or if the client asked for more, the varint length of the longest frame that it could ever take. */
     public static final int ROOM = 12;
 
     /** Node: varint request id, varint place, result. It ends one of a chain's calls that run side by side. */
@@ -99,6 +99,12 @@ public final class Frames {
 
     /** Client: the 16 bytes of the id that its next connection's welcome gave. The node sends the frame back. */
     public static final int ECHO = 25;
+
+    /** Client: varint length of a call or chain that is longer than {@link #ROOM} allows, then that frame's start. It is refused. */
+    public static final int START = 26;
+
+    /** Enough for any call's header and names. */
+    public static final int START_BYTES = 16 << 10;
 
     /** From a node: the address of another with fewer clients, as text. The client may move there when it suits. */
     public static final int INVITATION = 30;

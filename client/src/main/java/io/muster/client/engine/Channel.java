@@ -1,5 +1,6 @@
 package io.muster.client.engine;
 
+import java.nio.ByteBuffer;
 import io.muster.client.engine.Suspects.Reputation;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -87,6 +88,7 @@ final class Channel implements Link.Listener {
     private boolean congested;
     private boolean roomAsked;
     private boolean roomGranted;
+    private int mostFrameBytes = Integer.MAX_VALUE;
 
     /** Set by the node's welcome. */
     @Nullable
@@ -151,7 +153,14 @@ final class Channel implements Link.Listener {
 
     void send(SplicedBytes frame, boolean alone) {
         keeper.onCallSent();
-        congested |= !link.send(frame, alone);
+        int length = frame.length() - Integer.BYTES;
+        if (length <= Math.max(mostFrameBytes, Frames.START_BYTES)) {
+            congested |= !link.send(frame, alone);
+        } else {
+            ByteBuffer start = ByteBuffer.allocate(Integer.BYTES + Frames.START_BYTES);
+            frame.copyTo(start, 0);
+            sendNote(note(Frames.START).varint(length).raw(start.array(), Integer.BYTES, Frames.START_BYTES), alone);
+        }
     }
 
     void hello(String authToken) {
@@ -296,7 +305,10 @@ final class Channel implements Link.Listener {
                 }
             }
             case Frames.ECHO -> keeper.echoed(frame.i64(), frame.i64());
-            case Frames.ROOM -> roomGranted = true;
+            case Frames.ROOM -> {
+                roomGranted = true;
+                mostFrameBytes = frame.hasMore() ? frame.natural() : mostFrameBytes;
+            }
             case Frames.ROUTES -> owner.routesReceived(Routes.read(frame));
             case Frames.OFFER -> keeper.offered(frame);
             case Frames.INVITATION -> keeper.invited(frame.text());

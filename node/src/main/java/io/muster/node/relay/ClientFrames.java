@@ -48,10 +48,19 @@ final class ClientFrames implements SessionHost {
         switch (type) {
             case Frames.ROOM_WANTED -> {
                 int length = Math.min(in.natural(), Limits.MAX_FRAME_BYTES);
+                int most = session.limits().frameBytes();
+                if (length > most) {
+                    session.sendFrame(Frames.ROOM, out -> out.varint(most));
+                    return;
+                }
                 int[] labels = new int[Math.min(in.remaining() / Integer.BYTES, Operation.MOST_LABELS)];
                 Arrays.setAll(labels, _ -> in.i32());
                 long order = relay.cohortTracker.onRoomWanted(session, labels, relay.budget.bulk.lastOrder());
                 session.inlet().onRoomWanted(length, order);
+            }
+            case Frames.START -> {
+                int length = in.natural();
+                onOversizeFrame(session, in, length);
             }
             case Frames.PING -> {
                 session.pong(relay.intake.isPaused(session) || session.awaitsRoom());

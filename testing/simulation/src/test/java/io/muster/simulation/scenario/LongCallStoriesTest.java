@@ -32,6 +32,14 @@ class LongCallStoriesTest extends Story {
         assertReturns(set(client, "model", 17 << 20), null);
     }
 
+    @Test
+    void aCallThatItsHomeCouldNeverHoldIsRefusedUnsent() {
+        SimulatedClient client = clientOnlyOf(a);
+        assertThat(resultOf(set(client, "model", 30 << 20)).status()).isEqualTo(Status.FULL);
+        assertThat(network.largestClientFrameBytes()).isLessThan(1 << 20);
+        assertReturns(set(client, "model", 2 << 20), null);
+    }
+
     private static Answer set(SimulatedClient client, String name, int bytes) {
         return client.follow(client.muster().value(name).setAsync(new byte[bytes]));
     }
