@@ -1,6 +1,5 @@
 package io.muster.client.engine;
 
-import java.nio.ByteBuffer;
 import io.muster.client.engine.Suspects.Reputation;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -11,6 +10,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Versions;
 import io.muster.protocol.eras.EraQuestion;
 import io.muster.protocol.eras.SeenEras;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;

@@ -3,7 +3,6 @@ package io.muster.node.bulk;
 import io.muster.node.flow.Credits;
 import io.muster.node.flow.Credits.Fill;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,14 +1,12 @@
 package io.muster.node.relay;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.muster.node.flow.Credits;
-import io.muster.node.flow.Credits.Fill;
 import io.muster.protocol.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A relay's writes to its clients: how many a turn may make, those that wait for its end, and their buffers. */
 final class Writes {
@@ -62,7 +60,9 @@ final class Writes {
     void beginBulk(long now) {
         bulkBytesLeft = BULK_BYTES_PER_TURN;
         if (!unsentBulk.isEmpty()) {
-            unsentBulk.entrySet().removeIf(unsent -> !unsent.getKey().isBehind() || now >= unsent.getValue().countsUntil);
+            unsentBulk
+                    .entrySet()
+                    .removeIf(unsent -> !unsent.getKey().isBehind() || now >= unsent.getValue().countsUntil);
         }
     }
 

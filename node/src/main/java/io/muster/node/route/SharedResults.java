@@ -1,8 +1,5 @@
 package io.muster.node.route;
 
-import java.util.ArrayDeque;
-import java.util.Iterator;
-import java.util.Deque;
 import io.muster.node.env.NodeClock;
 import io.muster.node.link.Junctions;
 import io.muster.node.pile.Pulls;
@@ -20,7 +17,10 @@ import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

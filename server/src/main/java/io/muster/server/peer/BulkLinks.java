@@ -1,9 +1,8 @@
 package io.muster.server.peer;
 
-import io.muster.protocol.Payload;
 import io.muster.node.env.Lane;
+import io.muster.protocol.Payload;
 import io.muster.server.net.EventThread;
-import io.muster.server.net.SendBuffer;
 import io.muster.server.net.Transport;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

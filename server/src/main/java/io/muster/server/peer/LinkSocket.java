@@ -1,17 +1,17 @@
 package io.muster.server.peer;
 
-import io.muster.protocol.Payload;
 import io.muster.node.env.Lane;
-import io.netty.channel.ChannelOutboundBuffer;
-import io.muster.server.net.HeapTransfers;
-import io.muster.server.net.SocketWriter;
-import io.netty.channel.unix.Socket;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.protocol.Limits;
+import io.muster.protocol.Payload;
 import io.muster.server.net.FrameCredit;
 import io.muster.server.net.FrameReader;
+import io.muster.server.net.HeapTransfers;
+import io.muster.server.net.SocketWriter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.unix.Socket;
 import org.jspecify.annotations.Nullable;
 
 /**

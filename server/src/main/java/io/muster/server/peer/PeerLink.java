@@ -1,13 +1,13 @@
 package io.muster.server.peer;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
-import io.muster.protocol.Payload;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.muster.node.env.Lane;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import io.muster.server.net.SendBuffer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -73,7 +73,8 @@ final class PeerLink {
     }
 
     void send(Payload packet) {
-        Payload frame = Payload.join(new ByteWriter(Integer.BYTES).i32(packet.length()).takePayload(), packet);
+        Payload frame =
+                Payload.join(new ByteWriter(Integer.BYTES).i32(packet.length()).takePayload(), packet);
         Payload rest = open == null || outbox.bytes() > 0 ? frame : open.writeBare(frame);
         for (int i = 0; i < rest.chunkCount(); i++) {
             ByteReader chunk = rest.chunk(i);

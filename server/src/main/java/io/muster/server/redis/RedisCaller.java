@@ -188,19 +188,28 @@ final class RedisCaller implements Connection {
                 && owner.hasRoomForReply(underWay.replyBytes.applyAsInt(bytes));
     }
 
-    /** Answers in a task of its own, so that the relay is never re-entered. The reply's room is held until then. */
     @Override
     public void send(byte[] frames, int length) {
+        ByteReader reply = new ByteReader(Arrays.copyOf(frames, length));
+        reply.skip(Integer.BYTES + 1);
+        reply.varint(); // The request id.
+        reply.varint(); // The cluster time.
+        onResult(reply, length);
+    }
+
+    @Override
+    public void send(ByteWriter head, ByteReader result) {
+        onResult(result, head.size() + result.remaining());
+    }
+
+    /** Answers in a task of its own, so that the relay is never re-entered. The reply's room is held until then. */
+    private void onResult(ByteReader reply, int length) {
         Call call = underWay;
         if (call == null) {
             return;
         }
         int held = length < UNCOUNTED_RESULT_BYTES ? 0 : call.replyBytes.applyAsInt(length);
         port.memory().take(held);
-        ByteReader reply = new ByteReader(Arrays.copyOf(frames, length));
-        reply.skip(Integer.BYTES + 1);
-        reply.varint(); // The request id.
-        reply.varint(); // The cluster time.
         Status status = Status.of(reply.u8());
         if (status == Status.NOT_SENT && attempts < MAX_ATTEMPTS) {
             host.thread().after(Relay.TICK_MILLIS, this::attempt);

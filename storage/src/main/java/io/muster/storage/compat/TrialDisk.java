@@ -1,8 +1,8 @@
 package io.muster.storage.compat;
 
-import io.muster.protocol.Payload;
 import static io.muster.protocol.Invariants.invariant;
 
+import io.muster.protocol.Payload;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
 import java.io.IOException;

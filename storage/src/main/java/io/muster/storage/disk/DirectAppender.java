@@ -1,7 +1,7 @@
 package io.muster.storage.disk;
 
-import io.muster.protocol.Payload;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Payload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;

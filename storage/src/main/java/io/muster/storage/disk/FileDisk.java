@@ -1,16 +1,16 @@
 package io.muster.storage.disk;
 
-import java.io.FileOutputStream;
-import java.io.BufferedOutputStream;
-import java.io.OutputStream;
-import io.muster.protocol.Payload;
-import io.muster.protocol.ByteReader;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Payload;
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;

@@ -55,7 +55,8 @@ public final class FrameWriter implements Closeable {
             ByteReader chunk = frame.chunk(i);
             checksum.update(chunk.array(), chunk.position(), chunk.remaining());
         }
-        ByteWriter header = new ByteWriter(HEADER_BYTES).i64(salt).i32(frame.length()).i32((int) checksum.getValue());
+        ByteWriter header =
+                new ByteWriter(HEADER_BYTES).i64(salt).i32(frame.length()).i32((int) checksum.getValue());
         header.i32(Framing.headerChecksum(header.array(), 0, salt, position));
         long end = position + HEADER_BYTES + frame.length();
         Payload zeros = Payload.of(ZEROS, 0, end > fileBytes ? growthBytes : 0);

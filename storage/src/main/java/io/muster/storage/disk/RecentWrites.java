@@ -34,7 +34,9 @@ final class RecentWrites {
             synced = null;
         }
         if (unsynced == null || unsynced.overlaps(position, length)) {
-            unsynced = new Sample(position, bytes.slice(0, Math.min(length, Framing.HEADER_BYTES)).toArray());
+            unsynced = new Sample(
+                    position,
+                    bytes.slice(0, Math.min(length, Framing.HEADER_BYTES)).toArray());
         }
     }
 
