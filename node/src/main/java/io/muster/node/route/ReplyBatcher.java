@@ -101,7 +101,8 @@ public final class ReplyBatcher implements Replies {
         boolean hasRoom = true;
         if (shared == null || !shared.isKnownTo(origin)) {
             boolean isFree = shared != null && Envelopes.nodeOf(origin) == self;
-            hasRoom = (isFree ? 0 : sentThisTurn) + backlogTo(origin) <= maxBytesUnderWay
+            long awaited = shared == null ? sharedResults.awaitedBytesBefore(result, origin) : 0;
+            hasRoom = Math.max(awaited, isFree ? 0 : sentThisTurn) + backlogTo(origin) <= maxBytesUnderWay
                     && linksHaveRoomFor(origin, result);
             // A result that is kept anyway can be pulled.
             if (!hasRoom && (shared == null || Envelopes.nodeOf(origin) == self)) {

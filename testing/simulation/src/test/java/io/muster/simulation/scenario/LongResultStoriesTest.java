@@ -2,10 +2,12 @@ package io.muster.simulation.scenario;
 
 import static io.muster.node.status.PathEvent.SHARED_RESULTS_MISSED;
 import static io.muster.node.status.PathEvent.SHARED_RESULTS_PULLED;
+import static io.muster.simulation.cluster.SimulatedNetwork.oneWay;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.env.Lane;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
@@ -62,6 +64,25 @@ class LongResultStoriesTest extends CombiningStory {
         within(5 * SECOND, () -> reads.stream().allMatch(CompletableFuture::isDone));
         assertThat(reads).allMatch(read -> ((byte[]) read.resultNow()).length == BYTES);
         assertThat(counted(SHARED_RESULTS_MISSED)).isZero();
+    }
+
+    @Test
+    void aPrimaryKeepsOneForAHomeThatIsSlowToPullAndPutsOffTheNext() {
+        Machine primary = cluster.machineOf(cluster.health()
+                .primaryOf(
+                        cluster.newestMap().groupOwning(Slots.ofName(nameOf(0))).id()));
+        Machine home = primary.equals(a) ? b : a;
+        Cut unheard = network.hold(oneWay(primary, home).and(packet -> packet.lane() == Lane.BULK));
+        var first = read(home, IntStream.of(0)).getFirst();
+        world.runFor(20 * MILLISECOND);
+        long putOff = home.running().status().pressure().heldBackCalls();
+        var second = read(home, IntStream.of(NODES)).getFirst();
+        world.runFor(20 * MILLISECOND);
+        assertThat(home.running().status().pressure().heldBackCalls()).isGreaterThan(putOff);
+
+        unheard.heal();
+        assertThat(valueOf(first)).isEqualTo(bytesOf(0));
+        assertThat(valueOf(second)).isEqualTo(bytesOf(NODES));
     }
 
     private List<CompletableFuture<Object>> read(Machine home, IntStream values) {
