@@ -110,6 +110,18 @@ class WavesTest {
     }
 
     @Test
+    void aWaveLeavesTheLastUnclaimedTasksToWorkersThatKeepClaiming() {
+        begin(6, 3);
+        pass(200);
+        claim(3);
+        reserve(1, 0);
+        Reply news = attend(1, 1);
+        pass(80);
+        claim(4);
+        assertThat(millisUntil(news)).isEqualTo(100);
+    }
+
+    @Test
     void theLastHomeToReserveDrivesAndTheOthersHearOnceTheWritesAreMade() {
         begin(4, 3);
         reserve(1, 0);

@@ -82,9 +82,14 @@ final class WaveClosing {
         at = Math.min(at, after(isHurried ? waitingSince : heldUpSince, patienceMillis(schedule)));
         if (hasUnclaimed) {
             at = Math.min(at, after(wantingSince, patienceMillis(schedule)));
-            at = Math.min(at, after(waitingSince, schedule.graceMillis()));
+            at = Math.min(at, after(neglectedSince(schedule), schedule.graceMillis()));
         }
         return at;
+    }
+
+    /** Since when waiting workers could have had the unclaimed tasks. The last few are left to others while those keep claiming. */
+    private long neglectedSince(Schedule schedule) {
+        return schedule.unclaimed() <= schedule.liveLeases() ? Math.max(waitingSince, lastStartAt) : waitingSince;
     }
 
     /** A sixteenth of a task, or up to half of one if a further wave would cost more than that. */
