@@ -25,7 +25,7 @@ class PackageRulesTest {
     private static final Pattern CLIENTS_VALUES = Pattern.compile("io\\.muster\\.client\\.(\\w+Exception|Namespace)");
 
     private static final List<String> STILL_TANGLED =
-            List.of("objects/rendezvous", "objects/vectors", "server/redis", "state/apply");
+            List.of("objects/rendezvous", "server/redis", "state/apply");
 
     @Test
     void noPackagesDependOnEachOther() throws IOException {

@@ -1,5 +1,6 @@
 package io.muster.objects.compat;
 
+import io.muster.objects.vectors.Layer;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.vectors.Accumulator;
 import io.muster.objects.vectors.Chunk;
@@ -287,7 +288,7 @@ public final class OldAccumulator extends Accumulator {
             return true;
         }
         for (int layer = 0; layer < sum.depth() && added != 0; layer++) {
-            added = FloatingChunk.errorOfSum(sum.at(layer, place), added);
+            added = Layer.errorOfSum(sum.at(layer, place), added);
         }
         return added != 0;
     }

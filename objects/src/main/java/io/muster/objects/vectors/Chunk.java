@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * and that no array is large in the collector's eyes.
  */
 public abstract sealed class Chunk permits IntegerChunk, FloatingChunk {
-    public static final int LENGTH = 1024;
+    public static final int LENGTH = Pages.LENGTH;
 
     static final int PLACE_MASK = LENGTH - 1;
 
@@ -20,7 +20,7 @@ public abstract sealed class Chunk permits IntegerChunk, FloatingChunk {
     private int settled = -1;
 
     public static int countOf(int elements) {
-        return (elements + LENGTH - 1) / LENGTH;
+        return Pages.countFor(elements);
     }
 
     public static int lengthOf(int elements, int index) {

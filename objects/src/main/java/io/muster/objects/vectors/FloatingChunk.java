@@ -1,5 +1,7 @@
 package io.muster.objects.vectors;
 
+import static io.muster.objects.vectors.Layer.errorOfSum;
+
 import io.muster.protocol.Block;
 import io.muster.protocol.ElementType;
 import io.muster.protocol.LittleEndian;
@@ -21,12 +23,12 @@ public final class FloatingChunk extends Chunk {
     /** The number of the layer that holds what would overflow the others. */
     public static final int EXCESS = 255;
 
-    /** That layer counts in units of two to this power. */
-    static final int EXCESS_EXPONENT = 1020;
-
-    private static final double EXCESS_UNIT = Math.scalb(1.0, EXCESS_EXPONENT);
+    private static final double EXCESS_UNIT = Math.scalb(1.0, Rounding.EXCESS_EXPONENT);
     private static final int USUAL_DEPTH = 2;
     private static final Layer[] NO_LAYERS = {};
+
+    /** Smaller numbers can be added 2^59 times before they come near to overflow. */
+    private static final double LEAST_LARGE = 0x1p961;
 
     /** Covers the rounding of the bounds themselves. */
     private static final double MARGIN = 1 + 0x1p-40;
@@ -57,11 +59,8 @@ public final class FloatingChunk extends Chunk {
         first = pages.takeDoubles(length);
     }
 
-    /** The exact rounding error of {@code a + b}, by Knuth's TwoSum. It is never -0.0. */
-    public static double errorOfSum(double a, double b) {
-        double sum = a + b;
-        double partOfB = sum - a;
-        return (a - (sum - partOfB)) + (b - partOfB);
+    static boolean isOrdinary(double value) {
+        return Math.abs(value) < LEAST_LARGE;
     }
 
     /** Whether a sum keeps some of it as excess. */
@@ -110,7 +109,7 @@ public final class FloatingChunk extends Chunk {
 
     private void merge(@Nullable Merge merge, int layer, double[] given, Range range, Workbench bench) {
         changedBy(merge);
-        mayHoldLarge |= layer == 0 && !ShortSum.isOrdinary(range.most());
+        mayHoldLarge |= layer == 0 && !isOrdinary(range.most());
         unit = layer < USUAL_DEPTH && !mayHoldLarge ? Math.min(unit, range.unit()) : 0;
         mostInFirst = (mostInFirst + (layer == 0 ? range.most() : 0)) * MARGIN;
         mostInSecond = (mostInSecond + (layer == 0 ? Math.ulp(mostInFirst) : range.most())) * MARGIN;
@@ -138,7 +137,7 @@ public final class FloatingChunk extends Chunk {
     /** Sets one element of a plain chunk. */
     public void set(int place, double value) {
         changedBy(null);
-        mayHoldLarge |= !ShortSum.isOrdinary(value);
+        mayHoldLarge |= !isOrdinary(value);
         unit = 0;
         first[place] = value;
     }
@@ -150,7 +149,7 @@ public final class FloatingChunk extends Chunk {
         double[] errors = second();
         if (layer == 0) {
             double held = first[place];
-            if (mayHoldLarge || !ShortSum.isOrdinary(added)) {
+            if (mayHoldLarge || !isOrdinary(added)) {
                 mayHoldLarge = true;
                 held = withoutExcess(place, held);
                 added = withoutExcess(place, added);
@@ -310,7 +309,7 @@ public final class FloatingChunk extends Chunk {
         }
         switch (layer) {
             case 0 -> addToTwoLayers(first, errors, added);
-            case 1 -> addKeepingErrors(errors, added);
+            case 1 -> Layer.addKeepingErrors(errors, added);
             default -> lower(layer);
         }
         // Many errors are added to a dense layer far faster, and a dense term has paid for filling out one.
@@ -337,7 +336,7 @@ public final class FloatingChunk extends Chunk {
             second = null;
             lower = NO_LAYERS;
             excess = null;
-            mayHoldLarge |= !ShortSum.isOrdinary(Range.of(first, first.length).most());
+            mayHoldLarge |= !isOrdinary(Range.of(first, first.length).most());
         }
     }
 
@@ -406,15 +405,6 @@ public final class FloatingChunk extends Chunk {
             sums[i] = a + b;
             errors[i] = held + error;
             added[i] = errorOfSum(held, error);
-        }
-    }
-
-    static void addKeepingErrors(double[] sums, double[] added) {
-        for (int i = 0, end = Math.min(sums.length, added.length); i < end; i++) {
-            double a = sums[i];
-            double b = added[i];
-            sums[i] = a + b;
-            added[i] = errorOfSum(a, b);
         }
     }
 

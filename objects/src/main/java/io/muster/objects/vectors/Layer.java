@@ -1,7 +1,5 @@
 package io.muster.objects.vectors;
 
-import static io.muster.objects.vectors.FloatingChunk.errorOfSum;
-
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +16,7 @@ public final class Layer {
     /** More terms than this are added faster by a pass over the whole layer. */
     private static final int FEW = 24;
 
-    static final double[] ZEROS = new double[Chunk.LENGTH];
+    static final double[] ZEROS = new double[Pages.LENGTH];
 
     private final int length;
 
@@ -33,6 +31,22 @@ public final class Layer {
         this.length = length;
         places = new short[1];
         values = new double[1];
+    }
+
+    /** The exact rounding error of {@code a + b}, by Knuth's TwoSum. It is never -0.0. */
+    public static double errorOfSum(double a, double b) {
+        double sum = a + b;
+        double partOfB = sum - a;
+        return (a - (sum - partOfB)) + (b - partOfB);
+    }
+
+    static void addKeepingErrors(double[] sums, double[] added) {
+        for (int i = 0, end = Math.min(sums.length, added.length); i < end; i++) {
+            double a = sums[i];
+            double b = added[i];
+            sums[i] = a + b;
+            added[i] = errorOfSum(a, b);
+        }
     }
 
     /** The heap of so many layers with so many elements in all. */
@@ -76,7 +90,7 @@ public final class Layer {
             return;
         }
         double[] elements = elements();
-        FloatingChunk.addKeepingErrors(elements, added);
+        addKeepingErrors(elements, added);
         if (mayFill || isDense()) {
             fill(elements);
         } else {

@@ -12,7 +12,8 @@ public final class Pages {
     /** Keeps none. */
     public static final Pages FRESH = new Pages(0);
 
-    static final int PAGE_BYTES = Long.BYTES * Chunk.LENGTH;
+    static final int LENGTH = 1024;
+    static final int PAGE_BYTES = Long.BYTES * LENGTH;
 
     private final long mostSpare;
     private final ArrayDeque<double[]> doubles = new ArrayDeque<>();
@@ -22,8 +23,8 @@ public final class Pages {
         mostSpare = maxSpareBytes / PAGE_BYTES;
     }
 
-    public synchronized long spareBytes() {
-        return (long) PAGE_BYTES * (doubles.size() + longs.size());
+    static int countFor(int elements) {
+        return (elements + LENGTH - 1) / LENGTH;
     }
 
     /** Leaves the spare arrays to the collector. */
@@ -61,7 +62,7 @@ public final class Pages {
     }
 
     private <T> @Nullable T take(ArrayDeque<T> spare, int length) {
-        if (length != Chunk.LENGTH || mostSpare == 0) {
+        if (length != LENGTH || mostSpare == 0) {
             return null;
         }
         synchronized (this) {
@@ -71,7 +72,7 @@ public final class Pages {
 
     /** When the pool is full, the kind that is in use displaces the other. */
     private <T> void keep(T page, int length, ArrayDeque<T> spare, ArrayDeque<?> others) {
-        if (length == Chunk.LENGTH && mostSpare > 0) {
+        if (length == LENGTH && mostSpare > 0) {
             synchronized (this) {
                 if (spare.size() + others.size() < mostSpare || others.pollFirst() != null) {
                     spare.addLast(page);

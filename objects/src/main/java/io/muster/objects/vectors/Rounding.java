@@ -1,12 +1,15 @@
 package io.muster.objects.vectors;
 
-import static io.muster.objects.vectors.FloatingChunk.errorOfSum;
+import static io.muster.objects.vectors.Layer.errorOfSum;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Rounds the exact sums of a {@link FloatingChunk} once, to the nearest double or float, with ties to even. */
 final class Rounding {
+    /** A sum's excess counts in units of two to this power. */
+    static final int EXCESS_EXPONENT = 1020;
+
     /** Covers the rounding errors of adding up a bound. */
     private static final double MARGIN = 1 + 0x1p-40;
 
@@ -95,7 +98,7 @@ final class Rounding {
         for (Layer layer : lower) {
             add(digits, layer.get(place), 0);
         }
-        add(digits, excess, FloatingChunk.EXCESS_EXPONENT);
+        add(digits, excess, EXCESS_EXPONENT);
         boolean isNegative = carry(digits) < 0;
         if (isNegative) {
             Arrays.setAll(digits, i -> -digits[i]);

@@ -12,9 +12,6 @@ public final class ShortSum {
     /** Begins a saved one, where a value would have its tag. */
     static final int TAG = 0x7C;
 
-    /** Smaller numbers can be added 2^59 times before they come near to overflow. */
-    private static final double LEAST_LARGE = 0x1p961;
-
     final Layout layout;
 
     /** Two layers or more, one after another, and then any excess. */
@@ -55,10 +52,6 @@ public final class ShortSum {
         for (double cell : cells) {
             out.i64(Double.doubleToLongBits(cell));
         }
-    }
-
-    static boolean isOrdinary(double value) {
-        return Math.abs(value) < LEAST_LARGE;
     }
 
     public Layout layout() {

@@ -197,7 +197,7 @@ public final class ShortValue {
     public boolean suits(Merge merge) {
         boolean ordinary = true;
         for (int i = 0; merge == Merge.SUM && isFloating() && i < length; i++) {
-            ordinary &= ShortSum.isOrdinary(cells[i]);
+            ordinary &= FloatingChunk.isOrdinary(cells[i]);
         }
         return ordinary;
     }
@@ -239,7 +239,7 @@ public final class ShortValue {
             }
             double held = cells[cell];
             cells[cell] = held + added;
-            added = FloatingChunk.errorOfSum(held, added);
+            added = Layer.errorOfSum(held, added);
         }
     }
 

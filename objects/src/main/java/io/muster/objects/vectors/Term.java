@@ -29,7 +29,7 @@ record Term(@Nullable Merge merge, int layer, PackedArray array, int index, int 
     static final int HEAP_BYTES_WHEN_EMPTY = 192;
 
     /** Stands for an empty block of any type and length. */
-    private static final PackedArray ZEROS = alone(Layout.of(ElementType.INT64, Chunk.LENGTH), 1, Packer::addEmpty);
+    private static final PackedArray ZEROS = alone(Layout.of(ElementType.INT64, Pages.LENGTH), 1, Packer::addEmpty);
 
     static Term of(@Nullable Merge merge, int layer, PackedArray array, int index) {
         Block block = array.block(index, new Block());
@@ -99,7 +99,7 @@ record Term(@Nullable Merge merge, int layer, PackedArray array, int index, int 
         } else if (merge != Merge.SUM || !array.layout().type().isFloating()) {
             return 0;
         }
-        int chunks = Math.min(count, Chunk.countOf(array.layout().lengthOfBlock(index)));
+        int chunks = Math.min(count, Pages.countFor(array.layout().lengthOfBlock(index)));
         return Layer.bytesOf(chunks, count, isDense);
     }
 
@@ -110,7 +110,7 @@ record Term(@Nullable Merge merge, int layer, PackedArray array, int index, int 
     /** Of an array that is one packed block, however short. */
     static Layout layoutOf(ElementType type, int length) {
         Layout alone = Layout.of(type, length);
-        return alone.isPacked() ? alone : alone.inBlocksOf(Chunk.LENGTH);
+        return alone.isPacked() ? alone : alone.inBlocksOf(Pages.LENGTH);
     }
 
     private static PackedArray alone(Layout layout, int size, Consumer<Packer> block) {

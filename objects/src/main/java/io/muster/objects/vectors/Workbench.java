@@ -14,10 +14,10 @@ public final class Workbench implements AutoCloseable {
     final Pages pages = new Pages(SPARE_BYTES);
 
     // Each has a chunk's length.
-    final double[] doublePage = new double[Chunk.LENGTH];
-    final double[] otherDoublePage = new double[Chunk.LENGTH];
-    final float[] floatPage = new float[Chunk.LENGTH];
-    final long[] longPage = new long[Chunk.LENGTH];
+    final double[] doublePage = new double[Pages.LENGTH];
+    final double[] otherDoublePage = new double[Pages.LENGTH];
+    final float[] floatPage = new float[Pages.LENGTH];
+    final long[] longPage = new long[Pages.LENGTH];
 
     private final Block view = new Block();
     private double[] doubles = {};
