@@ -4,6 +4,7 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 
+import io.muster.simulation.workload.BulkRounds;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
@@ -304,6 +305,8 @@ public final class SeededRun {
         workloads.add(new Reruns(cluster, leasesDice.split()));
         if (hasLeases) {
             workloads.add(new LeaseContests(cluster, leasesDice));
+        } else if (leasesDice.chance(0.15)) {
+            workloads.add(new BulkRounds(cluster, leasesDice));
         }
     }
 
