@@ -54,6 +54,10 @@ final class OfferBatch {
     private final Consumer<OfferBatch> onEnded;
     private final List<OfferedPile> piles = new ArrayList<>();
     private final List<Payload> atHand = new ArrayList<>();
+
+    /** Totals that meet no other, and so need no adder. */
+    private final List<Payload> whole = new ArrayList<>();
+
     private final Map<Integer, Order> orders = new LinkedHashMap<>();
     private Runnable freeRoom = () -> {};
     private Payload logged = Payload.EMPTY;
@@ -85,7 +89,7 @@ final class OfferBatch {
             long longest = longestByHome.getOrDefault(pile.id.home(), 0L);
             long gain = longestByHome.merge(pile.id.home(), pile.notice.bytes(), Math::max) - longest;
             if (pile.notice.form() == Form.TOTAL) {
-                atHand.add(pile.notice.envelope());
+                (ofTarget.size() == 1 ? whole : atHand).add(pile.notice.envelope());
             } else {
                 Order order = orders.computeIfAbsent(pile.id.home(), _ -> new Order());
                 order.ids.i64(pile.id.pile());
@@ -99,7 +103,7 @@ final class OfferBatch {
     void gather() {
         List<Source> sources = new ArrayList<>(orders.size());
         orders.forEach((home, order) -> sources.add(new Source(home, order.ids.toArray(), order.bytes)));
-        freeRoom = owner.gatherings.gather(Pulls.Service.TOTALS, sources, atHand, (sum, _) -> log(sum));
+        freeRoom = owner.gatherings.gather(Pulls.Service.TOTALS, sources, atHand, (sum, _) -> log(Payload.join(Payload.join(whole), sum)));
     }
 
     private void log(Payload run) {
