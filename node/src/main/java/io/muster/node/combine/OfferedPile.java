@@ -13,9 +13,6 @@ final class OfferedPile {
     /** Its size when it joined a line. */
     long queuedBytes;
 
-    /** If it was offered ahead, when it stops waiting for other homes. */
-    long heldUntil;
-
     boolean goesApart;
     int timesLogged;
     boolean awaitsRoom;
