@@ -58,7 +58,7 @@ public final class Cohort {
     private volatile int misses;
     private volatile long mostHeldNanos = MOST_HELD_NANOS;
 
-    /** Small ones cost little to send twice, and their members are better recorded early. */
+    /** Small ones cost little to send again for the last few workers. */
     volatile boolean hasLargePiles;
 
     Cohort(int fleet, long previousReleaseAt) {
@@ -150,7 +150,8 @@ public final class Cohort {
         if (away.get() == 0 || openedAt - dueThrough <= 0) {
             return 0;
         }
-        int parts = hasLargePiles && misses == 0 && missedRounds % ROUNDS_PER_TRIAL == 0
+        boolean missCostsMuch = hasLargePiles || away.get() > size / LAST_PARTS;
+        int parts = missCostsMuch && misses == 0 && missedRounds % ROUNDS_PER_TRIAL == 0
                 ? FIRST_PATIENCE_PARTS
                 : PATIENCE_PARTS;
         long patience = Math.clamp(roundNanos(now) / parts, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS) >> misses;

@@ -103,7 +103,8 @@ final class OfferBatch {
     void gather() {
         List<Source> sources = new ArrayList<>(orders.size());
         orders.forEach((home, order) -> sources.add(new Source(home, order.ids.toArray(), order.bytes)));
-        freeRoom = owner.gatherings.gather(Pulls.Service.TOTALS, sources, atHand, (sum, _) -> log(Payload.join(Payload.join(whole), sum)));
+        freeRoom = owner.gatherings.gather(
+                Pulls.Service.TOTALS, sources, atHand, (sum, _) -> log(Payload.join(Payload.join(whole), sum)));
     }
 
     private void log(Payload run) {

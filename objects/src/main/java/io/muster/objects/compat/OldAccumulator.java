@@ -1,11 +1,11 @@
 package io.muster.objects.compat;
 
-import io.muster.objects.vectors.Layer;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.vectors.Accumulator;
 import io.muster.objects.vectors.Chunk;
 import io.muster.objects.vectors.FloatingChunk;
 import io.muster.objects.vectors.IntegerChunk;
+import io.muster.objects.vectors.Layer;
 import io.muster.objects.vectors.Merge;
 import io.muster.objects.vectors.PackedAccumulator;
 import io.muster.objects.vectors.Pages;

@@ -4,7 +4,6 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 
-import io.muster.simulation.workload.BulkRounds;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
@@ -21,6 +20,7 @@ import io.muster.simulation.kernel.Tally;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
 import io.muster.simulation.workload.AbandonedBackups;
+import io.muster.simulation.workload.BulkRounds;
 import io.muster.simulation.workload.Crowds;
 import io.muster.simulation.workload.LeaseContests;
 import io.muster.simulation.workload.Probes;
