@@ -43,7 +43,12 @@ class OfferedCallStoriesTest extends CombiningStory {
         network.uplinks().limit(1 << 20);
         long sent = d.bytesSent() + e.bytesSent();
 
-        assertThat(resultsOf(putByEach(writers))).doesNotHaveDuplicates().contains(12L);
+        List<Object> places = resultsOf(putByEach(writers));
+        assertThat(places).doesNotHaveDuplicates().contains(12L);
+        assertThat(places.subList(0, 6))
+                .as("the homes take turns, after the three calls that found room at once")
+                .filteredOn(place -> (Long) place > 3 && (Long) place <= 7)
+                .hasSize(2);
         assertThat(d.bytesSent() + e.bytesSent() - sent).isLessThan(13L * BYTES);
         assertThat(counted(CALLS_PULLED)).isEqualTo(12);
         assertThat(valueOf(writers.getFirst().muster().awaitAsync("queue", "q", "take")))
@@ -104,6 +109,7 @@ class OfferedCallStoriesTest extends CombiningStory {
     void aSlowHomeHoldsUpAnotherOnlyBriefly() {
         List<SimulatedClient> writers = workers(4, this::clientOnlyOf, d);
         SimulatedClient other = workers(1, this::clientOnlyOf, e).getFirst();
+        world.runFor(SECOND); // Less is pulled at once just after small calls.
         Cut slow = network.hold(bulkFrom(d));
         var held = putByEach(writers);
         world.runFor(20 * MILLISECOND);
@@ -125,6 +131,19 @@ class OfferedCallStoriesTest extends CombiningStory {
         slow.heal();
         d.start();
         assertThat(valueOf(put(writers.getFirst()))).isEqualTo(5L);
+    }
+
+    @Test
+    void aCallArrivesWholeWhileItsGroupHoldsARoundsPiles() {
+        SimulatedClient writer = workers(1, this::clientOnlyOf, d).getFirst();
+        long[] share = new SplittableRandom(2).longs(8 << 10, 0, 1L << 40).toArray();
+        var early = writer.muster().awaitAsync("allreduce", "sums", "reduce", 2, 0, 0, "sum", share);
+        world.runFor(50 * MILLISECOND);
+
+        assertThat(valueOf(put(writer))).isEqualTo(1L);
+        assertThat(valueOf(writer.muster().awaitAsync("queue", "q", "take"))).isEqualTo(ITEM);
+        assertThat(valueOf(writer.muster().awaitAsync("allreduce", "sums", "reduce", 2, 1, 0, "sum", share)))
+                .isEqualTo(valueOf(early));
     }
 
     private Predicate<Packet> bulkFrom(Machine home) {
