@@ -4,6 +4,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.simulation.check.History;
+import io.muster.simulation.check.Receives;
 import io.muster.simulation.check.Shortage;
 import io.muster.simulation.kernel.Violation;
 import io.muster.state.api.Divergence;
@@ -151,17 +152,9 @@ final class WatchedStates implements GroupState.Factory {
         }
     }
 
-    private void reportBeginning(Envelope envelope) {
-        machine.allreduces().takeShortages(); // Left by states that only read folders.
-        CallView call = envelope.call();
-        String identity = call.kind() == CallHeader.NUMBERED ? history.chainedCalls.identityOf(call) : null;
-        if (identity != null) {
-            history.began(call.namespace(), identity);
-        }
-    }
-
     private final class Watched implements GroupState {
         private final GroupState state;
+        private final Receives.LogReader receives = history.receives.newReader();
         private boolean snapshotOpen;
 
         /** Loaded from a snapshot at the last audit, and given every entry since. */
@@ -209,11 +202,21 @@ final class WatchedStates implements GroupState.Factory {
         @Override
         public void applyAll(CallList calls, boolean full, Replies replies) {
             calls.forEach(call -> onTwin(other -> other.apply(call, full, Replies.NONE)));
-            calls.forEach(WatchedStates.this::reportBeginning);
+            calls.forEach(this::reportBeginning);
             long waiters = state.view().waiterCount();
             state.applyAll(calls, full, new WatchedReplies(replies, machine));
             machine.count("list applied");
             reportEnd(calls.getLast(), waiters);
+        }
+
+        private void reportBeginning(Envelope envelope) {
+            machine.allreduces().takeShortages(); // Left by states that only read folders.
+            CallView call = envelope.call();
+            receives.apply(call);
+            String identity = call.kind() == CallHeader.NUMBERED ? history.chainedCalls.identityOf(call) : null;
+            if (identity != null) {
+                history.began(call.namespace(), identity);
+            }
         }
 
         private void reportEnd(Envelope envelope, long waiters) {
@@ -231,7 +234,7 @@ final class WatchedStates implements GroupState.Factory {
         @Override
         public Combined applyCombined(CallList members, ByteReader total, boolean full, Replies replies) {
             onTwin(other -> other.applyCombined(members, unread(total), full, Replies.NONE));
-            members.forEach(WatchedStates.this::reportBeginning);
+            members.forEach(this::reportBeginning);
             long waiters = state.view().waiterCount();
             Combined outcome = state.applyCombined(members, total, full, replies);
             reportShortages(members.getFirst());
@@ -284,6 +287,7 @@ final class WatchedStates implements GroupState.Factory {
         @Override
         public GroupState splitOff(int slot) {
             onTwin(other -> other.splitOff(slot));
+            receives.split();
             machine.reached(Moment.SPLIT);
             return new Watched(state.splitOff(slot));
         }
@@ -345,6 +349,7 @@ final class WatchedStates implements GroupState.Factory {
             if (!Replies.NONE.equals(replies)) {
                 machine.applyingAsPrimary(start());
             }
+            receives.advance(elapsedMillis);
             state.advance(elapsedMillis, clusterTime, replies);
         }
 
