@@ -1,5 +1,6 @@
 package io.muster.server.peer;
 
+import java.util.function.Consumer;
 import io.muster.node.env.Lane;
 import io.muster.protocol.Payload;
 import io.muster.server.net.EventThread;
@@ -59,35 +60,19 @@ final class BulkLinks {
         return unframedBytes.get();
     }
 
-    void overflow(int peer, @Nullable String address) {
-        Shard shard = routeTo(peer).shard;
-        shard.thread.execute(() -> shard.network.overflow(peer, address, Lane.BULK));
-    }
-
     Set<Integer> peers() {
         return routes.keySet();
     }
 
-    void keepOpen(int peer, @Nullable String address) {
+    /** Runs on the thread that has the peer's links. */
+    void execute(int peer, Consumer<PeerNetwork> action) {
         Shard shard = routeTo(peer).shard;
-        shard.thread.execute(() -> shard.network.keepBulkOpen(peer, address));
+        shard.thread.execute(() -> action.accept(shard.network));
     }
 
     long backlogBytes(int peer) {
         Route route = routes.get(peer);
         return route == null ? 0 : route.handedOver.get() + route.queued.get();
-    }
-
-    void reset(int peer) {
-        Route route = routes.get(peer);
-        if (route != null) {
-            route.shard.thread.execute(() -> route.shard.network.reset(peer));
-        }
-    }
-
-    void abort(int peer) {
-        Shard shard = routeTo(peer).shard;
-        shard.thread.execute(() -> shard.network.reset(peer, Lane.BULK));
     }
 
     void stop() {

@@ -1,5 +1,6 @@
 package io.muster.server.peer;
 
+import java.util.function.Consumer;
 import io.muster.node.env.Lane;
 import io.muster.node.env.Network;
 import io.muster.placement.map.Member;
@@ -178,15 +179,15 @@ public final class PeerNetwork implements Network {
                 .filter(other -> backlogBytes(other) > length)
                 .max(Comparator.comparingLong(this::backlogBytes))
                 .ifPresent(this::reset);
-        overflow(peer, address, lane);
+        withOwner(peer, lane, owner -> owner.peer(peer, address).link(lane).overflow());
         return true;
     }
 
-    void overflow(int peer, @Nullable String address, Lane lane) {
+    private void withOwner(int peer, Lane lane, Consumer<PeerNetwork> action) {
         if (bulk != null && lane == Lane.BULK) {
-            bulk.overflow(peer, address);
+            bulk.execute(peer, action);
         } else {
-            peer(peer, address).link(lane).overflow();
+            action.accept(this);
         }
     }
 
@@ -195,11 +196,7 @@ public final class PeerNetwork implements Network {
      * to be accepted behind all the clients of the node that failed.
      */
     void keepBulkOpen(int peer, @Nullable String address) {
-        if (bulk != null) {
-            bulk.keepOpen(peer, address);
-        } else {
-            peer(peer, address).link(Lane.BULK).keepOpen();
-        }
+        withOwner(peer, Lane.BULK, owner -> owner.peer(peer, address).link(Lane.BULK).keepOpen());
     }
 
     @Override
@@ -215,17 +212,13 @@ public final class PeerNetwork implements Network {
     public void reset(int peer) {
         addressesOf(peer).forEach(Peer::reset);
         if (bulk != null) {
-            bulk.reset(peer);
+            bulk.execute(peer, owner -> owner.reset(peer));
         }
     }
 
     @Override
     public void reset(int peer, Lane lane) {
-        if (bulk != null && lane == Lane.BULK) {
-            bulk.abort(peer);
-        } else {
-            addressesOf(peer).forEach(each -> each.link(lane).abort());
-        }
+        withOwner(peer, lane, owner -> owner.addressesOf(peer).forEach(each -> each.link(lane).abort()));
     }
 
     @Override
