@@ -1,6 +1,5 @@
 package io.muster.server.peer;
 
-import java.util.function.Consumer;
 import io.muster.node.env.Lane;
 import io.muster.protocol.Payload;
 import io.muster.server.net.EventThread;
@@ -15,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

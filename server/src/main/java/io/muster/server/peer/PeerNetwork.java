@@ -1,6 +1,5 @@
 package io.muster.server.peer;
 
-import java.util.function.Consumer;
 import io.muster.node.env.Lane;
 import io.muster.node.env.Network;
 import io.muster.placement.map.Member;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -196,7 +196,10 @@ public final class PeerNetwork implements Network {
      * to be accepted behind all the clients of the node that failed.
      */
     void keepBulkOpen(int peer, @Nullable String address) {
-        withOwner(peer, Lane.BULK, owner -> owner.peer(peer, address).link(Lane.BULK).keepOpen());
+        withOwner(
+                peer,
+                Lane.BULK,
+                owner -> owner.peer(peer, address).link(Lane.BULK).keepOpen());
     }
 
     @Override
@@ -218,7 +221,10 @@ public final class PeerNetwork implements Network {
 
     @Override
     public void reset(int peer, Lane lane) {
-        withOwner(peer, lane, owner -> owner.addressesOf(peer).forEach(each -> each.link(lane).abort()));
+        withOwner(
+                peer,
+                lane,
+                owner -> owner.addressesOf(peer).forEach(each -> each.link(lane).abort()));
     }
 
     @Override
