@@ -2,7 +2,7 @@
 
 import time
 from array import array
-from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import patch
 
 import pytest
 from conftest import eventually, fails_with, output_of, python
@@ -12,6 +12,12 @@ from muster import DidNotHappenError, Status
 
 #: Large enough for a wave, which waits for the worker's next task, and to have to ask for room.
 WIDE = array("q", [1 << 40] * 40_000)
+
+
+@pytest.fixture(autouse=True)
+def alone(monkeypatch):
+    """The tests' own threads and children would keep a worker in this process from running ahead."""
+    monkeypatch.setattr("muster._task_company.Company.is_present", lambda _: False)
 
 
 def merge(task):
@@ -24,8 +30,8 @@ def merged(client):
 
 
 def merged_as_others_see_it(client):
-    with ThreadPoolExecutor() as pool:
-        return pool.submit(merged, client).result()
+    with patch("muster._session.BACKLOGS", {}):
+        return merged(client)
 
 
 def test_a_workers_two_tasks_count_in_one_wave(client, run):
@@ -114,3 +120,49 @@ muster.Client(namespace=sys.argv[1]).tasks("t", 2, lease=600).run(body)
 def test_a_body_that_kills_its_worker_does_not_cost_the_task_before_it(client, run):
     assert output_of(python("-c", DYING_WORKER, run)) == ""
     eventually(lambda: client.counter("done").get() == 1)
+
+
+WORKER_WITH_HELPERS = """
+import multiprocessing, subprocess, sys, time, muster
+from array import array
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from muster._task_backlog import BACKLOGS
+def read():
+    return muster.Client(namespace=sys.argv[1]).counter("done").get()
+def threads():
+    return ThreadPoolExecutor(1)
+def processes():
+    return ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
+def in_new(kind):
+    with kind() as pool:
+        return pool.submit(read).result()
+def in_lasting(kind, pools={}):
+    return pools.setdefault(kind, kind()).submit(read).result()
+def body(task):
+    print(eval(sys.argv[2]), end=" ", flush=True)
+    task.map("sums").merge("total", array("q", [1 << 40] * 40_000))
+    task.counter("done").add()
+    time.sleep(1 - task.index)  # A wave waits for as long as tasks have taken.
+muster.Client(namespace=sys.argv[1]).tasks("t", 2).run(body)
+"""
+
+
+@pytest.mark.parametrize("pool", ["threads", "processes"])
+@pytest.mark.parametrize("reading", ["in_lasting({})", "task.index and in_new({})"])
+def test_a_bodys_helpers_read_its_workers_earlier_writes(run, reading, pool):
+    assert output_of(python("-c", WORKER_WITH_HELPERS, run, reading.format(pool))) == "0 1 "
+
+
+@pytest.mark.parametrize(
+    ("doing", "runs_ahead"),
+    [
+        ("None", True),
+        ("in_new(threads)", True),
+        ("in_lasting(threads)", False),
+        ("subprocess.run('true')", False),
+        ("subprocess.Popen('true')", False),
+    ],
+)
+def test_only_a_worker_that_is_alone_runs_ahead(run, doing, runs_ahead):
+    said = output_of(python("-c", WORKER_WITH_HELPERS, run, f"({doing}, bool(BACKLOGS))[1]"))
+    assert said == f"False {runs_ahead} "

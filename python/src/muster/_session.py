@@ -51,7 +51,7 @@ class Session:
     def run(self, request: Request[Any]) -> Any:
         driver = self.driver()
         for backlog in BACKLOGS.copy() if BACKLOGS else ():
-            backlog.precede(request, driver)
+            backlog.precede(request)
         if request.effect in HANDS_OUT_LEASE:
             request.then(self._lease_keeper().keeping)
         try:

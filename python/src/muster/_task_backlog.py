@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-import threading
 from contextlib import suppress
 
 from ._engine.request import Options, Request
@@ -38,7 +37,6 @@ class Backlog:
         self._worker = worker
         self._renewals = renewals
         self._driver = driver
-        self._thread = threading.get_ident()
         #: Never changed in place, as other threads read it.
         self._finishes: dict[Finish, Footprint] = {}
         self._is_closed = False
@@ -60,12 +58,11 @@ class Backlog:
         self._driver.send_ahead([finish.request], self)
         self._driver.keep_in_touch()
 
-    def precede(self, request: Request[Any], driver: Driver) -> None:
-        """Waits for the writes that the request must follow, if it comes from the worker's client or thread."""
-        is_own = driver is self._driver or self._thread == threading.get_ident()
+    def precede(self, request: Request[Any]) -> None:
+        """Waits for the writes that the request must follow. The worker was alone, so any thread acts for its body."""
         name = request.object_name
         is_housekeeping = request.is_clients_own and (name == self._worker.name or request.kind != "wait")
-        if not is_own or is_housekeeping or self._driver.pid != os.getpid():
+        if is_housekeeping or self._driver.pid != os.getpid():
             return
         reads_one_object = request.effect == "read" and not request.system and name != self._worker.name
         earlier = [
@@ -83,6 +80,10 @@ class Backlog:
             except RuntimeError as error:
                 if error.args != (REENTERED,):  # A signal handler may still use a client of its own.
                     raise
+
+    def precede_fork(self) -> None:
+        if self._driver.pid == os.getpid():
+            self.await_all(hurries=True)
 
     def await_all(self, hurries: bool) -> None:
         self._await(list(self._finishes), float("inf"), hurries)
@@ -129,3 +130,12 @@ class Backlog:
         answers.begins_when = are_answered
         self._driver.run(answers)
         self._driver.forget(hurry)
+
+
+def _before_fork() -> None:
+    for backlog in BACKLOGS.copy():
+        with suppress(MusterError, RuntimeError):  # The client is closed, or a signal handler forks in mid-call.
+            backlog.precede_fork()
+
+
+os.register_at_fork(before=_before_fork)

@@ -12,6 +12,7 @@ from ._engine.request import Request
 from ._errors import DidNotHappenError, MisuseError, MusterError, Status
 from ._task import FORM, Task
 from ._task_backlog import Backlog, Footprint
+from ._task_company import Company
 from ._task_worker import Worker, fits_one_call
 from ._typing import TYPE_CHECKING, Any, TypeVar, cast
 
@@ -41,6 +42,7 @@ class Loop:
         self._renewals = session.renewals()
         self._renewals.add(worker)
         self._backlog = Backlog(worker, session.driver(), self._renewals)
+        self._company = Company()
         self._lock = threading.Lock()
         self._current: Task | None = None
         self._lost_write: str | None = None
@@ -106,16 +108,19 @@ class Loop:
         if not (suits_backlog and backlog.lets_pass(footprint)):
             backlog.await_all(hurries=True)
         yield from worker.take_answers(backlog.take_answered())
-        if backlog.is_empty() and not (suits_backlog and worker.may_run_ahead()):
+        if backlog.is_empty() and not (suits_backlog and self._may_run_ahead()):
             yield from worker.finish(writes, True, leaves=task._is_last)
             return
         finish = yield from worker.finish_ahead(writes)
         backlog.send(finish, footprint)
         backlog.await_all_but_last()
         yield from worker.take_answers(backlog.take_answered())
-        if worker.all_done or not (worker.may_run_ahead() and (yield from worker.claim_behind(finish))):
+        if worker.all_done or not (self._may_run_ahead() and (yield from worker.claim_behind(finish))):
             backlog.await_all(hurries=False)
             yield from worker.take_answers(backlog.take_answered())
+
+    def _may_run_ahead(self) -> bool:
+        return self.worker.may_run_ahead() and not self._company.is_present()
 
     def close(self) -> Generator[Request[Any], Any, None]:
         """Gives back the tasks that it holds, so that others need not wait for their leases to lapse."""
