@@ -150,10 +150,11 @@ public final class WorkerCalls {
             if (Arrays.equals(isOpen, CommonResults.of(false))) {
                 port.answer(caller.tag, isOpen);
             } else if (objection != null) {
-                String reason = "task " + task + " is too large: " + objection;
+                String reason = tooLarge(task) + objection;
                 ask(
                         batcher.set,
                         caller,
+                        task,
                         batcher.set.operation("abort", reason),
                         _ -> port.answer(caller.tag, Status.TOO_LARGE.result(reason)));
             } else {
@@ -161,7 +162,7 @@ public final class WorkerCalls {
             }
         };
         ByteWriter awaitRivals = batcher.set.operation("await-rivals", batcher.count, new long[] {task});
-        ask(batcher.set, caller, awaitRivals, _ -> ask(batcher.set, caller, lease, onLeased));
+        ask(batcher.set, caller, task, awaitRivals, _ -> ask(batcher.set, caller, task, lease, onLeased));
     }
 
     private void lineUp(AttemptBatcher batcher, WorkerCall caller, long[] sizes, Inlet inlet) {
@@ -195,14 +196,23 @@ public final class WorkerCalls {
         });
     }
 
-    /** A want of room is left for {@code finish} to judge, since it may pass. */
-    private void ask(SetAddress set, WorkerCall caller, ByteWriter operation, Consumer<byte[]> then) {
+    private static String tooLarge(int task) {
+        return "task " + task + " is too large: ";
+    }
+
+    /**
+     * A want of room is left for {@code finish} to judge, since it may pass. A hold whose earlier copy has aborted the set
+     * gets that copy's answer.
+     */
+    private void ask(SetAddress set, WorkerCall caller, int task, ByteWriter operation, Consumer<byte[]> then) {
         port.callOnce(set.namespace(), CallHeader.NO_WAIT_LIMIT, operation, () -> port.moveOn(caller.tag), result -> {
             if (SetAddress.isOk(result) || result[0] == Status.FULL.code()) {
                 then.accept(result);
-            } else {
-                WorkerCall.fail(List.of(caller), result);
+                return;
             }
+            String message = new String(result, 1, result.length - 1, UTF_8);
+            boolean isOwnAbort = result[0] == Status.ABORTED.code() && message.contains(tooLarge(task));
+            WorkerCall.fail(List.of(caller), isOwnAbort ? Status.TOO_LARGE.result(message) : result);
         });
     }
 

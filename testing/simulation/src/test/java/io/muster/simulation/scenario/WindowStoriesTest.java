@@ -239,5 +239,12 @@ class WindowStoriesTest extends TaskStory {
         assertThat(resultOf(driver.follow(waiting)).status()).isEqualTo(Status.ABORTED);
         assertThat(waiting.exceptionNow())
                 .hasMessageFindingMatch("task 0 .* " + parts * sizes[0] + " bytes, .* \\d{8}");
+        assertThat(resultOf(raw(worker, "hold", 2, 0, 0, "w", 60_000, sizes)).status())
+                .as("a copy, as after a lost answer")
+                .isEqualTo(Status.TOO_LARGE);
+        assertThat(resultOf(raw(worker, "hold", 2, 1, 1, "w", 60_000, new long[] {100}))
+                        .status())
+                .as("another task's")
+                .isEqualTo(Status.ABORTED);
     }
 }
