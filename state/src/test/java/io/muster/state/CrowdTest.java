@@ -80,7 +80,7 @@ class CrowdTest {
         int calmness = random.nextBoolean() ? 10 : 200;
         for (int step = 0; step < 120; step++) {
             switch (random.nextInt(40)) {
-                case 0 -> takeSnapshotsAcross(() -> IntStream.range(0, 4).forEach(_ -> step(calmness)));
+                case 0 -> takeSnapshotsAcross(() -> IntStream.range(0, 10).forEach(_ -> step(calmness)));
                 case 1 -> split();
                 default -> step(calmness);
             }
@@ -154,7 +154,7 @@ class CrowdTest {
             replica.pass(millis);
         });
         switch (random.nextInt(12)) {
-            case 0 -> some().forEach(worker -> worker.floor = Math.max(worker.floor, worker.next - random.nextInt(3)));
+            case 0 -> (random.nextBoolean() ? workers : some()).forEach(worker -> worker.floor = Math.max(worker.floor, worker.next - random.nextInt(3)));
             case 1 -> takeOver(workers.get(random.nextInt(WORKERS)));
             case 2 ->
                 sent.stream()
@@ -176,7 +176,7 @@ class CrowdTest {
         if (random.nextInt(4) == 0) {
             some.add(1, some.get(2));
         }
-        return some.subList(0, random.nextInt(2, WORKERS));
+        return some.subList(0, Math.min(some.size(), random.nextInt(2, 2 * WORKERS)));
     }
 
     /** Now and then a call has the number of an earlier one, or leaves a gap. */

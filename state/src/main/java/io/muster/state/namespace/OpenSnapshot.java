@@ -156,8 +156,9 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
         }
     }
 
-    @Override
-    public long keptBytes() {
+    @Override public void onKept(long bytes) { keptBytes += bytes; }
+
+@Override public long keptBytes() {
         askChanged();
         reportedBytes = keptBytes;
         return closed ? 0 : keptBytes;

@@ -70,23 +70,16 @@ public final class Waiter extends Alarm {
         return crowd;
     }
 
-    /** Leaves it standing only for itself, and returns a waiter for each of the others. */
-    List<Waiter> disperse() {
-        CallCrowd all = Objects.requireNonNull(crowd);
-        crowd = null;
-        List<Waiter> each = new ArrayList<>();
-        all.forEachRange((origin, firstTag, count, firstMember) -> {
-            for (int member = firstMember; member < firstMember + count; member++) {
-                each.add(
-                        member == 0
-                                ? this
-                                : new Waiter(
-                                        waits, number + member, time, all.clientOf(member), all.sequenceOf(member)));
-                each.getLast().newest = new Address(origin, firstTag + member - firstMember, null);
-            }
-        });
-        return each.subList(1, each.size());
-    }
+    /** A waiter for each of its calls, which is new unless it has only one. */
+List<Waiter> each() {
+CallCrowd all = crowd;
+if (all == null) { return List.of(this); }
+List<Waiter> each = new ArrayList<>();
+all.forEachRange((origin, firstTag, count, firstMember) -> {
+for (int member = firstMember; member < firstMember + count; member++) {
+each.add(new Waiter(waits, number + member, time, all.clientOf(member), all.sequenceOf(member)));
+each.getLast().newest = new Address(origin, firstTag + member - firstMember, null); } });
+return each; }
 
     public void answer(byte[] result, Replies replies) {
         if (crowd != null) {

@@ -1,4 +1,5 @@
 package io.muster.state.namespace;
+import java.util.stream.Stream;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -35,19 +36,13 @@ public final class Waits {
         return calls;
     }
 
-    /** One for each call. Valid until the next change. */
-    public List<Waiter> waiters() {
-        sweep();
-        if (waiters.size() < calls) {
-            List<Waiter> each = new ArrayList<>(calls);
-            for (Waiter waiter : waiters) {
-                each.add(waiter);
-                each.addAll(disperse(waiter));
-            }
-            waiters = each;
-        }
-        return waiters;
-    }
+    /** One for each call, valid until the next change. A crowd's members are only copies, so {@link #find} one before changing it. */
+public List<Waiter> waiters() { sweep(); return waiters.size() == calls ? waiters : waiters.stream().flatMap(waiter -> waiter.each().stream()).toList(); }
+
+/** Whether a waiter with this number may be added. */
+public boolean mayAdd(long number) { return waiters.isEmpty() || waiters.getLast().number + waiters.getLast().size() <= number; }
+
+void disperseAll() { waiters = new ArrayList<>(waiters.stream().flatMap(waiter -> waiter.crowd == null ? Stream.of(waiter) : disperse(waiter).stream()).toList()); }
 
     /** The waiter that stands for this call alone. */
     public @Nullable Waiter find(long number) {
@@ -60,18 +55,13 @@ public final class Waits {
                 high = middle - 1;
             } else if (number >= waiter.number + waiter.size()) {
                 low = middle + 1;
-            } else {
-                waiters.addAll(middle + 1, disperse(waiter));
-                return waiter.hasEnded ? null : waiters.get(middle + (int) (number - waiter.number));
-            }
+            } else if (waiter.crowd == null) { return waiter.hasEnded ? null : waiter; } else { waiters.addAll(middle, disperse(waiters.remove(middle))); return waiters.get(middle + (int) (number - waiter.number)); }
         }
         return null;
     }
 
     private List<Waiter> disperse(Waiter waiter) {
-        List<Waiter> others = waiter.crowd == null ? List.of() : waiter.disperse();
-        others.forEach(room::schedule);
-        return others;
+        List<Waiter> each = waiter.each(); room.silence(waiter); each.forEach(room::schedule); return each;
     }
 
     void add(Waiter waiter) {

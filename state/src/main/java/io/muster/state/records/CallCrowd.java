@@ -12,7 +12,7 @@ public final class CallCrowd {
     final Client[] clients;
     final long[] sequences;
     final @Nullable JointRecord record;
-    private final WorkerRows rows;
+    private final JointRecords joint;
 
     /** The return addresses, as ranges of consecutive tags: each its first tag, and then its origin and count. */
     private final LongArrayList ranges = new LongArrayList(2);
@@ -22,11 +22,11 @@ public final class CallCrowd {
         void on(int origin, long firstTag, int count, int firstMember);
     }
 
-    CallCrowd(int withOwnRecords, @Nullable JointRecord record, WorkerRows rows) {
+    CallCrowd(int withOwnRecords, @Nullable JointRecord record, JointRecords joint) {
         clients = new Client[withOwnRecords];
         sequences = new long[withOwnRecords];
         this.record = record;
-        this.rows = rows;
+        this.joint = joint;
     }
 
     void addAddresses(int origin, long firstTag, int count) {
@@ -46,7 +46,7 @@ public final class CallCrowd {
     }
 
     public Client clientOf(int member) {
-        return record == null ? clients[member] : rows.workerOf(record.rowOf(member));
+        return record == null ? clients[member] : joint.workerOf(record.rowOf(member));
     }
 
     public long sequenceOf(int member) {

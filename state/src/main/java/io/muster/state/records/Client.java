@@ -194,6 +194,6 @@ public abstract class Client extends Item {
 
     @Override
     public SavedItem save(long namespace) {
-        return new SavedClient(namespace, this);
+        return new SavedClient(namespace, this, floor(), copyRecords(), results::get);
     }
 }

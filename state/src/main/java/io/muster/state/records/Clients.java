@@ -20,7 +20,7 @@ public final class Clients {
     public final KeyTable<Client> table = new KeyTable<>();
     public final ResultPool results = new ResultPool();
 
-    final JointRecords joint = new JointRecords(table, results);
+    final JointRecords joint;
 
     private final long namespace;
     private final GroupClocks clocks;
@@ -33,7 +33,7 @@ public final class Clients {
     public Clients(long namespace, GroupClocks clocks, CopyOnWrite snapshots) {
         this.namespace = namespace;
         this.clocks = clocks;
-        this.snapshots = snapshots;
+        this.snapshots = snapshots; joint = new JointRecords(namespace, snapshots, table, results);
     }
 
     public long bytes() {
@@ -136,15 +136,14 @@ public final class Clients {
         if (record == null) {
             return;
         }
-        // Saving a worker for a snapshot gives it a record of its own.
-        for (int member = 0; member < record.size() && (snapshots.isOpen() || record.hasSeparated); member++) {
-            beforeChange(record.rowOf(member));
+        
+        for (int member = 0; member < record.size() && record.hasSeparated; member++) {
+            
             if (record.earlierOf(member) == JointRecord.SEPARATE) {
-                released(joint.rows.workerOf(record.rowOf(member)), record.sequenceOf(member), result, scratch);
+                released(joint.workerOf(record.rowOf(member)), record.sequenceOf(member), result, scratch);
             }
         }
-        if (record.keeper < record.size()) {
-            record.first.setResult(result, results);
+        if (record.keeper < record.size()) { joint.asOfSnapshot(); record.first.setResult(result, results);
             record.step = 0;
         }
     }
@@ -203,12 +202,7 @@ public final class Clients {
         client.touchedAt = client instanceof NamedWorker ? 0 : clocks.now;
     }
 
-    /** Comes before a change that is made only to a worker's row or joint records. */
-    void beforeChange(int row) {
-        if (snapshots.isOpen()) {
-            snapshots.beforeChange(namespace, joint.rows.workerOf(row));
-        }
-    }
+    
 
     /** Rounded up to a step, so that reviews come in batches and an idle group writes few entries for them. */
     private long reviewTime(long delayMillis) {

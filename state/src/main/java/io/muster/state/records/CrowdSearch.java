@@ -33,7 +33,7 @@ public final class CrowdSearch {
 
     /** The same for named workers, of which it takes those whose rows show their calls to be new. */
     public int endByRows(int first, int limit) {
-        return endOfNew(first, Math.min(limit, first + JointRecords.MOST_MEMBERS), true);
+        return endOfNew(first, Math.min(limit, first + JointChains.MOST_MEMBERS), true);
     }
 
     /** Whether rows show all the members to be new, in whatever order they run. */
@@ -43,7 +43,7 @@ public final class CrowdSearch {
 
     /** As {@link #endByRows}, once that is so. */
     public int endAmongNew(int first) {
-        int limit = Math.min(calls.size(), first + JointRecords.MOST_MEMBERS);
+        int limit = Math.min(calls.size(), first + JointChains.MOST_MEMBERS);
         int end = first + 1;
         while (end < limit && calls.isLikeLast(end)) {
             end++;
@@ -89,7 +89,7 @@ public final class CrowdSearch {
 
     /** The record has the first member's result, and holds it once. Each other member's is a step more than the last. */
     public CallCrowd recordEach(int first, int end, IntFunction<Client> clientOf, CallRecord record, long step) {
-        CallCrowd crowd = new CallCrowd(end - first, null, clients.joint.rows);
+        CallCrowd crowd = new CallCrowd(end - first, null, clients.joint);
         record.addHolders(end - first - 1, clients.results);
         for (int member = first; member < end; member++, record.value += step) {
             Client client = clientOf.apply(member);
@@ -107,11 +107,10 @@ public final class CrowdSearch {
 
     /** The same for a crowd that was found by its rows. */
     public CallCrowd recordJointly(int first, int end, CallRecord record, long step) {
-        for (int member = first; member < end; member++) {
-            heardFrom(rows[member], calls.floorOf(member));
+        clients.joint.asOfSnapshot(); for (int member = first; member < end; member++) { heardFrom(rows[member], calls.floorOf(member));
         }
         JointRecord joint = new JointRecord(record.copy(), step, end - first);
-        CallCrowd crowd = new CallCrowd(0, joint, clients.joint.rows);
+        CallCrowd crowd = new CallCrowd(0, joint, clients.joint);
         int link = clients.joint.add(joint, rows[first]);
         for (int member = first; member < end; ) {
             long number = calls.sequenceOf(member);
@@ -119,7 +118,7 @@ public final class CrowdSearch {
             int stop = Math.min(end, calls.endOfHeader(member));
             crowd.addAddresses(calls.originOf(member), calls.tagOf(member), stop - member);
             for (; member < stop; member++) {
-                clients.joint.join(joint, link++, rows[member], number, fingerprint);
+                clients.joint.join( link++, rows[member], number, fingerprint);
             }
         }
         return crowd;
@@ -127,10 +126,10 @@ public final class CrowdSearch {
 
     private void heardFrom(int row, long floor) {
         WorkerRows table = clients.joint.rows;
-        clients.beforeChange(row);
+        
         if (floor > table.floorOf(row)) {
             if (table.hasOwnRecords(row)) {
-                clients.heardOfCheckpoint(table.workerOf(row), floor);
+                clients.heardOfCheckpoint(clients.joint.workerOf(row), floor);
             } else {
                 clients.joint.raiseFloor(row, floor);
             }

@@ -25,11 +25,12 @@ final class JointRecord {
     int nextKept;
     boolean hasSeparated;
 
-    JointRecord(CallRecord first, long step, int size) {
-        this.first = first;
-        this.step = step;
-        members = new long[CELLS * size];
-    }
+/** Whether a snapshot has begun since it was made. */
+boolean isFrozen;
+
+    JointRecord(CallRecord first, long step, int size) { this(first, step, new long[CELLS * size]); }
+
+private JointRecord(CallRecord first, long step, long[] members) { this.first = first; this.step = step; this.members = members; }
 
     int size() {
         return members.length / CELLS;
@@ -63,14 +64,16 @@ final class JointRecord {
         members[CELLS * member + EARLIER_AND_ROW] = (long) link << Integer.SIZE | rowOf(member);
     }
 
-    /** Returns the record that is to be the member's own. */
-    CallRecord separate(int member) {
+    void separate(int member) { setEarlier(member, SEPARATE); hasSeparated = true; }
+
+/** A parked one's result is still to change. */
+JointRecord frozen() { isFrozen = true; return first.form == CallRecord.PARKED ? new JointRecord(first.copy(), step, members) : this; }
+
+CallRecord recordOf(int member) {
         CallRecord own = first.copy();
         own.sequence = sequenceOf(member);
         own.fingerprint = members[CELLS * member + FINGERPRINT];
         own.value += member * step;
-        setEarlier(member, SEPARATE);
-        hasSeparated = true;
         return own;
     }
 }

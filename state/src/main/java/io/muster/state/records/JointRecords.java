@@ -1,4 +1,7 @@
 package io.muster.state.records;
+import io.muster.state.table.CopyOnWrite;
+import static io.muster.state.records.JointChains.MOST_MEMBERS;
+import static io.muster.state.records.JointChains.NONE;
 
 import io.muster.state.table.KeyTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -9,17 +12,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A namespace's {@link JointRecord}s. Each worker's are chained from its row, newest first, by links: a record's handle and the worker's
- * place in it. Whoever must look at a worker's records, as for a repeat, a takeover, a snapshot or a split, first gives it its own. So
- * whether a record is joint cannot be seen, and replicas need not agree on it.
+ * A namespace's {@link JointRecord}s. Whoever must look at a worker's records, as for a repeat, a takeover or a split, first gives it its
+ * own, and a snapshot writes them as if they were. So whether a record is joint cannot be seen, and replicas need not agree on it.
  *
- * <p>Following a chain misses the cache at each link, so a rising floor does not. One member that still needs a record is its keeper. When
- * that one's floor passes it, the next such member takes over, and if there is none the record is freed. Links to it are left dangling.
+ * <p>Following a worker's chain misses the cache at each link, so a rising floor does not. One member that still needs a record is its
+ * keeper. When that one's floor passes it, the next such member takes over, and if there is none the record is freed.
  */
 final class JointRecords {
-    static final int MOST_MEMBERS = 512;
-
-    private static final int NONE = 0;
 
     /** A record is sparse once fewer than one in so many of its members are left. */
     private static final int SPARSE_ONE_IN = 4;
@@ -27,24 +26,29 @@ final class JointRecords {
     /** All records are sparse for a moment as a fleet saves its checkpoints, so they are swept only after so many more for each worker. */
     private static final int RECORDS_PER_SWEEP = 16;
 
-    /** A chain is followed no further than this for one call. */
-    private static final int MOST_OVERTAKEN = 64;
+    
 
     final WorkerRows rows = new WorkerRows();
 
-    private final KeyTable<Client> table;
+    final JointChains chains;
+
+private final List<NamedWorker> workers = new ArrayList<>(0); private final long namespace; private final CopyOnWrite snapshots; private final KeyTable<Client> table;
     private final ResultPool results;
     private final IntArrayList freeHandles = new IntArrayList(0);
 
-    private @Nullable JointRecord[] byHandle = {};
+    
+/** The chains as they were when the open snapshot began, once they have been needed. */
+private @Nullable JointChains frozen;
+
+
     private int lastHandle;
     private long addedSinceSweep;
     private long members;
     private long bytes;
 
-    JointRecords(KeyTable<Client> table, ResultPool results) {
+    JointRecords(long namespace, CopyOnWrite snapshots, KeyTable<Client> table, ResultPool results) { this.namespace = namespace; this.snapshots = snapshots;
         this.table = table;
-        this.results = results;
+        this.results = results; chains = new JointChains(rows, results::get);
     }
 
     long bytes() {
@@ -55,33 +59,35 @@ final class JointRecords {
         return lastHandle - freeHandles.size() + count < Integer.MAX_VALUE / MOST_MEMBERS;
     }
 
-    /** It takes over one hold on its result. Returns the link of its first member, which has this row. All must then {@link #join}. */
+    int addRow(NamedWorker worker) { workers.add(worker); return rows.add(worker.name); }
+
+NamedWorker workerOf(int row) { return workers.get(rows.ordinalOf(row)); }
+
+/** What the open snapshot must see. Asking before any change spares it from saving each worker of a crowd at once. */
+JointChains asOfSnapshot() {
+if (frozen == null && snapshots.isOpen()) { frozen = chains.frozen(results); snapshots.keep(rows.bytes()); snapshots.whenClosed(() -> frozen = null); }
+return frozen == null ? chains : frozen; }
+
+/** It takes over one hold on its result. Returns the link of its first member, which has this row. All must then {@link #join}. */
     int add(JointRecord record, int firstRow) {
         addedSinceSweep += record.size();
         if (addedSinceSweep >= Math.max((long) RECORDS_PER_SWEEP * rows.size(), members / 2)) {
             sweep();
         }
         int handle = freeHandles.isEmpty() ? ++lastHandle : freeHandles.popInt();
-        if (handle >= byHandle.length) {
-            byHandle = Arrays.copyOf(byHandle, 2 * handle);
+        if (handle >= chains.byHandle.length) {
+            chains.byHandle = Arrays.copyOf(chains.byHandle, 2 * handle);
         }
-        byHandle[handle] = record;
+        chains.byHandle[handle] = record;
         bytes += record.bytes();
         members += record.size();
         record.nextKept = rows.swapKept(firstRow, handle);
         return handle * MOST_MEMBERS;
     }
 
-    void join(JointRecord record, int link, int row, long sequence, long fingerprint) {
-        int later = linkAfter(row, sequence);
-        record.set(link % MOST_MEMBERS, sequence, fingerprint, row, linkBefore(later, row));
-        if (later == NONE) {
-            rows.setLink(row, link);
-            rows.raiseLowestNew(row, sequence + 1);
-        } else {
-            recordAt(later).setEarlier(later % MOST_MEMBERS, link);
-        }
-    }
+    void join(int link, int row, long sequence, long fingerprint) {
+if (frozen != null && sequence < rows.lowestNewOf(row)) { snapshots.beforeChange(namespace, workerOf(row)); }
+chains.insert(link, row, sequence, fingerprint); }
 
     /** Whether the worker's call is certain to be new and in its turn. Any other is judged alone. */
     boolean isNew(int row, long sequence, long turn) {
@@ -91,72 +97,22 @@ final class JointRecords {
     /** Calls that a worker makes side by side come in any order. */
     private boolean wasOvertaken(int row, long sequence) {
         return sequence >= rows.floorOf(row)
-                && !mayHave(row, sequence)
-                && !(rows.hasOwnRecords(row) && rows.workerOf(row).findRecord(sequence, new CallRecord()));
-    }
-
-    /** False only if the worker has no joint record with this number. */
-    boolean mayHave(int row, long sequence) {
-        long behind = rows.lowestNewOf(row) - sequence;
-        if (behind <= 0 || behind > MOST_OVERTAKEN) {
-            return behind > 0;
-        }
-        int later = linkAfter(row, sequence);
-        return sequenceAt(linkBefore(later, row), row, sequence + 1) == sequence;
-    }
-
-    /** The link to the worker's lowest joint record above a number, if it has one. */
-    private int linkAfter(int row, long sequence) {
-        int later = NONE;
-        for (long above = rows.lowestNewOf(row); above > sequence; ) {
-            int link = linkBefore(later, row);
-            above = sequenceAt(link, row, above);
-            later = above > sequence ? link : later;
-        }
-        return later;
-    }
-
-    private int linkBefore(int later, int row) {
-        return later == NONE ? rows.linkOf(row) : recordAt(later).earlierOf(later % MOST_MEMBERS);
+                && !chains.mayHave(row, sequence)
+                && !(rows.hasOwnRecords(row) && workerOf(row).findRecord(sequence, new CallRecord()));
     }
 
     /** Gives the worker records of its own in place of all its joint ones. */
-    void separate(int row) {
-        if (rows.linkOf(row) == NONE) {
-            return;
-        }
-        List<CallRecord> own = new ArrayList<>();
-        for (int link = rows.linkOf(row);
-                sequenceAt(link, row, own.isEmpty() ? Long.MAX_VALUE : own.getLast().sequence) > 0; ) {
-            JointRecord record = recordAt(link);
-            int member = link % MOST_MEMBERS;
-            link = record.earlierOf(member);
-            own.add(record.separate(member));
-            own.getLast().addHolders(1, results);
-        }
-        rows.setLink(row, NONE);
-        NamedWorker worker = rows.workerOf(row);
-        own.reversed().forEach(worker::addRecord);
-        table.reweigh(worker.key, worker);
-        passOnKept(row);
-    }
+void separate(int row) {
+if (rows.linkOf(row) == NONE) { return; }
+NamedWorker worker = workerOf(row);
+snapshots.beforeChange(namespace, worker);
+for (CallRecord own : chains.recordsOf(row)) { own.addHolders(1, results); worker.addRecord(own); }
+table.reweigh(worker.key, worker);
+chains.forEachLink(row, link -> chains.recordAt(link).separate(link % MOST_MEMBERS));
+rows.setLink(row, NONE);
+passOnKept(row); }
 
-    /** The number of the call that a link leads to, or 0 if the link dangles. Its handle may then have gone to a later record. */
-    private long sequenceAt(int link, int row, long belowSequence) {
-        JointRecord record = link == NONE ? null : byHandle[link / MOST_MEMBERS];
-        int member = link % MOST_MEMBERS;
-        if (record == null || member >= record.size() || record.rowOf(member) != row) {
-            return 0;
-        }
-        return record.sequenceOf(member) < belowSequence && isNeededBy(record, member) ? record.sequenceOf(member) : 0;
-    }
-
-    private boolean isNeededBy(JointRecord record, int member) {
-        return record.earlierOf(member) != JointRecord.SEPARATE
-                && record.sequenceOf(member) >= rows.floorOf(record.rowOf(member));
-    }
-
-    /** The floor must be higher than the row's. */
+/** The floor must be higher than the row's. */
     void raiseFloor(int row, long floor) {
         rows.setFloor(row, floor);
         passOnKept(row);
@@ -164,19 +120,19 @@ final class JointRecords {
 
     private void passOnKept(int row) {
         for (int handle = rows.swapKept(row, NONE), next; handle != NONE; handle = next) {
-            JointRecord record = recordAt(handle * MOST_MEMBERS);
+            JointRecord record = chains.recordAt(handle * MOST_MEMBERS);
             next = record.nextKept;
-            while (record.keeper < record.size() && !isNeededBy(record, record.keeper)) {
+            while (record.keeper < record.size() && !chains.isNeededBy(record, record.keeper)) {
                 record.keeper++;
             }
             if (record.keeper < record.size()) {
                 record.nextKept = rows.swapKept(record.rowOf(record.keeper), handle);
             } else {
-                byHandle[handle] = null;
+                chains.byHandle[handle] = null;
                 freeHandles.push(handle);
                 bytes -= record.bytes();
                 members -= record.size();
-                record.first.addHolders(-1, results);
+                long resultBytes = results.bytes(); record.first.addHolders(-1, results); if (record.isFrozen) { snapshots.keep(record.bytes() + resultBytes - results.bytes()); }
             }
         }
     }
@@ -184,7 +140,7 @@ final class JointRecords {
     /** So that a few workers which save no checkpoints do not keep the whole fleet's records. */
     private void sweep() {
         addedSinceSweep = 0;
-        for (JointRecord record : byHandle) {
+        for (JointRecord record : chains.byHandle) {
             if (record != null && isSparse(record)) {
                 while (record.keeper < record.size()) {
                     separate(record.rowOf(record.keeper));
@@ -196,12 +152,10 @@ final class JointRecords {
     private boolean isSparse(JointRecord record) {
         int wanted = record.size() / SPARSE_ONE_IN;
         for (int member = record.keeper; member < record.size() && wanted > 0; member++) {
-            wanted -= isNeededBy(record, member) ? 1 : 0;
+            wanted -= chains.isNeededBy(record, member) ? 1 : 0;
         }
         return wanted > 0;
     }
 
-    private JointRecord recordAt(int link) {
-        return Objects.requireNonNull(byHandle[link / MOST_MEMBERS]);
-    }
+    
 }

@@ -1,4 +1,6 @@
 package io.muster.state.records;
+import io.muster.state.table.SavedItem;
+import java.util.List;
 
 import io.muster.protocol.CallHeader;
 import io.muster.state.core.Slots;
@@ -64,7 +66,7 @@ public final class NamedWorker extends NumberedClient {
     int rowAmong(JointRecords records) {
         if (joint == null) {
             joint = records;
-            row = records.rows.add(this);
+            row = records.addRow(this);
             records.rows.setFloor(row, floor);
             updateRow();
         }
@@ -101,7 +103,7 @@ public final class NamedWorker extends NumberedClient {
 
     @Override
     public boolean findRecord(long sequence, CallRecord found) {
-        if (joint != null && joint.mayHave(row, sequence)) {
+        if (joint != null && joint.chains.mayHave(row, sequence)) {
             joint.separate(row);
         }
         return super.findRecord(sequence, found);
@@ -120,8 +122,12 @@ public final class NamedWorker extends NumberedClient {
         return super.touchRecords() + (joint == null ? 0 : joint.rows.lowestNewOf(row));
     }
 
-    @Override
-    void onRemoved() {
+    @Override public SavedItem save(long namespace) {
+JointChains chains = joint == null ? null : joint.asOfSnapshot();
+return chains == null || !chains.rows.has(row) ? new SavedClient(namespace, this, floor, copyRecords(List.of()), results::get)
+: new SavedClient(namespace, this, chains.rows.floorOf(row), copyRecords(chains.recordsOf(row)), chains.results); }
+
+@Override void onRemoved() {
         if (joint != null) {
             joint.rows.retire(row);
         }

@@ -130,15 +130,19 @@ sealed class NumberedClient extends Client permits NamedWorker {
 
     @Override
     public long[] copyRecords() {
-        long[] cells = new long[recordCount() * CELLS];
-        for (int index = 0, from = dropped, at = 0; at < cells.length; index++, from = 0) {
-            long[] page = page(index);
-            int length = endOf(page) - from;
-            System.arraycopy(page, from, cells, at, length);
-            at += length;
-        }
-        return cells;
-    }
+        return recordCount() == 0 ? new long[0] : copyRecords(List.of()); }
+
+/** The cells of its own records and some more, in order. */
+long[] copyRecords(List<CallRecord> more) {
+long[] cells = new long[(count + more.size()) * CELLS];
+int own = more.size() * CELLS;
+for (int index = 0, from = dropped, at = own; at < cells.length; index++, from = 0) {
+long[] page = page(index); int length = endOf(page) - from; System.arraycopy(page, from, cells, at, length); at += length; }
+int at = 0;
+for (CallRecord record : more) {
+for (; own < cells.length && cells[own] < record.sequence; own += CELLS, at += CELLS) { System.arraycopy(cells, own, cells, at, CELLS); }
+record.writeTo(cells, at); at += CELLS; }
+return cells; }
 
     @Override
     protected long[] takeRecords() {

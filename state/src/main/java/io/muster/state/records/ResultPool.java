@@ -1,4 +1,5 @@
 package io.muster.state.records;
+import java.util.function.LongFunction;
 
 import io.muster.state.core.Hashes;
 import io.muster.state.table.SharedResult;
@@ -52,7 +53,10 @@ public final class ResultPool {
         return Objects.requireNonNull(byHandle.get((int) handle));
     }
 
-    /** Whether the result is held here, or nowhere. */
+    /** As {@link #get} is now, though handles are later given to others. */
+LongFunction<SharedResult> frozen() { List<@Nullable SharedResult> copy = new ArrayList<>(byHandle); return handle -> Objects.requireNonNull(copy.get((int) handle)); }
+
+/** Whether the result is held here, or nowhere. */
     public boolean mayHold(SharedResult shared) {
         return shared.holders == 0 || (shared.handle < byHandle.size() && byHandle.get(shared.handle) == shared);
     }

@@ -1,4 +1,5 @@
 package io.muster.state.records;
+import java.util.function.LongFunction;
 
 import io.muster.protocol.ByteWriter;
 import io.muster.state.core.Hashes;
@@ -25,10 +26,10 @@ final class SavedClient implements SavedItem {
     private final ResultPool pool;
     private final long releasedBefore;
 
-    SavedClient(long namespace, Client client) {
+    SavedClient(long namespace, Client client, long floor, long[] cells, LongFunction<SharedResult> byHandle) {
         ByteWriter out = new ByteWriter().u8(SnapshotFormat.CLIENT).varint(namespace);
         out.u8(client.kind()).blob(client.name);
-        out.varint(client.floor()).varint(client.stamp).varint(client.touchedAt).varint(client.reviewAt);
+        out.varint(floor).varint(client.stamp).varint(client.touchedAt).varint(client.reviewAt);
         if (client instanceof NamedWorker worker) {
             worker.turns().write(out);
         }
@@ -37,15 +38,15 @@ final class SavedClient implements SavedItem {
             Arrays.stream(client.replacedWithdrawals).forEach(out::varint);
         }
         head = out.toArray();
-        cells = client.copyRecords();
+        this.cells = cells;
         pool = client.results;
         releasedBefore = pool.releasedBytes();
         for (int from = 0; from < cells.length; from += CallRecord.CELLS) {
             record.readFrom(cells, from);
             if (record.form == CallRecord.SHARED) {
-                SharedResult result = client.results.get(record.value);
+                SharedResult result = byHandle.apply(record.value);
                 results.add(result);
-                resultBytes += ResultPool.footprint(result) / result.holders;
+                resultBytes += ResultPool.footprint(result) / Math.max(1, result.holders);
             }
         }
     }

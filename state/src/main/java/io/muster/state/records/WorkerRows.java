@@ -35,7 +35,7 @@ final class WorkerRows {
     private static final int PLACES_PER_ROW = 3;
     private static final long SCRAMBLE = 0x9E3779B97F4A7C15L;
 
-    private final List<NamedWorker> workers = new ArrayList<>(0);
+    private int size;
     private long[] cells = new long[NAME + 1];
     private int end = NONE + 1;
 
@@ -46,19 +46,20 @@ final class WorkerRows {
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
-    int size() {
-        return workers.size();
-    }
+    int size() { return size; }
+
+/** A copy in which no name can be looked up. */
+WorkerRows frozen() { WorkerRows copy = new WorkerRows(); copy.cells = Arrays.copyOf(cells, end); copy.end = end; return copy; }
+
+boolean has(int row) { return row < end; }
 
     long bytes() {
-        return workers.isEmpty()
-                ? 0
-                : (long) Long.BYTES * (cells.length + workers.size()) + (long) Integer.BYTES * places.length;
+        return size == 0 ? 0
+                : (long) Long.BYTES * (cells.length + size) + (long) Integer.BYTES * places.length;
     }
 
-    NamedWorker workerOf(int row) {
-        return workers.get(upper(row + WORKER_AND_KEPT));
-    }
+    /** How many rows were made before this one. */
+int ordinalOf(int row) { return upper(row + WORKER_AND_KEPT); }
 
     /** Each member's row, or {@link #NONE}. It goes through them once for each miss of the cache, so that those overlap. */
     int[] findAll(CallList list) {
@@ -83,22 +84,21 @@ final class WorkerRows {
         return rows;
     }
 
-    int add(NamedWorker worker) {
-        byte[] name = paddedName(worker);
+    int add(byte[] workersName) { byte[] name = new ByteWriter().blob(workersName).i64(0).toArray();
         int row = end;
         end += NAME + wordsOf(name, 0);
         cells = LongArrays.grow(cells, end);
-        set(row + WORKER_AND_KEPT, workers.size(), 0);
+        set(row + WORKER_AND_KEPT, size++, 0);
         for (int word = 0; word < wordsOf(name, 0); word++) {
             cells[row + NAME + word] = wordOf(name, 0, word);
         }
-        workers.add(worker);
-        if (PLACES_PER_ROW * workers.size() > places.length) {
+        
+        if (PLACES_PER_ROW * size > places.length) {
             int[] old = places;
             places = new int[Math.max(2 * old.length, 4)];
             Arrays.stream(old)
                     .filter(each -> each != NONE && cells[each + NAME] != 0)
-                    .forEach(each -> places[search(paddedName(workerOf(each)), 0)] = each);
+                    .forEach(each -> places[search(nameOf(each), 0)] = each);
         }
         places[search(name, 0)] = row;
         return row;
@@ -207,7 +207,5 @@ final class WorkerRows {
         return LittleEndian.getLong(bytes, at + word * Long.BYTES) & (-1L >>> (spareBytes * Byte.SIZE));
     }
 
-    private static byte[] paddedName(NamedWorker worker) {
-        return new ByteWriter().blob(worker.name).i64(0).toArray();
-    }
+    private byte[] nameOf(int row) { ByteWriter name = new ByteWriter(); for (int word = 0; word <= (byte) cells[row + NAME] / Long.BYTES; word++) { name.i64(cells[row + NAME + word]); } return name.array(); }
 }

@@ -126,7 +126,7 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
     @Override
     public void waiter(long number, long limit, int kind, byte @Nullable [] client, long sequence) {
         Waits waits = openWaits(number);
-        require(waits.waiterCount() == 0 || waits.waiters().getLast().number < number, "waiters are out of order");
+        require(waits.mayAdd(number), "waiters are out of order");
         Waiter waiter = new Waiter(waits, number, limit, null, sequence);
         space().room.add(waiter);
         if (client != null) {

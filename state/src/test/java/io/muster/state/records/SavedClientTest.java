@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
+import io.muster.state.table.SavedItem;
 import io.muster.protocol.Values;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +29,7 @@ class SavedClientTest {
         result.accept(record);
         Client client = Client.of(CallHeader.NAMED, new byte[] {1}, results);
         client.addRecord(record);
-        SavedClient saved = new SavedClient(0, client);
+        SavedItem saved = client.save(0);
         for (boolean more = true; more; ) {
             more = saved.writeNext(new ByteWriter(), (_, _) -> {});
         }
