@@ -16,17 +16,14 @@ public final class CrowdSearch {
         this.clients = clients;
     }
 
-    /** Where the crowd ends that begins with this member, at the latest at the limit. It takes each client that the function gives, once. */
+    /** Where the crowd ends that begins with this member, at the latest at the limit. It takes each client that the function gives. */
     public int endByClients(int first, int limit, IntFunction<@Nullable Client> clientIfNew) {
         for (int member = first; member < limit; member++) {
             Client client = member == first || calls.isLikeLast(member) ? clientIfNew.apply(member) : null;
-            if (client == null
-                    || (client.listedAt >= first
-                            && client.listedAt < member
-                            && calls.clientKeyOf(client.listedAt) == client.key)) {
-                return member;
-            }
-            client.listedAt = member;
+            if (client == null) { return member; }
+int last = client.listedAt;
+if (last >= first && last < member && calls.clientKeyOf(last) == client.key && !isBehind(member, last)) { return member; }
+client.listedAt = member;
         }
         return limit;
     }
@@ -67,7 +64,7 @@ public final class CrowdSearch {
                     return member;
                 }
                 int last = table.swapMember(row, member);
-                if (last >= first && last < member && rows[last] == row && !isBesideEarlier(member, last)) {
+                if (last >= first && last < member && rows[last] == row && !(isBehind(member, last) && calls.floorOf(member) == calls.floorOf(last))) {
                     return member;
                 }
             }
@@ -75,10 +72,8 @@ public final class CrowdSearch {
         return member;
     }
 
-    /** Whether two calls of one worker come in order, and neither can keep the other from running. */
-    private boolean isBesideEarlier(int member, int earlier) {
-        return calls.sequenceOf(member) > calls.sequenceOf(earlier) && calls.floorOf(member) == calls.floorOf(earlier);
-    }
+    /** Whether a client made a call after an earlier one in the list, and while that was under way. It is then no copy of that. */
+private boolean isBehind(int member, int earlier) { return calls.sequenceOf(member) > calls.sequenceOf(earlier) && calls.floorOf(member) <= calls.sequenceOf(earlier); }
 
     private int makeRow(int member) {
         if (calls.nameAt(member) != 0 && clients.find(calls.moveTo(member)) instanceof NamedWorker worker) {
