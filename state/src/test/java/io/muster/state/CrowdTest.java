@@ -99,7 +99,7 @@ class CrowdTest {
     void aWorkerThatSavesNoCheckpointKeepsOnlyItsOwnRecords() {
         begin(1, true);
         for (int round = 0; round < 500; round++) {
-            workers.stream().skip(1).forEach(worker -> worker.floor = worker.next);
+            workers.stream().limit(WORKERS - 1).forEach(worker -> worker.floor = worker.next);
             send(List.of(
                     Caller.generated(1, round).floor(round).call("value", "model", "set", "x".repeat(100) + round)));
             send(workers.stream()
@@ -115,8 +115,14 @@ class CrowdTest {
         assertThat(bytesBeyondOneByOne()).isLessThan(2 * MOST_BYTES_PER_ROW * WORKERS);
     }
 
-    @Test
-    void jointRecordsAreCounted() {
+    @Test void aSnapshotDoesNotSeeAnOpeningThatCameAfterIt() {
+begin(1, true);
+send(workers.stream().map(worker -> worker.at(1).add("indices")).toList());
+send(workers.stream().skip(10).map(worker -> worker.at(2).await("step", WORKERS - 9)).toList());
+takeSnapshotsAcross(() -> send(List.of(Caller.generated(1, 1).await("step", WORKERS - 9))));
+assertThat(groups.getFirst().listed.inbox.answeredInRanges).isEqualTo(WORKERS - 11); }
+
+@Test void jointRecordsAreCounted() {
         begin(1, true);
         for (int round = 0; round < 500; round++) {
             send(workers.stream()

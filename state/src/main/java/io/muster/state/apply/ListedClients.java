@@ -83,7 +83,7 @@ final class ListedClients {
             return 1;
         }
         int limit = inHand + (int) Math.min(calls.size() - inHand, most);
-        isJoint = call.kind() == CallHeader.NUMBERED && !OldWorkers.mayBeAmong(clients);
+        isJoint = mayUseRows(call);
         int found = isJoint
                 ? search.endByRows(inHand, limit)
                 : search.endByClients(inHand, limit, place -> {
@@ -97,9 +97,9 @@ final class ListedClients {
 
     /** Whether their rows show a total's members all to be new. If not, they may still be. */
     boolean areAllNewByRows() {
-        isJoint = !OldWorkers.mayBeAmong(clients) && search.areAllNewByRows();
-        return isJoint;
-    }
+        isJoint = mayUseRows(calls.moveTo(0).call()) && search.areAllNewByRows(); return isJoint; }
+
+private boolean mayUseRows(CallView call) { return call.kind() == CallHeader.NUMBERED && !OldWorkers.mayBeAmong(clients) && search.mayUseRows(); }
 
     /** Takes a member of a total in hand, once all are known to be new. Returns the size of its crowd, or 0 if its client was not found. */
     int takeCrowdOfTotal(int place) {

@@ -11,12 +11,17 @@ public final class CrowdSearch {
     /** Each member's row, once they are wanted. Some that have none here may have one by now. */
     private int[] rows = {};
 
+private boolean isFull;
+
     public CrowdSearch(CallList calls, Clients clients) {
         this.calls = calls;
         this.clients = clients;
     }
 
-    /** Where the crowd ends that begins with this member, at the latest at the limit. It takes each client that the function gives. */
+    /** Whether named workers' crowds may be found by their rows. */
+public boolean mayUseRows() { if (rows.length == 0 && !isFull) { isFull = !clients.joint.takesMore(calls.size()); rows = isFull ? rows : clients.joint.rows.findAll(calls); } return !isFull; }
+
+/** Where the crowd ends that begins with this member, at the latest at the limit. It takes each client that the function gives. */
     public int endByClients(int first, int limit, IntFunction<@Nullable Client> clientIfNew) {
         for (int member = first; member < limit; member++) {
             Client client = member == first || calls.isLikeLast(member) ? clientIfNew.apply(member) : null;
@@ -49,11 +54,11 @@ client.listedAt = member;
     }
 
     private int endOfNew(int first, int limit, boolean whileAlike) {
-        if (calls.nameAt(first) == 0 || !clients.joint.hasHandles(calls.size())) {
+        if (calls.nameAt(first) == 0 ) {
             return first;
         }
         WorkerRows table = clients.joint.rows;
-        rows = rows.length == 0 ? table.findAll(calls) : rows;
+        
         int member = first;
         while (member < limit && (member == first || !whileAlike || calls.isLikeLast(member))) {
             long number = calls.sequenceOf(member);

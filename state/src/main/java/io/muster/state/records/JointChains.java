@@ -48,16 +48,17 @@ long behind = rows.lowestNewOf(row) - sequence;
 if (behind <= 0 || behind > MOST_OVERTAKEN) { return behind > 0; }
 return sequenceAt(linkBefore(linkAfter(row, sequence), row), row, sequence + 1) == sequence; }
 
-/** The action may change the link that it is given. */
-void forEachLink(int row, IntConsumer action) {
+/** Goes down the chain as far as a number, and returns the link to the rest. The action may change the link that it is given. */
+int forEachLink(int row, long from, IntConsumer action) {
 int link = rows.linkOf(row);
-for (long sequence = sequenceAt(link, row, Long.MAX_VALUE); sequence != NONE; sequence = sequenceAt(link, row, sequence)) {
-int earlier = linkBefore(link, row); action.accept(link); link = earlier; } }
+for (long sequence = sequenceAt(link, row, Long.MAX_VALUE); sequence != NONE && sequence >= from; sequence = sequenceAt(link, row, sequence)) {
+int earlier = linkBefore(link, row); action.accept(link); link = earlier; }
+return link; }
 
-/** Copies of the worker's records, in order. */
-List<CallRecord> recordsOf(int row) {
+/** Copies of the worker's records from a number on, in order. */
+List<CallRecord> recordsOf(int row, long from) {
 List<CallRecord> records = new ArrayList<>();
-forEachLink(row, link -> records.add(recordAt(link).recordOf(link % MOST_MEMBERS)));
+forEachLink(row, from, link -> records.add(recordAt(link).recordOf(link % MOST_MEMBERS)));
 return records.reversed(); }
 
 /** The link to the worker's lowest joint record above a number, if it has one. */

@@ -28,7 +28,10 @@ final class JointRecords {
 
     
 
-    final WorkerRows rows = new WorkerRows();
+    /** Bounds the time that a split or a whole fleet's rerun takes to separate them. Workers that save no checkpoints then get their own. */
+private static final int MOST_RECORDS_PER_ROW = 100;
+
+final WorkerRows rows = new WorkerRows();
 
     final JointChains chains;
 
@@ -42,7 +45,7 @@ private @Nullable JointChains frozen;
 
 
     private int lastHandle;
-    private long addedSinceSweep;
+    private long listedSinceSweep;
     private long members;
     private long bytes;
 
@@ -55,9 +58,11 @@ private @Nullable JointChains frozen;
         return bytes + rows.bytes();
     }
 
-    boolean hasHandles(int count) {
-        return lastHandle - freeHandles.size() + count < Integer.MAX_VALUE / MOST_MEMBERS;
-    }
+    /** Whether a list of so many members may have joint records. It is asked once for each list. */
+boolean takesMore(int count) {
+listedSinceSweep += count;
+if (listedSinceSweep >= (long) RECORDS_PER_SWEEP * rows.size()) { sweep(); }
+return members <= (long) MOST_RECORDS_PER_ROW * rows.size() && lastHandle - freeHandles.size() + count < Integer.MAX_VALUE / MOST_MEMBERS; }
 
     int addRow(NamedWorker worker) { workers.add(worker); return rows.add(worker.name); }
 
@@ -70,10 +75,7 @@ return frozen == null ? chains : frozen; }
 
 /** It takes over one hold on its result. Returns the link of its first member, which has this row. All must then {@link #join}. */
     int add(JointRecord record, int firstRow) {
-        addedSinceSweep += record.size();
-        if (addedSinceSweep >= Math.max((long) RECORDS_PER_SWEEP * rows.size(), members / 2)) {
-            sweep();
-        }
+        
         int handle = freeHandles.isEmpty() ? ++lastHandle : freeHandles.popInt();
         if (handle >= chains.byHandle.length) {
             chains.byHandle = Arrays.copyOf(chains.byHandle, 2 * handle);
@@ -101,15 +103,14 @@ chains.insert(link, row, sequence, fingerprint); }
                 && !(rows.hasOwnRecords(row) && workerOf(row).findRecord(sequence, new CallRecord()));
     }
 
-    /** Gives the worker records of its own in place of all its joint ones. */
-void separate(int row) {
+    /** Gives the worker records of its own in place of its joint ones from a number on. */
+void separate(int row, long from) {
 if (rows.linkOf(row) == NONE) { return; }
 NamedWorker worker = workerOf(row);
 snapshots.beforeChange(namespace, worker);
-for (CallRecord own : chains.recordsOf(row)) { own.addHolders(1, results); worker.addRecord(own); }
+for (CallRecord own : chains.recordsOf(row, from)) { own.addHolders(1, results); worker.addRecord(own); }
 table.reweigh(worker.key, worker);
-chains.forEachLink(row, link -> chains.recordAt(link).separate(link % MOST_MEMBERS));
-rows.setLink(row, NONE);
+rows.setLink(row, chains.forEachLink(row, from, link -> chains.recordAt(link).separate(link % MOST_MEMBERS)));
 passOnKept(row); }
 
 /** The floor must be higher than the row's. */
@@ -139,11 +140,11 @@ passOnKept(row); }
 
     /** So that a few workers which save no checkpoints do not keep the whole fleet's records. */
     private void sweep() {
-        addedSinceSweep = 0;
+        listedSinceSweep = 0;
         for (JointRecord record : chains.byHandle) {
             if (record != null && isSparse(record)) {
                 while (record.keeper < record.size()) {
-                    separate(record.rowOf(record.keeper));
+                    separate(record.rowOf(record.keeper), 0);
                 }
             }
         }

@@ -103,19 +103,16 @@ public final class NamedWorker extends NumberedClient {
 
     @Override
     public boolean findRecord(long sequence, CallRecord found) {
-        if (joint != null && joint.chains.mayHave(row, sequence)) {
-            joint.separate(row);
+        if (joint != null && joint.chains.mayHave(row, sequence)) { joint.separate(row, sequence);
         }
         return super.findRecord(sequence, found);
     }
 
     @Override
     public int recordCount() {
-        if (joint != null) {
-            joint.separate(row);
-        }
-        return count;
-    }
+        if (joint != null) { joint.separate(row, 0); } return count; }
+
+@Override public long countFrom(long sequence, int fromSlot, int toSlot) { if (joint != null) { joint.separate(row, sequence); } return super.countFrom(sequence, fromSlot, toSlot); }
 
     @Override
     public long touchRecords() {
@@ -125,7 +122,7 @@ public final class NamedWorker extends NumberedClient {
     @Override public SavedItem save(long namespace) {
 JointChains chains = joint == null ? null : joint.asOfSnapshot();
 return chains == null || !chains.rows.has(row) ? new SavedClient(namespace, this, floor, copyRecords(List.of()), results::get)
-: new SavedClient(namespace, this, chains.rows.floorOf(row), copyRecords(chains.recordsOf(row)), chains.results); }
+: new SavedClient(namespace, this, chains.rows.floorOf(row), copyRecords(chains.recordsOf(row, 0)), chains.results); }
 
 @Override void onRemoved() {
         if (joint != null) {

@@ -156,9 +156,7 @@ return cells; }
 
     /** How many of its records in a range of slots have this number or a higher one. It looks at no lower ones. */
     public long countFrom(long sequence, int fromSlot, int toSlot) {
-        if (recordCount() == 0) {
-            return 0;
-        }
+        
         CallRecord record = new CallRecord();
         long found = 0;
         for (int index = pageIndexOf(Long.MAX_VALUE); index >= 0; index--) {
