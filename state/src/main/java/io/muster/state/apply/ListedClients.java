@@ -97,9 +97,13 @@ final class ListedClients {
 
     /** Whether their rows show a total's members all to be new. If not, they may still be. */
     boolean areAllNewByRows() {
-        isJoint = mayUseRows(calls.moveTo(0).call()) && search.areAllNewByRows(); return isJoint; }
+        isJoint = mayUseRows(calls.moveTo(0).call()) && search.areAllNewByRows();
+        return isJoint;
+    }
 
-private boolean mayUseRows(CallView call) { return call.kind() == CallHeader.NUMBERED && !OldWorkers.mayBeAmong(clients) && search.mayUseRows(); }
+    private boolean mayUseRows(CallView call) {
+        return call.kind() == CallHeader.NUMBERED && !OldWorkers.mayBeAmong(clients) && search.mayUseRows();
+    }
 
     /** Takes a member of a total in hand, once all are known to be new. Returns the size of its crowd, or 0 if its client was not found. */
     int takeCrowdOfTotal(int place) {

@@ -93,7 +93,8 @@ public final class NamespaceState {
         clients.splitOff(firstSlot, upper.clients);
         room.splitOff(firstKey, upper.room);
         for (Waits waits : upper.room.byObject()) {
-            waits.disperseAll(); for (Waiter waiter : waits.waiters()) {
+            waits.disperseAll();
+            for (Waiter waiter : waits.waiters()) {
                 Client client = waiter.client;
                 if (client != null) {
                     client.waits--;

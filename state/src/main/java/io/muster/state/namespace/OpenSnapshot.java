@@ -156,9 +156,13 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
         }
     }
 
-    @Override public void onKept(long bytes) { keptBytes += bytes; }
+    @Override
+    public void onKept(long bytes) {
+        keptBytes += bytes;
+    }
 
-@Override public long keptBytes() {
+    @Override
+    public long keptBytes() {
         askChanged();
         reportedBytes = keptBytes;
         return closed ? 0 : keptBytes;

@@ -71,15 +71,20 @@ public final class Waiter extends Alarm {
     }
 
     /** A waiter for each of its calls, which is new unless it has only one. */
-List<Waiter> each() {
-CallCrowd all = crowd;
-if (all == null) { return List.of(this); }
-List<Waiter> each = new ArrayList<>();
-all.forEachRange((origin, firstTag, count, firstMember) -> {
-for (int member = firstMember; member < firstMember + count; member++) {
-each.add(new Waiter(waits, number + member, time, all.clientOf(member), all.sequenceOf(member)));
-each.getLast().newest = new Address(origin, firstTag + member - firstMember, null); } });
-return each; }
+    List<Waiter> each() {
+        CallCrowd all = crowd;
+        if (all == null) {
+            return List.of(this);
+        }
+        List<Waiter> each = new ArrayList<>();
+        all.forEachRange((origin, firstTag, count, firstMember) -> {
+            for (int member = firstMember; member < firstMember + count; member++) {
+                each.add(new Waiter(waits, number + member, time, all.clientOf(member), all.sequenceOf(member)));
+                each.getLast().newest = new Address(origin, firstTag + member - firstMember, null);
+            }
+        });
+        return each;
+    }
 
     public void answer(byte[] result, Replies replies) {
         if (crowd != null) {

@@ -1,8 +1,8 @@
 package io.muster.state.namespace;
-import java.util.stream.Stream;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One object's waiters, in arrival order, and its timer. Their numbers rise, so one is found by binary search. */
@@ -37,12 +37,23 @@ public final class Waits {
     }
 
     /** One for each call, valid until the next change. A crowd's members are only copies, so {@link #find} one before changing it. */
-public List<Waiter> waiters() { sweep(); return waiters.size() == calls ? waiters : waiters.stream().flatMap(waiter -> waiter.each().stream()).toList(); }
+    public List<Waiter> waiters() {
+        sweep();
+        return waiters.size() == calls
+                ? waiters
+                : waiters.stream().flatMap(waiter -> waiter.each().stream()).toList();
+    }
 
-/** Whether a waiter with this number may be added. */
-public boolean mayAdd(long number) { return waiters.isEmpty() || waiters.getLast().number + waiters.getLast().size() <= number; }
+    /** Whether a waiter with this number may be added. */
+    public boolean mayAdd(long number) {
+        return waiters.isEmpty() || waiters.getLast().number + waiters.getLast().size() <= number;
+    }
 
-void disperseAll() { waiters = new ArrayList<>(waiters.stream().flatMap(waiter -> waiter.crowd == null ? Stream.of(waiter) : disperse(waiter).stream()).toList()); }
+    void disperseAll() {
+        waiters = new ArrayList<>(waiters.stream()
+                .flatMap(waiter -> waiter.crowd == null ? Stream.of(waiter) : disperse(waiter).stream())
+                .toList());
+    }
 
     /** The waiter that stands for this call alone. */
     public @Nullable Waiter find(long number) {
@@ -55,13 +66,21 @@ void disperseAll() { waiters = new ArrayList<>(waiters.stream().flatMap(waiter -
                 high = middle - 1;
             } else if (number >= waiter.number + waiter.size()) {
                 low = middle + 1;
-            } else if (waiter.crowd == null) { return waiter.hasEnded ? null : waiter; } else { waiters.addAll(middle, disperse(waiters.remove(middle))); return waiters.get(middle + (int) (number - waiter.number)); }
+            } else if (waiter.crowd == null) {
+                return waiter.hasEnded ? null : waiter;
+            } else {
+                waiters.addAll(middle, disperse(waiters.remove(middle)));
+                return waiters.get(middle + (int) (number - waiter.number));
+            }
         }
         return null;
     }
 
     private List<Waiter> disperse(Waiter waiter) {
-        List<Waiter> each = waiter.each(); room.silence(waiter); each.forEach(room::schedule); return each;
+        List<Waiter> each = waiter.each();
+        room.silence(waiter);
+        each.forEach(room::schedule);
+        return each;
     }
 
     void add(Waiter waiter) {

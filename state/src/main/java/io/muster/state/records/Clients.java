@@ -33,7 +33,8 @@ public final class Clients {
     public Clients(long namespace, GroupClocks clocks, CopyOnWrite snapshots) {
         this.namespace = namespace;
         this.clocks = clocks;
-        this.snapshots = snapshots; joint = new JointRecords(namespace, snapshots, table, results);
+        this.snapshots = snapshots;
+        joint = new JointRecords(namespace, snapshots, table, results);
     }
 
     public long bytes() {
@@ -136,14 +137,16 @@ public final class Clients {
         if (record == null) {
             return;
         }
-        
+
         for (int member = 0; member < record.size() && record.hasSeparated; member++) {
-            
+
             if (record.earlierOf(member) == JointRecord.SEPARATE) {
                 released(joint.workerOf(record.rowOf(member)), record.sequenceOf(member), result, scratch);
             }
         }
-        if (record.keeper < record.size()) { joint.asOfSnapshot(); record.first.setResult(result, results);
+        if (record.keeper < record.size()) {
+            joint.asOfSnapshot();
+            record.first.setResult(result, results);
             record.step = 0;
         }
     }
@@ -201,8 +204,6 @@ public final class Clients {
         snapshots.beforeChange(namespace, client);
         client.touchedAt = client instanceof NamedWorker ? 0 : clocks.now;
     }
-
-    
 
     /** Rounded up to a step, so that reviews come in batches and an idle group writes few entries for them. */
     private long reviewTime(long delayMillis) {

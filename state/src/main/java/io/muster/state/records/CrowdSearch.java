@@ -11,7 +11,7 @@ public final class CrowdSearch {
     /** Each member's row, once they are wanted. Some that have none here may have one by now. */
     private int[] rows = {};
 
-private boolean isFull;
+    private boolean isFull;
 
     public CrowdSearch(CallList calls, Clients clients) {
         this.calls = calls;
@@ -19,16 +19,26 @@ private boolean isFull;
     }
 
     /** Whether named workers' crowds may be found by their rows. */
-public boolean mayUseRows() { if (rows.length == 0 && !isFull) { isFull = !clients.joint.takesMore(calls.size()); rows = isFull ? rows : clients.joint.rows.findAll(calls); } return !isFull; }
+    public boolean mayUseRows() {
+        if (rows.length == 0 && !isFull) {
+            isFull = !clients.joint.takesMore(calls.size());
+            rows = isFull ? rows : clients.joint.rows.findAll(calls);
+        }
+        return !isFull;
+    }
 
-/** Where the crowd ends that begins with this member, at the latest at the limit. It takes each client that the function gives. */
+    /** Where the crowd ends that begins with this member, at the latest at the limit. It takes each client that the function gives. */
     public int endByClients(int first, int limit, IntFunction<@Nullable Client> clientIfNew) {
         for (int member = first; member < limit; member++) {
             Client client = member == first || calls.isLikeLast(member) ? clientIfNew.apply(member) : null;
-            if (client == null) { return member; }
-int last = client.listedAt;
-if (last >= first && last < member && calls.clientKeyOf(last) == client.key && !isBehind(member, last)) { return member; }
-client.listedAt = member;
+            if (client == null) {
+                return member;
+            }
+            int last = client.listedAt;
+            if (last >= first && last < member && calls.clientKeyOf(last) == client.key && !isBehind(member, last)) {
+                return member;
+            }
+            client.listedAt = member;
         }
         return limit;
     }
@@ -54,11 +64,11 @@ client.listedAt = member;
     }
 
     private int endOfNew(int first, int limit, boolean whileAlike) {
-        if (calls.nameAt(first) == 0 ) {
+        if (calls.nameAt(first) == 0) {
             return first;
         }
         WorkerRows table = clients.joint.rows;
-        
+
         int member = first;
         while (member < limit && (member == first || !whileAlike || calls.isLikeLast(member))) {
             long number = calls.sequenceOf(member);
@@ -69,7 +79,10 @@ client.listedAt = member;
                     return member;
                 }
                 int last = table.swapMember(row, member);
-                if (last >= first && last < member && rows[last] == row && !(isBehind(member, last) && calls.floorOf(member) == calls.floorOf(last))) {
+                if (last >= first
+                        && last < member
+                        && rows[last] == row
+                        && !(isBehind(member, last) && calls.floorOf(member) == calls.floorOf(last))) {
                     return member;
                 }
             }
@@ -78,7 +91,10 @@ client.listedAt = member;
     }
 
     /** Whether a client made a call after an earlier one in the list, and while that was under way. It is then no copy of that. */
-private boolean isBehind(int member, int earlier) { return calls.sequenceOf(member) > calls.sequenceOf(earlier) && calls.floorOf(member) <= calls.sequenceOf(earlier); }
+    private boolean isBehind(int member, int earlier) {
+        return calls.sequenceOf(member) > calls.sequenceOf(earlier)
+                && calls.floorOf(member) <= calls.sequenceOf(earlier);
+    }
 
     private int makeRow(int member) {
         if (calls.nameAt(member) != 0 && clients.find(calls.moveTo(member)) instanceof NamedWorker worker) {
@@ -107,7 +123,9 @@ private boolean isBehind(int member, int earlier) { return calls.sequenceOf(memb
 
     /** The same for a crowd that was found by its rows. */
     public CallCrowd recordJointly(int first, int end, CallRecord record, long step) {
-        clients.joint.asOfSnapshot(); for (int member = first; member < end; member++) { heardFrom(rows[member], calls.floorOf(member));
+        clients.joint.asOfSnapshot();
+        for (int member = first; member < end; member++) {
+            heardFrom(rows[member], calls.floorOf(member));
         }
         JointRecord joint = new JointRecord(record.copy(), step, end - first);
         CallCrowd crowd = new CallCrowd(0, joint, clients.joint);
@@ -118,7 +136,7 @@ private boolean isBehind(int member, int earlier) { return calls.sequenceOf(memb
             int stop = Math.min(end, calls.endOfHeader(member));
             crowd.addAddresses(calls.originOf(member), calls.tagOf(member), stop - member);
             for (; member < stop; member++) {
-                clients.joint.join( link++, rows[member], number, fingerprint);
+                clients.joint.join(link++, rows[member], number, fingerprint);
             }
         }
         return crowd;
@@ -126,7 +144,7 @@ private boolean isBehind(int member, int earlier) { return calls.sequenceOf(memb
 
     private void heardFrom(int row, long floor) {
         WorkerRows table = clients.joint.rows;
-        
+
         if (floor > table.floorOf(row)) {
             if (table.hasOwnRecords(row)) {
                 clients.heardOfCheckpoint(clients.joint.workerOf(row), floor);

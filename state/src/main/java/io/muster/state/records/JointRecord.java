@@ -25,12 +25,18 @@ final class JointRecord {
     int nextKept;
     boolean hasSeparated;
 
-/** Whether a snapshot has begun since it was made. */
-boolean isFrozen;
+    /** Whether a snapshot has begun since it was made. */
+    boolean isFrozen;
 
-    JointRecord(CallRecord first, long step, int size) { this(first, step, new long[CELLS * size]); }
+    JointRecord(CallRecord first, long step, int size) {
+        this(first, step, new long[CELLS * size]);
+    }
 
-private JointRecord(CallRecord first, long step, long[] members) { this.first = first; this.step = step; this.members = members; }
+    private JointRecord(CallRecord first, long step, long[] members) {
+        this.first = first;
+        this.step = step;
+        this.members = members;
+    }
 
     int size() {
         return members.length / CELLS;
@@ -64,12 +70,18 @@ private JointRecord(CallRecord first, long step, long[] members) { this.first = 
         members[CELLS * member + EARLIER_AND_ROW] = (long) link << Integer.SIZE | rowOf(member);
     }
 
-    void separate(int member) { setEarlier(member, SEPARATE); hasSeparated = true; }
+    void separate(int member) {
+        setEarlier(member, SEPARATE);
+        hasSeparated = true;
+    }
 
-/** A parked one's result is still to change. */
-JointRecord frozen() { isFrozen = true; return first.form == CallRecord.PARKED ? new JointRecord(first.copy(), step, members) : this; }
+    /** A parked one's result is still to change. */
+    JointRecord frozen() {
+        isFrozen = true;
+        return first.form == CallRecord.PARKED ? new JointRecord(first.copy(), step, members) : this;
+    }
 
-CallRecord recordOf(int member) {
+    CallRecord recordOf(int member) {
         CallRecord own = first.copy();
         own.sequence = sequenceOf(member);
         own.fingerprint = members[CELLS * member + FINGERPRINT];

@@ -1,14 +1,14 @@
 package io.muster.state.records;
-import io.muster.state.table.CopyOnWrite;
+
 import static io.muster.state.records.JointChains.MOST_MEMBERS;
 import static io.muster.state.records.JointChains.NONE;
 
+import io.muster.state.table.CopyOnWrite;
 import io.muster.state.table.KeyTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,32 +26,34 @@ final class JointRecords {
     /** All records are sparse for a moment as a fleet saves its checkpoints, so they are swept only after so many more for each worker. */
     private static final int RECORDS_PER_SWEEP = 16;
 
-    
-
     /** Bounds the time that a split or a whole fleet's rerun takes to separate them. Workers that save no checkpoints then get their own. */
-private static final int MOST_RECORDS_PER_ROW = 100;
+    private static final int MOST_RECORDS_PER_ROW = 100;
 
-final WorkerRows rows = new WorkerRows();
+    final WorkerRows rows = new WorkerRows();
 
     final JointChains chains;
 
-private final List<NamedWorker> workers = new ArrayList<>(0); private final long namespace; private final CopyOnWrite snapshots; private final KeyTable<Client> table;
+    private final List<NamedWorker> workers = new ArrayList<>(0);
+    private final long namespace;
+    private final CopyOnWrite snapshots;
+    private final KeyTable<Client> table;
     private final ResultPool results;
     private final IntArrayList freeHandles = new IntArrayList(0);
 
-    
-/** The chains as they were when the open snapshot began, once they have been needed. */
-private @Nullable JointChains frozen;
-
+    /** The chains as they were when the open snapshot began, once they have been needed. */
+    private @Nullable JointChains frozen;
 
     private int lastHandle;
     private long listedSinceSweep;
     private long members;
     private long bytes;
 
-    JointRecords(long namespace, CopyOnWrite snapshots, KeyTable<Client> table, ResultPool results) { this.namespace = namespace; this.snapshots = snapshots;
+    JointRecords(long namespace, CopyOnWrite snapshots, KeyTable<Client> table, ResultPool results) {
+        this.namespace = namespace;
+        this.snapshots = snapshots;
         this.table = table;
-        this.results = results; chains = new JointChains(rows, results::get);
+        this.results = results;
+        chains = new JointChains(rows, results::get);
     }
 
     long bytes() {
@@ -59,23 +61,37 @@ private @Nullable JointChains frozen;
     }
 
     /** Whether a list of so many members may have joint records. It is asked once for each list. */
-boolean takesMore(int count) {
-listedSinceSweep += count;
-if (listedSinceSweep >= (long) RECORDS_PER_SWEEP * rows.size()) { sweep(); }
-return members <= (long) MOST_RECORDS_PER_ROW * rows.size() && lastHandle - freeHandles.size() + count < Integer.MAX_VALUE / MOST_MEMBERS; }
+    boolean takesMore(int count) {
+        listedSinceSweep += count;
+        if (listedSinceSweep >= (long) RECORDS_PER_SWEEP * rows.size()) {
+            sweep();
+        }
+        return members <= (long) MOST_RECORDS_PER_ROW * rows.size()
+                && lastHandle - freeHandles.size() + count < Integer.MAX_VALUE / MOST_MEMBERS;
+    }
 
-    int addRow(NamedWorker worker) { workers.add(worker); return rows.add(worker.name); }
+    int addRow(NamedWorker worker) {
+        workers.add(worker);
+        return rows.add(worker.name);
+    }
 
-NamedWorker workerOf(int row) { return workers.get(rows.ordinalOf(row)); }
+    NamedWorker workerOf(int row) {
+        return workers.get(rows.ordinalOf(row));
+    }
 
-/** What the open snapshot must see. Asking before any change spares it from saving each worker of a crowd at once. */
-JointChains asOfSnapshot() {
-if (frozen == null && snapshots.isOpen()) { frozen = chains.frozen(results); snapshots.keep(rows.bytes()); snapshots.whenClosed(() -> frozen = null); }
-return frozen == null ? chains : frozen; }
+    /** What the open snapshot must see. Asking before any change spares it from saving each worker of a crowd at once. */
+    JointChains asOfSnapshot() {
+        if (frozen == null && snapshots.isOpen()) {
+            frozen = chains.frozen(results);
+            snapshots.keep(rows.bytes());
+            snapshots.whenClosed(() -> frozen = null);
+        }
+        return frozen == null ? chains : frozen;
+    }
 
-/** It takes over one hold on its result. Returns the link of its first member, which has this row. All must then {@link #join}. */
+    /** It takes over one hold on its result. Returns the link of its first member, which has this row. All must then {@link #join}. */
     int add(JointRecord record, int firstRow) {
-        
+
         int handle = freeHandles.isEmpty() ? ++lastHandle : freeHandles.popInt();
         if (handle >= chains.byHandle.length) {
             chains.byHandle = Arrays.copyOf(chains.byHandle, 2 * handle);
@@ -88,8 +104,11 @@ return frozen == null ? chains : frozen; }
     }
 
     void join(int link, int row, long sequence, long fingerprint) {
-if (frozen != null && sequence < rows.lowestNewOf(row)) { snapshots.beforeChange(namespace, workerOf(row)); }
-chains.insert(link, row, sequence, fingerprint); }
+        if (frozen != null && sequence < rows.lowestNewOf(row)) {
+            snapshots.beforeChange(namespace, workerOf(row));
+        }
+        chains.insert(link, row, sequence, fingerprint);
+    }
 
     /** Whether the worker's call is certain to be new and in its turn. Any other is judged alone. */
     boolean isNew(int row, long sequence, long turn) {
@@ -104,16 +123,23 @@ chains.insert(link, row, sequence, fingerprint); }
     }
 
     /** Gives the worker records of its own in place of its joint ones from a number on. */
-void separate(int row, long from) {
-if (rows.linkOf(row) == NONE) { return; }
-NamedWorker worker = workerOf(row);
-snapshots.beforeChange(namespace, worker);
-for (CallRecord own : chains.recordsOf(row, from)) { own.addHolders(1, results); worker.addRecord(own); }
-table.reweigh(worker.key, worker);
-rows.setLink(row, chains.forEachLink(row, from, link -> chains.recordAt(link).separate(link % MOST_MEMBERS)));
-passOnKept(row); }
+    void separate(int row, long from) {
+        if (rows.linkOf(row) == NONE) {
+            return;
+        }
+        NamedWorker worker = workerOf(row);
+        snapshots.beforeChange(namespace, worker);
+        for (CallRecord own : chains.recordsOf(row, from)) {
+            own.addHolders(1, results);
+            worker.addRecord(own);
+        }
+        table.reweigh(worker.key, worker);
+        rows.setLink(
+                row, chains.forEachLink(row, from, link -> chains.recordAt(link).separate(link % MOST_MEMBERS)));
+        passOnKept(row);
+    }
 
-/** The floor must be higher than the row's. */
+    /** The floor must be higher than the row's. */
     void raiseFloor(int row, long floor) {
         rows.setFloor(row, floor);
         passOnKept(row);
@@ -133,7 +159,11 @@ passOnKept(row); }
                 freeHandles.push(handle);
                 bytes -= record.bytes();
                 members -= record.size();
-                long resultBytes = results.bytes(); record.first.addHolders(-1, results); if (record.isFrozen) { snapshots.keep(record.bytes() + resultBytes - results.bytes()); }
+                long resultBytes = results.bytes();
+                record.first.addHolders(-1, results);
+                if (record.isFrozen) {
+                    snapshots.keep(record.bytes() + resultBytes - results.bytes());
+                }
             }
         }
     }
@@ -157,6 +187,4 @@ passOnKept(row); }
         }
         return wanted > 0;
     }
-
-    
 }

@@ -1,9 +1,9 @@
 package io.muster.state.records;
-import io.muster.state.table.SavedItem;
-import java.util.List;
 
 import io.muster.protocol.CallHeader;
 import io.muster.state.core.Slots;
+import io.muster.state.table.SavedItem;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a group knows of a named client that numbers all its calls in one series: its records, and whose turn it is. */
@@ -103,28 +103,48 @@ public final class NamedWorker extends NumberedClient {
 
     @Override
     public boolean findRecord(long sequence, CallRecord found) {
-        if (joint != null && joint.chains.mayHave(row, sequence)) { joint.separate(row, sequence);
+        if (joint != null && joint.chains.mayHave(row, sequence)) {
+            joint.separate(row, sequence);
         }
         return super.findRecord(sequence, found);
     }
 
     @Override
     public int recordCount() {
-        if (joint != null) { joint.separate(row, 0); } return count; }
+        if (joint != null) {
+            joint.separate(row, 0);
+        }
+        return count;
+    }
 
-@Override public long countFrom(long sequence, int fromSlot, int toSlot) { if (joint != null) { joint.separate(row, sequence); } return super.countFrom(sequence, fromSlot, toSlot); }
+    @Override
+    public long countFrom(long sequence, int fromSlot, int toSlot) {
+        if (joint != null) {
+            joint.separate(row, sequence);
+        }
+        return super.countFrom(sequence, fromSlot, toSlot);
+    }
 
     @Override
     public long touchRecords() {
         return super.touchRecords() + (joint == null ? 0 : joint.rows.lowestNewOf(row));
     }
 
-    @Override public SavedItem save(long namespace) {
-JointChains chains = joint == null ? null : joint.asOfSnapshot();
-return chains == null || !chains.rows.has(row) ? new SavedClient(namespace, this, floor, copyRecords(List.of()), results::get)
-: new SavedClient(namespace, this, chains.rows.floorOf(row), copyRecords(chains.recordsOf(row, 0)), chains.results); }
+    @Override
+    public SavedItem save(long namespace) {
+        JointChains chains = joint == null ? null : joint.asOfSnapshot();
+        return chains == null || !chains.rows.has(row)
+                ? new SavedClient(namespace, this, floor, copyRecords(List.of()), results::get)
+                : new SavedClient(
+                        namespace,
+                        this,
+                        chains.rows.floorOf(row),
+                        copyRecords(chains.recordsOf(row, 0)),
+                        chains.results);
+    }
 
-@Override void onRemoved() {
+    @Override
+    void onRemoved() {
         if (joint != null) {
             joint.rows.retire(row);
         }

@@ -130,19 +130,29 @@ sealed class NumberedClient extends Client permits NamedWorker {
 
     @Override
     public long[] copyRecords() {
-        return recordCount() == 0 ? new long[0] : copyRecords(List.of()); }
+        return recordCount() == 0 ? new long[0] : copyRecords(List.of());
+    }
 
-/** The cells of its own records and some more, in order. */
-long[] copyRecords(List<CallRecord> more) {
-long[] cells = new long[(count + more.size()) * CELLS];
-int own = more.size() * CELLS;
-for (int index = 0, from = dropped, at = own; at < cells.length; index++, from = 0) {
-long[] page = page(index); int length = endOf(page) - from; System.arraycopy(page, from, cells, at, length); at += length; }
-int at = 0;
-for (CallRecord record : more) {
-for (; own < cells.length && cells[own] < record.sequence; own += CELLS, at += CELLS) { System.arraycopy(cells, own, cells, at, CELLS); }
-record.writeTo(cells, at); at += CELLS; }
-return cells; }
+    /** The cells of its own records and some more, in order. */
+    long[] copyRecords(List<CallRecord> more) {
+        long[] cells = new long[(count + more.size()) * CELLS];
+        int own = more.size() * CELLS;
+        for (int index = 0, from = dropped, at = own; at < cells.length; index++, from = 0) {
+            long[] page = page(index);
+            int length = endOf(page) - from;
+            System.arraycopy(page, from, cells, at, length);
+            at += length;
+        }
+        int at = 0;
+        for (CallRecord record : more) {
+            for (; own < cells.length && cells[own] < record.sequence; own += CELLS, at += CELLS) {
+                System.arraycopy(cells, own, cells, at, CELLS);
+            }
+            record.writeTo(cells, at);
+            at += CELLS;
+        }
+        return cells;
+    }
 
     @Override
     protected long[] takeRecords() {
@@ -156,7 +166,7 @@ return cells; }
 
     /** How many of its records in a range of slots have this number or a higher one. It looks at no lower ones. */
     public long countFrom(long sequence, int fromSlot, int toSlot) {
-        
+
         CallRecord record = new CallRecord();
         long found = 0;
         for (int index = pageIndexOf(Long.MAX_VALUE); index >= 0; index--) {

@@ -1,5 +1,4 @@
 package io.muster.state.records;
-import java.util.function.LongFunction;
 
 import io.muster.state.core.Hashes;
 import io.muster.state.table.SharedResult;
@@ -12,6 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.WeakHashMap;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,9 +54,12 @@ public final class ResultPool {
     }
 
     /** As {@link #get} is now, though handles are later given to others. */
-LongFunction<SharedResult> frozen() { List<@Nullable SharedResult> copy = new ArrayList<>(byHandle); return handle -> Objects.requireNonNull(copy.get((int) handle)); }
+    LongFunction<SharedResult> frozen() {
+        List<@Nullable SharedResult> copy = new ArrayList<>(byHandle);
+        return handle -> Objects.requireNonNull(copy.get((int) handle));
+    }
 
-/** Whether the result is held here, or nowhere. */
+    /** Whether the result is held here, or nowhere. */
     public boolean mayHold(SharedResult shared) {
         return shared.holders == 0 || (shared.handle < byHandle.size() && byHandle.get(shared.handle) == shared);
     }

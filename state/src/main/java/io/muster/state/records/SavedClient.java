@@ -1,5 +1,4 @@
 package io.muster.state.records;
-import java.util.function.LongFunction;
 
 import io.muster.protocol.ByteWriter;
 import io.muster.state.core.Hashes;
@@ -9,6 +8,7 @@ import io.muster.state.table.SharedResult;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.function.LongFunction;
 
 /** A client's numbers and a copy of its records. Results are shared with the live client, as they never change. */
 final class SavedClient implements SavedItem {

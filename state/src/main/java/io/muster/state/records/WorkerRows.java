@@ -3,9 +3,7 @@ package io.muster.state.records;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.LittleEndian;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * What a list must know of each of a namespace's named workers, in one dense array. A worker's own objects lie on some seven lines of the
@@ -46,20 +44,30 @@ final class WorkerRows {
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
-    int size() { return size; }
+    int size() {
+        return size;
+    }
 
-/** A copy in which no name can be looked up. */
-WorkerRows frozen() { WorkerRows copy = new WorkerRows(); copy.cells = Arrays.copyOf(cells, end); copy.end = end; return copy; }
+    /** A copy in which no name can be looked up. */
+    WorkerRows frozen() {
+        WorkerRows copy = new WorkerRows();
+        copy.cells = Arrays.copyOf(cells, end);
+        copy.end = end;
+        return copy;
+    }
 
-boolean has(int row) { return row < end; }
+    boolean has(int row) {
+        return row < end;
+    }
 
     long bytes() {
-        return size == 0 ? 0
-                : (long) Long.BYTES * (cells.length + size) + (long) Integer.BYTES * places.length;
+        return size == 0 ? 0 : (long) Long.BYTES * (cells.length + size) + (long) Integer.BYTES * places.length;
     }
 
     /** How many rows were made before this one. */
-int ordinalOf(int row) { return upper(row + WORKER_AND_KEPT); }
+    int ordinalOf(int row) {
+        return upper(row + WORKER_AND_KEPT);
+    }
 
     /** Each member's row, or {@link #NONE}. It goes through them once for each miss of the cache, so that those overlap. */
     int[] findAll(CallList list) {
@@ -84,7 +92,8 @@ int ordinalOf(int row) { return upper(row + WORKER_AND_KEPT); }
         return rows;
     }
 
-    int add(byte[] workersName) { byte[] name = new ByteWriter().blob(workersName).i64(0).toArray();
+    int add(byte[] workersName) {
+        byte[] name = new ByteWriter().blob(workersName).i64(0).toArray();
         int row = end;
         end += NAME + wordsOf(name, 0);
         cells = LongArrays.grow(cells, end);
@@ -92,7 +101,7 @@ int ordinalOf(int row) { return upper(row + WORKER_AND_KEPT); }
         for (int word = 0; word < wordsOf(name, 0); word++) {
             cells[row + NAME + word] = wordOf(name, 0, word);
         }
-        
+
         if (PLACES_PER_ROW * size > places.length) {
             int[] old = places;
             places = new int[Math.max(2 * old.length, 4)];
@@ -207,5 +216,11 @@ int ordinalOf(int row) { return upper(row + WORKER_AND_KEPT); }
         return LittleEndian.getLong(bytes, at + word * Long.BYTES) & (-1L >>> (spareBytes * Byte.SIZE));
     }
 
-    private byte[] nameOf(int row) { ByteWriter name = new ByteWriter(); for (int word = 0; word <= (byte) cells[row + NAME] / Long.BYTES; word++) { name.i64(cells[row + NAME + word]); } return name.array(); }
+    private byte[] nameOf(int row) {
+        ByteWriter name = new ByteWriter();
+        for (int word = 0; word <= (byte) cells[row + NAME] / Long.BYTES; word++) {
+            name.i64(cells[row + NAME + word]);
+        }
+        return name.array();
+    }
 }

@@ -1,15 +1,16 @@
 package io.muster.state.table;
-import java.util.ArrayList;
-import java.util.List;
 
 import static io.muster.protocol.Invariants.invariant;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers a group's snapshots, and saves an item for the open one just before the item first changes. */
 public final class CopyOnWrite {
-    private final List<Runnable> atClose = new ArrayList<>(0); private int latest;
+    private final List<Runnable> atClose = new ArrayList<>(0);
+    private int latest;
     private @Nullable Open open;
     /** Null until somebody wants them. */
     private @Nullable ChangeCounts changes;
@@ -25,7 +26,8 @@ public final class CopyOnWrite {
 
         void onDropped(long namespace, long bytes);
 
-void onKept(long bytes); }
+        void onKept(long bytes);
+    }
 
     public <T extends Open> T open(IntFunction<T> withNumber) {
         invariant(open == null, "one snapshot is open at a time");
@@ -39,11 +41,21 @@ void onKept(long bytes); }
     }
 
     /** Something is kept for the open snapshot alone, until that closes. */
-public void keep(long bytes) { if (open != null) { open.onKept(bytes); } }
+    public void keep(long bytes) {
+        if (open != null) {
+            open.onKept(bytes);
+        }
+    }
 
-public void whenClosed(Runnable action) { atClose.add(action); }
+    public void whenClosed(Runnable action) {
+        atClose.add(action);
+    }
 
-public void closed() { open = null; atClose.forEach(Runnable::run); atClose.clear(); }
+    public void closed() {
+        open = null;
+        atClose.forEach(Runnable::run);
+        atClose.clear();
+    }
 
     /** Keeps a new item out of the open snapshot. */
     public void markNew(Item item) {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
-import io.muster.state.table.SavedItem;
 import io.muster.protocol.Values;
+import io.muster.state.table.SavedItem;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
