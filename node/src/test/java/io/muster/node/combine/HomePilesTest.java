@@ -2,6 +2,9 @@ package io.muster.node.combine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.muster.node.pile.Pulls;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
@@ -66,6 +69,27 @@ class HomePilesTest {
             Partial partial = Combiners.of(like).read(total.array(), total.position(), total.remaining());
             assertThat(partial.members()).isEqualTo(tagsOf(bytes).size());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 50})
+    void aPileOfGradientsKnowsItsLengthBeforeItIsClosed(int members) {
+        Random random = new Random(1);
+        for (int member = 0; member < members; member++) {
+            double[] doubles = new double[8192];
+            float[] floats = new float[doubles.length];
+            for (int i = 0; i < doubles.length; i++) {
+                doubles[i] = random.nextGaussian();
+                floats[i] = (float) doubles[i];
+            }
+            Totals.add(piles, 0, member, call("merge", "doubles", doubles));
+            Totals.add(piles, 0, member, call("merge", "floats", floats));
+        }
+
+        assertThat(piles.news).hasSize(2).allSatisfy(opened -> {
+            long estimate = opened.pile().bytes();
+            assertThat((long) opened.pile().close().length()).isBetween(estimate * 9 / 10, estimate + 100);
+        });
     }
 
     private List<Integer> membersSent() {

@@ -141,7 +141,7 @@ final class MergedBlock {
 
     /** Writes the fewest terms that have its exact value. */
     void writeTotal(ByteWriter out, Workbench bench) {
-        if (terms.size() == 1 && terms.get(0).merge() == null) {
+        if (isOneTerm()) {
             terms.get(0).writeTo(out);
             return;
         }
@@ -162,6 +162,9 @@ final class MergedBlock {
 
     /** The same for all that {@link #writeTotal} writes. */
     long mostTotalBytes() {
+        if (isOneTerm()) {
+            return terms.get(0).size();
+        }
         boolean isLayered = folded == null ? termLayerBytes > 0 : folded.isLayered();
         return (isLayered ? 2 : 1) * mostPackedBytes(Long.BYTES)
                 + (folded == null ? termLayerBytes : 2 * folded.lowerBytes());
@@ -220,6 +223,10 @@ final class MergedBlock {
         if (folded != null) {
             folded.release(pages);
         }
+    }
+
+    private boolean isOneTerm() {
+        return terms.size() == 1 && terms.get(0).merge() == null;
     }
 
     private boolean isDue(List<Term> more) {

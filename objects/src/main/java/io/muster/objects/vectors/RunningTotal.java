@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunningTotal {
     private static final int HEAP_BYTES_WHEN_EMPTY = 160;
+    private static final int HEAD_BYTES = 128;
 
     private final Merge merge;
     private final Layout layout;
@@ -48,11 +49,12 @@ public final class RunningTotal {
 
     /** The part of that which is seldom needed: the rounding errors of doubles fit floats, and floats have hardly any. */
     public long unlikelyBytes() {
-        if (lone != null || merge != Merge.SUM || !layout.type().isFloating()) {
+        if (lone != null || !layout.type().isFloating()) {
             return 0;
         }
-        long most = mostEncodedBytes();
-        return most / (layout.type().width() == Double.BYTES ? 4 : 2) - most / 64;
+        long usual = (long) (layout.type().width() + Float.BYTES) * layout.length();
+        long beyond = mostEncodedBytes() - usual - usual / 64 - HEAD_BYTES;
+        return Math.max(0, Math.min(beyond, 2L * Double.BYTES * layout.length())); // Any more is in lower layers.
     }
 
     public boolean canAbsorb(RunningTotal other) {
