@@ -84,6 +84,9 @@ public final class PileSender {
         boolean goesApart;
         boolean wasSent;
 
+        /** Whether it was sent unasked among bulk, and nothing has been heard of it since. */
+        boolean mayBeOnBulkLane;
+
         /** Its primary may be holding the offer, and would overlook the parties of a total that came unasked. */
         boolean wasOffered;
 
@@ -118,13 +121,15 @@ public final class PileSender {
         final List<Pledge> pledges = new ArrayList<>(0);
         final Map<HomePile, PileNotice> notices = new LinkedHashMap<>();
         long totalBytes;
+        boolean followsBulk;
 
         CallSection encode(int group) {
             ByteWriter out = new ByteWriter(Math.toIntExact(totalBytes + MOST_HEAD_BYTES * (1L + notices.size())));
             out.list(pledges, pledge -> pledge.write(out));
             notices.forEach((pile, notice) ->
                     notice.write(out, notice.form() == Form.TOTAL ? () -> pile.closeInto(out) : () -> {}));
-            return new CallSection(group, Envelopes.Kind.COMBINED, out.array(), 0, out.size());
+            CallSection.Rest leftOut = followsBulk ? new CallSection.Rest(Payload.BULK_BYTES, false) : null;
+            return new CallSection(group, Envelopes.Kind.COMBINED, leftOut, out.array(), 0, out.size());
         }
     }
 
@@ -332,6 +337,7 @@ public final class PileSender {
     private void onVerdict(Trip trip, PileVerdict verdict) {
         long now = clock.now();
         trip.stuckSince = verdict != PileVerdict.LATER ? 0 : trip.stuckSince == 0 ? now : trip.stuckSince;
+        trip.mayBeOnBulkLane = false;
         switch (verdict) {
             case SETTLED -> {
                 if (!trip.pile.wasResent() && !trip.pile.isOfRound()) {
@@ -440,8 +446,12 @@ public final class PileSender {
             if (!trip.pile.isAddedToAnother()) { // Asked afterwards, as an adder may take its members meanwhile.
                 Letter letter = letterTo(trip.group);
                 letter.notices.put(trip.pile, notice);
+                letter.followsBulk |= trip.mayBeOnBulkLane;
                 letter.totalBytes += trip.unaskedBytes;
             }
+        }
+        for (Trip trip : toTell) {
+            trip.mayBeOnBulkLane |= trip.unaskedBytes > 0 && Payload.isBulk(letterTo(trip.group).totalBytes);
         }
         toTell.clear();
         letters.forEach(this::tell);

@@ -91,7 +91,7 @@ public final class Junctions {
     public void sendCalls(int primary, CallSection calls) {
         grid.noteSent(primary, calls);
         Way way = pathfinder.take(primary);
-        calls.writeAddress(begin(primary, way, Peers.laneFor(calls.length()), Topic.CALLS));
+        calls.writeAddress(begin(primary, way, Peers.laneFor(calls.laneBytes()), Topic.CALLS));
         writeBlob(new ByteReader(calls.bytes(), calls.offset(), calls.length()));
     }
 
@@ -189,9 +189,10 @@ public final class Junctions {
     /** Passes on the message that follows in the reader. */
     public void passOn(ForwardingHeader forwarding, ByteReader in) {
         int start = in.position();
+        int laneBytes = 0;
         switch (forwarding.topic()) {
             case CALLS -> {
-                CallSection.read(in);
+                laneBytes = CallSection.read(in).laneBytes();
                 int next = forwarding.hopAfter(self);
                 if (forwarding.way().first() == self && next == forwarding.destination()) {
                     callers.computeIfAbsent(next, _ -> new IntOpenHashSet()).add(forwarding.sender());
@@ -224,7 +225,7 @@ public final class Junctions {
             default -> in.varint(); // A question's group or a closed link's node.
         }
         int length = in.position() - start;
-        beginOnward(forwarding, length).raw(in.array(), start, length);
+        beginOnward(forwarding, Math.max(length, laneBytes)).raw(in.array(), start, length);
     }
 
     /** Starts the next leg of a message, on the lane for so many bytes. */

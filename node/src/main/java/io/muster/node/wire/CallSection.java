@@ -89,6 +89,11 @@ public record CallSection(
         return length + (rest == null ? 0 : rest.bytes);
     }
 
+    /** What decides its lane. Probes take that of the totals that they leave out, or they would have them sent twice. */
+    public int laneBytes() {
+        return kind == Envelopes.Kind.COMBINED ? wholeLength() : length;
+    }
+
     /** A reader that is at the first call. */
     public Envelopes first() {
         Envelopes run = new Envelopes().wrap(bytes, offset, length);

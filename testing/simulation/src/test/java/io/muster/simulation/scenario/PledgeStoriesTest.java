@@ -2,6 +2,7 @@ package io.muster.simulation.scenario;
 
 import static io.muster.node.status.PathEvent.COMBINED_CALLS_ADDED_AT_PRIMARY;
 import static io.muster.node.status.PathEvent.COMBINED_CALLS_PULLED;
+import static io.muster.node.status.PathEvent.COMBINED_CALLS_RESENT;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,6 +79,18 @@ class PledgeStoriesTest extends PileStory {
         resume.run();
         List.of(2, 5).forEach(worker -> arrive(worker, "all"));
         arrivals.forEach(this::valueOf);
+    }
+
+    @Test
+    void totalsThatTakeSecondsOnTheirLinkAreSentOnce() {
+        twoUsualRounds();
+        network.limitBulk(BYTES);
+
+        IntStream.range(0, WORKERS).forEach(worker -> arrive(worker, "key " + worker / 3));
+
+        within(20_000 * MILLISECOND, () -> arrivals.stream().allMatch(CompletableFuture::isDone));
+        arrivals.forEach(this::valueOf);
+        assertThat(counted(COMBINED_CALLS_RESENT)).isZero();
     }
 
     private void twoUsualRounds() {
