@@ -1,6 +1,7 @@
 package io.muster.cli.local;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import io.muster.cli.common.CommandFailure;
 import io.muster.cli.common.ThisProgram;
@@ -9,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The JVM's ahead-of-time cache for nodes, with their classes and the profiles of their methods. Without it, a fresh node
@@ -23,12 +26,18 @@ public final class AotCache {
 
     private AotCache() {}
 
-    /** It must have its jar's time, so that one which an earlier release left in the folder is never used. */
+    /**
+     * It must have its jar's time, so that one which an earlier release left in the folder is never used. A damaged one would
+     * crash a JVM that did not check it.
+     */
     static List<String> flagsBeside(List<String> others) throws IOException {
+        Stream<String> inherited = Stream.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
+                .map(System::getenv)
+                .filter(Objects::nonNull);
         boolean suits = Files.exists(FILE)
                 && Files.getLastModifiedTime(FILE).equals(Files.getLastModifiedTime(ThisProgram.JAR))
-                && others.stream().noneMatch(RIVAL_FLAGS.asPredicate());
-        return suits ? List.of("-XX:AOTCache=" + FILE, "-Xlog:aot*=off") : List.of();
+                && Stream.concat(others.stream(), inherited).noneMatch(RIVAL_FLAGS.asPredicate());
+        return suits ? List.of("-XX:AOTCache=" + FILE, "-XX:+VerifySharedSpaces", "-Xlog:aot*=off") : List.of();
     }
 
     /** Has a node write what it has run to this file when it exits. It ends within ten minutes, even if its starter is killed. */
@@ -41,21 +50,30 @@ public final class AotCache {
     }
 
     public static void makeFrom(Path recording) throws IOException, InterruptedException {
-        Path next = FILE.resolveSibling("next.aot");
+        Path made = recording.resolveSibling(FILE.getFileName());
         List<String> command = new ArrayList<>(List.of(ThisProgram.JAVA));
         command.addAll(JvmFlags.forOneOf(
                 1,
                 1,
                 true,
-                List.of("-XX:AOTMode=create", "-XX:AOTConfiguration=" + recording, "-XX:AOTCache=" + next)));
+                List.of("-XX:AOTMode=create", "-XX:AOTConfiguration=" + recording, "-XX:AOTCache=" + made)));
         // It may go into an image that runs on other processors, so it must hold no machine code.
         command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching"));
         command.addAll(List.of("-cp", ThisProgram.JAR.toString()));
         Process maker = new ProcessBuilder(command).redirectErrorStream(true).start();
+        Runtime.getRuntime().addShutdownHook(new Thread(maker::destroyForcibly)); // It ignores Ctrl-C.
         List<String> output = maker.inputReader().lines().toList();
         if (maker.waitFor() != 0) {
             throw CommandFailure.refused("the JVM could not make its cache: " + String.join("\n", output));
         }
+        install(made);
+    }
+
+    /** In one step, as nodes may be starting, and another process may be installing its own. */
+    private static void install(Path made) throws IOException {
+        Path next = Files.createTempFile(FILE.resolveSibling("."), "next", ".aot");
+        next.toFile().deleteOnExit();
+        Files.move(made, next, REPLACE_EXISTING);
         Files.setLastModifiedTime(next, Files.getLastModifiedTime(ThisProgram.JAR));
         Files.move(next, FILE, ATOMIC_MOVE);
     }
