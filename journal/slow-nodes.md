@@ -25,14 +25,57 @@ Three nodes with 71, 88 and 81 workers were joined by three more. A minute later
 | The statistic | The share of late trips, pooled over the witnesses without the worst | The mean trip. By arithmetic, 5% loss raises it by a third or so, which is within noise. |
 | The witnesses | Gossip's neighbours, at most six | All partners, or a sample with links of its own |
 | The lane | Control | That of calls. It opened six links outside the grid for each node, which five stories caught. |
-| Padding | None | 8 KiB on the bulk lane would cost about 4 Mbit/s for each busy node, and queue behind a busy node's own data. Not built. |
+| Padding | 10 KiB on the bulk lane, once a period | On every pulse, which would cost about 4 Mbit/s for each busy node |
 | A node that is merely busiest | Excused if it moves a quarter more bytes than most neighbours lately have | Moving it, which would move the hot spot |
 | Who decides | The node asks, and the directory applies the cap | The node alone, which has no cap |
 | Bringing clients back | A neighbour with far more invites some | The clients' own retries, which end after minutes and never find a new node |
 
-`LinkCheck` and the rule for slow disks stay. The scores judge a node against its neighbours, while routing round a wrong MTU needs a verdict on
-each link, and a primary does not wait for its own disk. A thin link whose queue is shared fairly among connections would pass the control lane's
-trips promptly, and so go unnoticed. That has not been tried.
+## One judge
+
+Faulty links, slow disks and slow nodes each had their own messages and clock. One pulse and its echo now replace seven messages, and `Outliers` gives
+every verdict. That saved few lines, because a wrong MTU still needs a verdict for each link.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Links to nodes that are no neighbours | A pulse rides on a packet of work | Padded pulses to all: 6 Mbit/s and 47 more connections for each of 48 nodes |
+| A thin link that is fair to each connection | Late padded pulses count if the node moves under half of what its neighbours have | Counting them always, since they wait behind the node's own bulk |
+| Padding above 100 nodes | None, so such a link goes unnoticed there | Bulk connections outside the grid |
+| A disk three times as slow as its neighbours' | It is named, and gets no primaries | Setting it aside, which would move clients for nothing |
+| Disks that are all slow | A sync over 125 ms still makes a poor heir for a period or two | Only comparing, by which stalled primaries would hand groups to each other |
+| A cut-off node with no replicas | It hails the directory's nodes once two neighbours are silent | Hailing them always. Three stories caught the links that this opened. |
+| Clients' own return | Only for those that prefer their given addresses, which no node knows of | Keeping `Failback` beside invitations |
+
+With invitations as the only way back, two gaps showed. A cold node now says at once that it lacks clients. And invitations are repeated, since clients
+that tried a new node too early counted as gone, and left it with none.
+
+## Busy nodes that were blamed
+
+| Load | Before | Change | After |
+|---|---|---|---|
+| 600 merges of 256 KiB into three links of 100 Mbit/s | 3 of 10 bursts set a node aside | A node is excused while uploads come at two thirds of its neighbours' pace | None of 10 |
+| 48 nodes and 3,360 workers on 8 shared cores | One node aside for 7 s in a run of 10 minutes, and none in one of 6.5 | A mild outlier counts half while all are somewhat late | None in 10 minutes |
+
+Those bursts still open up to 166 connections, probably because clients doubt a node whose link loses their pings.
+
+In the last overload run 0.4% of periods were bad, no link was called faulty, and no call failed. But primaries did move: 27 were elected as the load began, and
+30 in five later episodes, each undone within about 3 s. In the first run's logs such elections followed a node's silence. Collections alone took up to 300 ms.
+
+## Failover
+
+`bench/disrupt` with `mix --rate 150000 --parked 6000`, in turns on a machine that ran nothing else, and without the AOT cache. Worst waits in ms:
+
+| | 0.4.0 | defb2202 | With clients leaving after 305 ms, not 340 (not kept) |
+|---|---|---|---|
+| Kill | 265, 176, 215 | 478, 354, 400 | |
+| Silence | 639, 535, 565 | 623, 706, 652 | 755, 741, 651 |
+
+The aims of 150 and 500 are missed, and both have got worse. The cause is not known. Suspects are the flags that inline less, and the relay's new scans for slow calls.
+
+## The scenario `own-type` that timed out
+
+It passed on eight shared cores, and failed on four with seed 804534696. All nodes were restarted under an open load, and for four minutes none opened a link
+to another: every dial got no answer. A relay's thread reads each connection's first frame, a dial gives up after 2.5 s, and the relays did not answer `status`
+either. So nodes depend on their clients' threads to reach each other. That is not fixed.
 
 ## Wrong guesses
 
@@ -44,4 +87,7 @@ trips promptly, and so go unnoticed. That has not been tried.
 
 On 48 machines, 0.4.0 once took 4.2 s for a round some time after a power cut of all, which fitted the timer on which totals were sent again. Totals are
 now pulled, and that timer is gone. `RoundWaitsTest` cuts the power of 16 simulated nodes and starts them 0, 40 or 300 ms apart. No later round takes
-700 ms. The story was not run on 0.4.0, so it does not show that the cause is gone. Only the 48 machines can.
+700 ms. The story was not run on 0.4.0.
+
+One suspect was real. A restarted home guesses each group's primary, and did not send its calls again if the guess proved right, even when the group had been
+without a primary meanwhile. A story in `NoReplicasStoriesTest` failed until it did. Whether that was the cause is not known. Only the 48 machines can tell.
