@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Folders that are moved, copied, put back or prepared again. Each copy is on a machine of its own, with its own marks. */
 class IdentityStoriesTest extends Story {
@@ -266,6 +267,39 @@ class IdentityStoriesTest extends Story {
         world.runFor(15 * SECOND);
         assertThat(List.of(c, copy)).filteredOn(Machine::isMember).hasSize(1);
         untilHealthy();
+    }
+
+    @Test
+    @ExpectedToFail("the refused copy needs the rebooted peer's vote to start over, and that peer needs its word")
+    void aRebootedPeerThatKnowsOnlyTheOtherCopyCatchesUp() {
+        rebootThePeerOfACopyThatHasGone();
+        untilHealthy();
+    }
+
+    @Test
+    void aRebootedPeerThatKnowsOnlyTheOtherCopyCanBeVouchedFor() {
+        rebootThePeerOfACopyThatHasGone();
+        assertReturns(send(GET), 1);
+        c.crash();
+        world.runFor(2 * SECOND);
+        assertThat(cluster.operator().trustDisk(b)).isTrue();
+        c.start();
+        untilHealthy();
+        assertReturns(send(GET), 1);
+    }
+
+    private void rebootThePeerOfACopyThatHasGone() {
+        add(1);
+        c.crash();
+        Machine copy = cluster.copyToNewMachine(c);
+        Cut sides = network.drop(between(a, copy).or(between(b, c)));
+        Stream.of(c, copy).forEach(Machine::start);
+        world.runFor(3 * SECOND);
+        copy.abandon();
+        b.cutPower();
+        b.start();
+        sides.heal();
+        world.runFor(5 * SECOND);
     }
 
     @Test
