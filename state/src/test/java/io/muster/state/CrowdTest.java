@@ -1,4 +1,6 @@
 package io.muster.state;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -131,8 +133,19 @@ class CrowdTest {
         assertThat(groups.getFirst().listed.inbox.answeredInRanges).isGreaterThan(WORKERS / 2);
     }
 
-    @Test
-    void jointRecordsAreCounted() {
+    @ParameterizedTest @CsvSource({"1, true", "1, false", "3, true", "3, false"})
+void aParkedCrowdMovesWithItsObject(int size, boolean named) {
+begin(1, named);
+send(workers.stream().map(worker -> worker.at(1).add("indices")).toList());
+List<CallView> parts = IntStream.range(0, 4).mapToObj(party -> workers.get(party).at(2).call("allreduce", Replica.nameIn(true, "sum"), "reduce", 4, party, 0, "sum", new long[] {1})).toList();
+sendTotal(parts.subList(0, size));
+split();
+parts.subList(size, 4).forEach(part -> send(List.of(part)));
+
+assertThat(groups.getLast().listed.inbox.results).hasSize(4);
+assertThat(groups).allMatch(twins -> twins.listed.digest() == twins.oneByOne.digest()); }
+
+@Test void jointRecordsAreCounted() {
         begin(1, true);
         for (int round = 0; round < 50; round++) {
             send(workers.stream()
