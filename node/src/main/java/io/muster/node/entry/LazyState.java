@@ -184,7 +184,10 @@ public final class LazyState {
         return !gathered.isEmpty() || owedBytes.get() > 0;
     }
 
-    public boolean hasRoom() {
+    /** Whether the other thread has the state, or is about to. */
+public boolean isAway() { return owedBytes.get() > 0; }
+
+public boolean hasRoom() {
         return owedBytes.get() < MAX_OWED_BYTES;
     }
 

@@ -108,7 +108,10 @@ abstract class SnapshotJob {
         }
     }
 
-    boolean isDrained() {
+    /** Whether asking what it keeps would have the node thread wait for the other thread. */
+final boolean isAway() { return !drained && state.isAway() && !state.isBusy(); }
+
+boolean isDrained() {
         return drained;
     }
 

@@ -207,7 +207,7 @@ final class Snapshots {
 
     void tick() {
         long now = view.now();
-        if (now >= nextPlanAt) {
+        if (now >= nextPlanAt + (jobs.stream().anyMatch(SnapshotJob::isAway) ? PLAN_EVERY_MILLIS : 0)) {
             nextPlanAt = now + PLAN_EVERY_MILLIS;
             limitKeptBytes();
             requestedAt.values().removeIf(at -> now - at > REPEAT_WITHIN_MILLIS);

@@ -32,7 +32,9 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
     /** Bounds a chunk's time when most items are passed over. */
     private static final int MAX_STEPS_PER_CHUNK = 2048;
 
-    /** About what a saved item takes before it keeps anything. */
+    private static final int FETCHED_TOGETHER = 64;
+
+/** About what a saved item takes before it keeps anything. */
     private static final int SAVED_ITEM_BYTES = 256;
 
     /** An item that is yet to be written. */
@@ -64,7 +66,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
     private final CopyOnWrite snapshots;
     private final ByteWriter out = new ByteWriter(256);
     private final Queue<Table> tables = new ArrayDeque<>();
-    private final Queue<Item> reached = new ArrayDeque<>();
+    
     private final Queue<Saved> saved = new ArrayDeque<>();
 
     /** Those of them that calls have changed. Until then an item shares all that it holds with the state. */
@@ -80,7 +82,14 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
     private long reportedBytes;
     private boolean spoilt;
     private long cursor;
-    private long reachedNamespace;
+    
+// The segment that the walk has reached, and how far into it.
+private long reachedNamespace; private @Nullable Item[] reached = {}; private int passed;
+
+/** Keeps the compiler from dropping loads. */
+@SuppressWarnings("UnusedVariable") private long sink;
+
+
     private int chunks;
     private int results;
     private long digest;
@@ -243,7 +252,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
             saved.clear();
             changed.clear();
             stale.clear();
-            reached.clear();
+            reached = new Item[0];
             tables.clear();
             snapshots.closed();
         }
@@ -255,8 +264,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
             if (!next.item.writeNext(out, this)) {
                 finish(saved.remove());
             }
-        } else if (!reached.isEmpty()) {
-            save(reachedNamespace, reached.remove());
+        } else if (passed < reached.length) { passNext();
         } else if (!tables.isEmpty()) {
             reachNextSegment(tables.element());
         } else {
@@ -265,7 +273,13 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
         }
     }
 
-    private void finish(Saved done) {
+    private void passNext() {
+if (passed % FETCHED_TOGETHER == 0) { sink = Item.touchAll(reached, passed, Math.min(reached.length, passed + FETCHED_TOGETHER), StoredObject.DEPTH); }
+Item item = reached[passed];
+reached[passed++] = null;
+if (item != null) { save(reachedNamespace, item); } }
+
+private void finish(Saved done) {
         digest += done.item.digest();
         if (done.countedBytes > 0) {
             keptBytes -= done.countedBytes;
@@ -278,7 +292,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
         while (droppedBytes.firstKey() < reachedNamespace) {
             keptBytes -= droppedBytes.pollFirstEntry().getValue();
         }
-        cursor = table.items.visitSegment(cursor, (item, key) -> reached.add(item));
+        reached = table.items.copySegment(cursor); passed = 0; cursor = table.items.keyAfterSegment(cursor);
         if (cursor == KeyTable.END) {
             tables.remove();
             cursor = 0;

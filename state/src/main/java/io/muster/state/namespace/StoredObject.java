@@ -10,7 +10,10 @@ public final class StoredObject extends Item {
     /** This wrapper, the name's array and a share of the table. */
     private static final int OVERHEAD_BYTES = 76;
 
-    /** Only an upgrade replaces it. */
+    /** How many pointers away a map has its values. */
+public static final int DEPTH = 4;
+
+/** Only an upgrade replaces it. */
     public LiveObject live;
 
     /** Null unless it has a waiter or a timer. */
@@ -21,10 +24,7 @@ public final class StoredObject extends Item {
         this.live = live;
     }
 
-    /** Loads what is this many pointers away, for {@code Prefetcher}. */
-    public long touch(int depth) {
-        return depth == 0 ? weight : name.length + live.touch(depth - 1);
-    }
+    @Override public long touch(int depth) { return name.length + live.touch(depth - 1); }
 
     @Override
     public boolean isObject() {

@@ -95,10 +95,7 @@ public abstract class Client extends Item {
     /** What it has set aside for records, which may be more than they need. */
     protected abstract long allocatedBytes();
 
-    /** Loads the memory that its next call will use, for {@code Prefetcher}. The result means nothing. */
-    public long touchRecords() {
-        return 0;
-    }
+    @Override public long touch(int depth) { return name.length; }
 
     /** It comes before any look at all its records, since it makes them all its own. */
     public int recordCount() {

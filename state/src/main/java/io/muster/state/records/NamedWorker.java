@@ -126,8 +126,7 @@ public final class NamedWorker extends NumberedClient {
     }
 
     @Override
-    public long touchRecords() {
-        return super.touchRecords() + (joint == null ? 0 : joint.rows.lowestNewOf(row));
+    public long touch(int depth) { return super.touch(depth) + (joint == null ? 0 : joint.rows.lowestNewOf(row));
     }
 
     @Override
