@@ -24,7 +24,7 @@ class PackageRulesTest {
     /** Users import these from the client's own package, so they cannot move below the engine that makes them. */
     private static final Pattern CLIENTS_VALUES = Pattern.compile("io\\.muster\\.client\\.(\\w+Exception|Namespace)");
 
-    private static final List<String> STILL_TANGLED = List.of("objects/rendezvous", "server/redis", "state/apply");
+    private static final List<String> STILL_TANGLED = List.of("server/redis");
 
     @Test
     void noPackagesDependOnEachOther() throws IOException {

@@ -5,7 +5,7 @@ import io.muster.ext.deployed.UserOutcome;
 import io.muster.ext.deployed.UserType;
 import io.muster.objects.core.ObjectType.Effect;
 import io.muster.protocol.ByteReader;
-import io.muster.state.core.OldNumbers;
+import io.muster.state.compat.evidence.OldNumbers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;

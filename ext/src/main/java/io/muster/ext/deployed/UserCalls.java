@@ -15,7 +15,7 @@ import io.muster.state.apply.CallHook;
 import io.muster.state.apply.Dispatcher;
 import io.muster.state.apply.ObjectHost;
 import io.muster.state.core.Bytes;
-import io.muster.state.core.OldNumbers;
+import io.muster.state.compat.evidence.OldNumbers;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;

@@ -1,4 +1,5 @@
 package io.muster.ext.redis;
+import io.muster.state.namespace.StoredObject;
 
 import static io.muster.ext.redis.ReplySizes.FRAMING_BYTES;
 
@@ -154,6 +155,6 @@ final class ScriptBounds {
     }
 
     private static long newObjectBytes(byte[] key) {
-        return (long) Dispatcher.NEW_OBJECT_BYTES + key.length;
+        return (long) StoredObject.NEW_OBJECT_BYTES + key.length;
     }
 }

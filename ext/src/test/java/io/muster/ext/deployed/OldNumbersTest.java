@@ -18,7 +18,7 @@ import io.muster.state.Caller;
 import io.muster.state.GroupStates;
 import io.muster.state.Replica;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.HoldEvidence;
+import io.muster.state.compat.evidence.HoldEvidence;
 import io.muster.state.apply.Staging;
 import io.muster.state.apply.StagingStory;
 import io.muster.state.apply.StateMachine;

@@ -15,7 +15,7 @@ import io.muster.protocol.Status;
 import io.muster.state.GroupStates;
 import io.muster.state.Replica;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.HoldEvidence;
+import io.muster.state.compat.evidence.HoldEvidence;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import java.util.ArrayDeque;

@@ -9,7 +9,7 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.PackedLongs;
 import io.muster.replication.Entry;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.HoldEvidence;
+import io.muster.state.compat.evidence.HoldEvidence;
 import io.muster.state.apply.Staging;
 import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;

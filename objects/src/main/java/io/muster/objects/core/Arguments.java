@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * message that names it, so read them all and call {@link #end} before changing anything.
  */
 public final class Arguments {
-    private static final int WRAPPING_BYTES = 32;
+    public static final long LAST_ROUND = Long.MAX_VALUE - 1;
+
+private static final int WRAPPING_BYTES = 32;
 
     private final String method;
     private final ByteReader in;
@@ -60,7 +62,9 @@ public final class Arguments {
         return value;
     }
 
-    public boolean bool(String name) {
+    public long round() { return integer("ROUND", 0, LAST_ROUND); }
+
+public boolean bool(String name) {
         boolean truth = peek(name) == Values.TRUE;
         expect(name, truth ? Values.TRUE : Values.FALSE);
         return truth;

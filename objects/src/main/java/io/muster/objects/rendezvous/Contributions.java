@@ -82,7 +82,7 @@ final class Contributions implements Partial, Contribution, RoundPart {
     static Contributions readOne(Arguments arguments, boolean waits, LogRules rules) {
         int parties = (int) arguments.integer("PARTIES", 1, Roster.MAX_PARTIES);
         int party = (int) arguments.integer("PARTY", 0, parties - 1);
-        long round = arguments.integer("ROUND", 0, Rendezvous.LAST_ROUND);
+        long round = arguments.round();
         Merge merge = arguments.merge();
         ByteReader vector = arguments.at("VECTOR");
         int start = vector.position();

@@ -86,7 +86,7 @@ public final class LiveBarrier extends Rendezvous {
     private void arrive(Arguments arguments, Invocation call, boolean waits) {
         int count = (int) arguments.integer("PARTIES", 1, Roster.MAX_PARTIES);
         Object party = arguments.hasMore() ? arguments.party() : null;
-        long partysRound = party == null ? round : arguments.integer("ROUND", 0, LAST_ROUND);
+        long partysRound = party == null ? round : arguments.round();
         arguments.end();
         boolean fixed = !call.rules().letsPartiesChange();
         requireCount(count, partysRound, fixed);

@@ -40,12 +40,12 @@ final class OpenSum extends OpenRound {
         Contributions.Target target = first.target();
         Addend total = first.addend();
         total.checkOverflow(null, "round " + target.round(), true);
-        call.reserve(bytesToOpen(first, call.rules()));
+        call.reserve(bytesToOpen(first));
         call.requireRoomToSend(total.resultBytes());
         return new OpenSum(target.round(), target.parties(), target.merge(), new BitSet(), total.toAccumulator());
     }
 
-    static long bytesToOpen(Contributions first, LogRules rules) {
+    static long bytesToOpen(Contributions first) {
         return first.addend().bytesToOpen(null)
                 + first.addend().roomToStart()
                 + first.target().parties() / 8;

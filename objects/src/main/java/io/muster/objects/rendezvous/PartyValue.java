@@ -28,7 +28,7 @@ final class PartyValue implements Contribution {
     static PartyValue read(Arguments arguments, boolean broadcast) {
         int parties = (int) arguments.integer("PARTIES", 1, Roster.MAX_PARTIES);
         int party = (int) arguments.integer("PARTY", 0, parties - 1);
-        long round = arguments.integer("ROUND", 0, Rendezvous.LAST_ROUND);
+        long round = arguments.round();
         long root = broadcast ? arguments.integer("ROOT", 0, parties - 1) : party;
         if (root != party && arguments.hasMore()) {
             throw arguments.bad("only the root, party " + root + ", gives a VALUE");

@@ -25,7 +25,7 @@ public record RefusedParty(long party, long round) {
         try {
             readScalar(arguments);
             long party = readScalar(arguments) instanceof Long number ? number : -1;
-            return readScalar(arguments) instanceof Long round && round >= 0 && round <= Rendezvous.LAST_ROUND
+            return readScalar(arguments) instanceof Long round && round >= 0 && round <= Arguments.LAST_ROUND
                     ? new RefusedParty(party, round)
                     : null;
         } catch (MalformedException e) {
@@ -59,7 +59,7 @@ public record RefusedParty(long party, long round) {
      */
     public static @Nullable ByteWriter notice(CallView call, String cause) {
         String type = call.type().toString();
-        if (!type.equals(LiveAllreduce.TYPE.name())
+        if (!type.equals("allreduce")
                 || !CONTRIBUTIONS.contains(call.method().toString())) {
             return null;
         }

@@ -22,7 +22,7 @@ abstract sealed class Rendezvous implements LiveObject permits LiveLatch, LiveBa
     /** Two lists of this many of the longest names fit in a status. */
     static final int MAX_LISTED = 8_000;
 
-    static final long LAST_ROUND = Long.MAX_VALUE - 1;
+    
 
     /** A withdrawn call is looked for in every round. */
     private static final int MAX_ROUNDS = 1024;
@@ -38,7 +38,7 @@ abstract sealed class Rendezvous implements LiveObject permits LiveLatch, LiveBa
 
     /** Reads ROUND as a call's only argument. */
     static long readRound(Arguments arguments) {
-        long round = arguments.integer("ROUND", 0, LAST_ROUND);
+        long round = arguments.round();
         arguments.end();
         return round;
     }

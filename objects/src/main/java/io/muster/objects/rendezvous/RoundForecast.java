@@ -40,7 +40,7 @@ final class RoundForecast implements Forecast {
         if (round == null && earlier == null) {
             int parties = given.target().parties();
             longestNewValue = Math.max(longestNewValue, total.resultBytes());
-            return rules.footprint((long) Long.BYTES * parties) + rules.footprint(OpenSum.bytesToOpen(given, rules));
+            return rules.footprint((long) Long.BYTES * parties) + rules.footprint(OpenSum.bytesToOpen(given));
         }
         return (earlier == null ? fresh : earlier)
                 .roomToMerge(

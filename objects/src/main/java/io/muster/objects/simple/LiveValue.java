@@ -65,7 +65,7 @@ public final class LiveValue implements LiveObject {
                 if (isSet()) {
                     call.complete(call.reserveResult(result()));
                 } else {
-                    waiters.add(call.park());
+                    int callers = call.takeCallers(Long.MAX_VALUE); waiters.add(call.park(), callers);
                 }
             }
             default -> throw TYPE.noSuchMethod(call);

@@ -1,4 +1,5 @@
 package io.muster.state.api;
+import io.muster.state.compat.evidence.HoldEvidence;
 
 import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;

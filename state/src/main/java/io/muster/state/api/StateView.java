@@ -1,4 +1,5 @@
 package io.muster.state.api;
+import io.muster.state.compat.evidence.HalfDoneWorkers;
 
 import io.muster.protocol.CallView;
 import io.muster.state.core.Room;

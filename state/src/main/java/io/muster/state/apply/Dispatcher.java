@@ -17,7 +17,7 @@ import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.state.api.HoldEvidence;
+import io.muster.state.compat.evidence.HoldEvidence;
 import io.muster.state.compat.Format4Semaphore;
 import io.muster.state.core.Replies;
 import io.muster.state.namespace.GroupNamespaces;
@@ -35,8 +35,7 @@ import org.jspecify.annotations.Nullable;
  * is left in the host. What is public here is all that an {@link Extension} is given of its group.
  */
 public final class Dispatcher {
-    /** Beside its name. */
-    public static final int NEW_OBJECT_BYTES = 200;
+    
 
     private static final byte[] WAITS_QUESTION = BuiltInMethods.WAITS_QUESTION.getBytes(UTF_8);
 
@@ -167,7 +166,7 @@ public final class Dispatcher {
                 return false;
             } else {
                 StoredObject object = found == null ? create(call, method.type()) : found;
-                host.account.reserveData(found == null ? NEW_OBJECT_BYTES + object.name.length : 0);
+                host.account.reserveData(found == null ? StoredObject.NEW_OBJECT_BYTES + object.name.length : 0);
                 host.update(space, key, object, method.name(), call, replies);
                 if (found == null) {
                     space.objects.add(key, object);
@@ -204,7 +203,7 @@ public final class Dispatcher {
             if (found == null) {
                 space.objects.add(key, object);
             }
-            ByteReader arguments = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+            ByteReader arguments = call.arguments();
             String cause = new String(refusal, 1, refusal.length - 1, UTF_8);
             host.change(space, key, object, replies, context -> collective.onRefusal(arguments, cause, context));
         }
@@ -261,7 +260,7 @@ public final class Dispatcher {
 
     private static Arguments argumentsOf(CallView call) {
         return new Arguments(
-                call.method().toString(), new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
+                call.method().toString(), call.arguments());
     }
 
     private void read(StoredObject object, TypeTable.Method method, CallView call, @Nullable Callee callee) {

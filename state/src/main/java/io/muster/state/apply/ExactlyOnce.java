@@ -339,7 +339,7 @@ final class ExactlyOnce {
     private boolean couldNeverJoinItsRound(NamespaceState space, Envelope envelope) {
         CallView call = envelope.call();
         StoredObject object = space.objectOf(call, envelope.objectKey());
-        ByteReader arguments = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        ByteReader arguments = call.arguments();
         return host.account.couldNeverFitBeside(
                 object != null && object.live instanceof LiveObject.Collective collective
                         ? collective.bytesOfRound(arguments)

@@ -50,7 +50,7 @@ public final class Floors {
     }
 
     static boolean handles(CallView call) {
-        if (!RangeMethods.handles(call)) {
+        if (!Slots.isRangeCall(call)) {
             return false;
         }
         String method = call.method().toString();

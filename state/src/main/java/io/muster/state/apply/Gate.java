@@ -1,4 +1,5 @@
 package io.muster.state.apply;
+import io.muster.state.core.Slots;
 
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.Refusal;
@@ -62,7 +63,7 @@ public final class Gate {
 
     /** Why a closed gate turns the call back, or null if it may pass. */
     byte @Nullable [] refusal(CallView call) {
-        boolean range = RangeMethods.handles(call);
+        boolean range = Slots.isRangeCall(call);
         String method = call.method().toString();
         if (call.type().toString().equals(CLUSTER_TYPE) || (range && method.equals(OperatorMethods.ALIGN_NUMBERS))) {
             return null;

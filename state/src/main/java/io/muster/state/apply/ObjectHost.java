@@ -21,7 +21,7 @@ import io.muster.state.compat.LegacyEntryBudget;
 import io.muster.state.compat.ObjectChanges;
 import io.muster.state.compat.OldCalls;
 import io.muster.state.core.GroupClocks;
-import io.muster.state.core.OldNumbers;
+import io.muster.state.compat.evidence.OldNumbers;
 import io.muster.state.core.Replies;
 import io.muster.state.namespace.Alarm;
 import io.muster.state.namespace.EndedRounds;

@@ -76,7 +76,7 @@ final class PieceRoom {
         try {
             return forecasts
                     .computeIfAbsent(List.of(type.name(), call.name().toString()), _ -> source.forecast(rules))
-                    .roomFor(methodOf(write), Staging.argumentsOf(call));
+                    .roomFor(methodOf(write), call.arguments());
         } catch (Refusal | MalformedException _) {
             return 0; // It is refused when it is made.
         }
@@ -94,7 +94,7 @@ final class PieceRoom {
             return write.room();
         }
         return Math.min(
-                write.room(), modest + LiveMap.guessedGrowth(object.live, methodOf(write), Staging.argumentsOf(call)));
+                write.room(), modest + LiveMap.guessedGrowth(object.live, methodOf(write), call.arguments()));
     }
 
     private static String methodOf(Write write) {

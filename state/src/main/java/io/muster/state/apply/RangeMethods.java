@@ -48,9 +48,7 @@ record RangeMethods(GroupNamespaces spaces, int slot, int end, OperatorMethods o
 
     private record Listed(StoredObject object, long key) {}
 
-    static boolean handles(CallView call) {
-        return Slots.isRangeCall(call);
-    }
+    
 
     byte[] apply(CallView call, boolean full, Replies replies) {
         return run(call, full, replies);

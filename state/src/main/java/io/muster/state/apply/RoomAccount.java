@@ -1,4 +1,5 @@
 package io.muster.state.apply;
+import io.muster.state.namespace.StoredObject;
 
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.Refusal;
@@ -433,7 +434,7 @@ final class RoomAccount {
             boolean small = allData <= SMALL_CHECKPOINT_BYTES;
             return total <= room.forRecords() + (small ? 2 * reserve : reserve)
                     && (small || quotaStep < QuotaSteps.PAST_LARGE_CHECKPOINTS)
-                    && (allData < Dispatcher.NEW_OBJECT_BYTES || quotaStep < QuotaSteps.PAST_ALL_GROWTH);
+                    && (allData < StoredObject.NEW_OBJECT_BYTES || quotaStep < QuotaSteps.PAST_ALL_GROWTH);
         }
         if (freeing) {
             // An unnamed client's records go by themselves, so its calls can always empty a node.

@@ -19,7 +19,7 @@ import io.muster.protocol.Values;
 import io.muster.state.api.AbandonedBatch;
 import io.muster.state.apply.StagedWrites.Write;
 import io.muster.state.compat.SharedPieces;
-import io.muster.state.core.OldNumbers;
+import io.muster.state.compat.evidence.OldNumbers;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.namespace.GroupNamespaces;
@@ -87,11 +87,11 @@ public final class Staging {
     }
 
     public static boolean stages(CallView call) {
-        return RangeMethods.handles(call) && (call.method().is(STAGE_BYTES) || SharedPieces.areStagedBy(call));
+        return Slots.isRangeCall(call) && (call.method().is(STAGE_BYTES) || SharedPieces.areStagedBy(call));
     }
 
     public static boolean handles(CallView call) {
-        return RangeMethods.handles(call)
+        return Slots.isRangeCall(call)
                 && (call.method().is(STAGE_BYTES)
                         || SharedPieces.areStagedBy(call)
                         || call.method().is(APPLY_BYTES)
@@ -105,7 +105,7 @@ public final class Staging {
             return refusal;
         }
         NamespaceState space = namespaces.change(call.namespace());
-        ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        ByteReader in = call.arguments();
         Arguments arguments = new Arguments("staging", in);
         try {
             long batch = arguments.integer("BATCH");
@@ -257,7 +257,7 @@ public final class Staging {
     /** Returns false, having done nothing, if the replicas have yet to grant it room. */
     private boolean make(NamespaceState space, StagedWrites staged, int place, Write write, Replies replies) {
         CallView call = write.view();
-        ByteReader total = write.total() ? argumentsOf(call) : null;
+        ByteReader total = write.total() ? call.arguments() : null;
         if (total != null && !write.isPacked() && host.rules().packsTotals()) {
             total = LiveMap.packOldTotal(total);
         }
@@ -335,9 +335,7 @@ public final class Staging {
         return found;
     }
 
-    static ByteReader argumentsOf(CallView call) {
-        return new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
-    }
+    
 
     private static byte[] noRoom(NamespaceState space) {
         return space.overQuota ? OVER_QUOTA : NO_ROOM;

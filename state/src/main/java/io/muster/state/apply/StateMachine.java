@@ -10,7 +10,7 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.HoldEvidence;
+import io.muster.state.compat.evidence.HoldEvidence;
 import io.muster.state.api.StateView;
 import io.muster.state.compat.Fences;
 import io.muster.state.compat.Format2Sets;
@@ -108,7 +108,7 @@ public final class StateMachine implements GroupState {
             envelope.answer(fences.run(call, end), replies);
         } else if (Staging.handles(call) && host.rules().hasStaging()) {
             envelope.answer(staging.run(envelope, full, replies), replies);
-        } else if (RangeMethods.handles(call)) {
+        } else if (Slots.isRangeCall(call)) {
             host.letGo();
             envelope.answer(rangeMethods(envelope).apply(call, host.account.refusesRestore(full), replies), replies);
         } else if (call.kind() != CallHeader.UNRECORDED) {
@@ -161,7 +161,7 @@ public final class StateMachine implements GroupState {
         if (!admits(envelope, replies)) {
             return;
         }
-        if (RangeMethods.handles(call)) {
+        if (Slots.isRangeCall(call)) {
             envelope.answer(
                     Floors.handles(call)
                             ? floors.run(call)
@@ -179,14 +179,14 @@ public final class StateMachine implements GroupState {
     @Override
     public boolean answerRetry(Envelope envelope, Replies replies) {
         CallView call = envelope.call();
-        byte[] loaded = gate.isRestoring() && RangeMethods.handles(call) && refusalOf(envelope) == null
+        byte[] loaded = gate.isRestoring() && Slots.isRangeCall(call) && refusalOf(envelope) == null
                 ? rangeMethods(envelope).others().answerToCopy(call)
                 : null;
         if (loaded != null) {
             envelope.answer(loaded, replies);
             return true;
         }
-        if (call.kind() == CallHeader.UNRECORDED || RangeMethods.handles(call) || call.isWithdrawal()) {
+        if (call.kind() == CallHeader.UNRECORDED || Slots.isRangeCall(call) || call.isWithdrawal()) {
             return false;
         }
         return !admits(envelope, replies) || once.answerRetry(envelope, replies);
@@ -214,7 +214,7 @@ public final class StateMachine implements GroupState {
             if (slot < start || slot >= end) {
                 return Status.WRONG_GROUP.result("group " + start + " ends at slot " + end + ", not owning " + slot);
             }
-            byte[] refusal = RangeMethods.handles(call) ? null : namespaces.refusal(call.namespace());
+            byte[] refusal = Slots.isRangeCall(call) ? null : namespaces.refusal(call.namespace());
             if (refusal == null && namespaces.isLocked(call.namespace(), slot) && !passesLocks(call)) {
                 return LOCKED;
             }
@@ -225,7 +225,7 @@ public final class StateMachine implements GroupState {
     }
 
     private boolean passesLocks(CallView call) {
-        return RangeMethods.handles(call) ? !Staging.handles(call) : dispatcher.hook.passesLocks(call);
+        return Slots.isRangeCall(call) ? !Staging.handles(call) : dispatcher.hook.passesLocks(call);
     }
 
     @Override

@@ -3,7 +3,7 @@ package io.muster.state.apply;
 import io.muster.objects.core.LiveObject;
 import io.muster.protocol.CallView;
 import io.muster.state.api.AbandonedBatch;
-import io.muster.state.api.HalfDoneWorkers;
+import io.muster.state.compat.evidence.HalfDoneWorkers;
 import io.muster.state.api.HotObject;
 import io.muster.state.api.Reminder;
 import io.muster.state.api.ResultHolder;

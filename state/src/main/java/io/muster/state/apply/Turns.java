@@ -53,7 +53,7 @@ public final class Turns {
     }
 
     static boolean handles(CallView call) {
-        return RangeMethods.handles(call) && METHODS.contains(call.method().toString());
+        return Slots.isRangeCall(call) && METHODS.contains(call.method().toString());
     }
 
     /** Words a refusal of {@link #RAISE}. */
@@ -76,7 +76,7 @@ public final class Turns {
         NamespaceState space = namespaces.change(call.namespace());
         String method = call.method().toString();
         Arguments arguments =
-                new Arguments(method, new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
+                new Arguments(method, call.arguments());
         try {
             return switch (method) {
                 case RAISE -> raiseAll(space, call, arguments, Slots.ofKey(envelope.objectKey()), groupEnd);

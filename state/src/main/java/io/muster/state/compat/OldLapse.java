@@ -1,6 +1,6 @@
 package io.muster.state.compat;
 
-import io.muster.state.core.OldNumbers;
+import io.muster.state.compat.evidence.OldNumbers;
 import io.muster.state.namespace.Waits;
 import java.util.Arrays;
 import java.util.stream.LongStream;

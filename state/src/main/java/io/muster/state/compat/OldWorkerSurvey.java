@@ -3,7 +3,7 @@ package io.muster.state.compat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.objects.simple.LiveCheckpoint;
-import io.muster.state.api.HalfDoneWorkers;
+import io.muster.state.compat.evidence.HalfDoneWorkers;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.records.Client;
 import java.util.function.ToLongFunction;

@@ -1,4 +1,5 @@
 package io.muster.state.core;
+import io.muster.state.compat.evidence.OldNumbers;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;

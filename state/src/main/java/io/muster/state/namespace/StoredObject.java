@@ -10,7 +10,10 @@ public final class StoredObject extends Item {
     /** This wrapper, the name's array and a share of the table. */
     private static final int OVERHEAD_BYTES = 76;
 
-    /** How many pointers away a map has its values. */
+    /** What making one is charged, beside its name. */
+public static final int NEW_OBJECT_BYTES = 200;
+
+/** How many pointers away a map has its values. */
 public static final int DEPTH = 4;
 
 /** Only an upgrade replaces it. */

@@ -1,4 +1,5 @@
 package io.muster.state.snapshot;
+import io.muster.state.core.Slots;
 
 import io.muster.protocol.CallHeader;
 import io.muster.state.api.GroupState;
@@ -19,7 +20,7 @@ public final class Reconciliation {
 
     /** Whether the replay that gave this state could not tell what some entry of an earlier release meant. */
     public static boolean restsOnGuess(GroupState state) {
-        return ((StateMachine) state).namespaces().clocks.oldNumbers.isUnsureOf(state.start(), state.end());
+        return ((StateMachine) state).namespaces().clocks.oldNumbers.isUnsureOf(id -> state.start() <= Slots.ofKey(id) && Slots.ofKey(id) < state.end());
     }
 
     public void noteTypesOf(GroupState state) {

@@ -1,4 +1,5 @@
 package io.muster.state.api;
+import io.muster.state.compat.evidence.HalfDoneWorkers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

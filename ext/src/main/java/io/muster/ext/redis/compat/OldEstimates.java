@@ -1,8 +1,8 @@
 package io.muster.ext.redis.compat;
 
 import io.muster.objects.map.LiveMap;
-import io.muster.state.api.HoldEvidence;
-import io.muster.state.core.OldNumbers;
+import io.muster.state.compat.evidence.HoldEvidence;
+import io.muster.state.compat.evidence.OldNumbers;
 import io.muster.state.namespace.StoredObject;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;

@@ -13,7 +13,7 @@ import io.muster.node.status.UpgradeStatus;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.state.api.HalfDoneWorkers;
+import io.muster.state.compat.evidence.HalfDoneWorkers;
 import io.muster.storage.Store;
 import java.util.Collection;
 import java.util.List;

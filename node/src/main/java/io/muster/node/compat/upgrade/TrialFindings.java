@@ -3,7 +3,7 @@ package io.muster.node.compat.upgrade;
 import io.muster.node.replica.GroupReplica;
 import io.muster.node.replica.Replicas;
 import io.muster.node.status.Absence;
-import io.muster.state.api.HalfDoneWorkers;
+import io.muster.state.compat.evidence.HalfDoneWorkers;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

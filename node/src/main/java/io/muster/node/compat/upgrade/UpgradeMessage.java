@@ -2,7 +2,7 @@ package io.muster.node.compat.upgrade;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.state.api.HalfDoneWorkers;
+import io.muster.state.compat.evidence.HalfDoneWorkers;
 
 /** What nodes say to each other about an upgrade, beside the headers that {@link TrialGate} writes. */
 public sealed interface UpgradeMessage {

@@ -9,7 +9,7 @@ import io.muster.simulation.check.Shortage;
 import io.muster.simulation.kernel.Violation;
 import io.muster.state.api.Divergence;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.HoldEvidence;
+import io.muster.state.compat.evidence.HoldEvidence;
 import io.muster.state.api.StateView;
 import io.muster.state.apply.Staging;
 import io.muster.state.core.Replies;

@@ -20,7 +20,7 @@ import io.muster.protocol.Values;
 import io.muster.replication.Entry;
 import io.muster.simulation.cluster.Machine;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.HoldEvidence;
+import io.muster.state.compat.evidence.HoldEvidence;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import java.util.ArrayList;

@@ -1,4 +1,5 @@
-package io.muster.state.core;
+package io.muster.state.compat.evidence;
+import java.util.function.LongPredicate;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -176,17 +177,11 @@ public final class OldNumbers {
         guessed.add(id);
     }
 
-    /** Whether an entry for these slots may have meant something else than the replay took it for. */
-    public boolean isUnsureOf(int start, int end) {
-        return hasAnyIn(unconfirmed, start, end) || hasAnyIn(guessed, start, end);
-    }
-
-    private static boolean hasAnyIn(LongOpenHashSet ids, int start, int end) {
-        return ids.longStream().map(Slots::ofKey).anyMatch(slot -> start <= slot && slot < end);
-    }
+    /** Whether an entry for the objects with such ids may have meant something else than the replay took it for. */
+    public boolean isUnsureOf(LongPredicate ids) { return unconfirmed.longStream().anyMatch(ids) || guessed.longStream().anyMatch(ids); }
 
     /** No old entry follows. */
-    void endDoubt() {
+    public void endDoubt() {
         if (!holds.isEmpty()) {
             holds = new LongArrayList();
             gone = new Long2LongOpenHashMap(0);
@@ -195,7 +190,7 @@ public final class OldNumbers {
         }
     }
 
-    OldNumbers copy() {
+    public OldNumbers copy() {
         OldNumbers copy = new OldNumbers();
         copy.holds = holds.clone();
         copy.shift = shift;

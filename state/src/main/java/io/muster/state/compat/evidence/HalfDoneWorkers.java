@@ -1,4 +1,4 @@
-package io.muster.state.api;
+package io.muster.state.compat.evidence;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;

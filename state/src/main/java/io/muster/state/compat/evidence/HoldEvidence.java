@@ -1,4 +1,4 @@
-package io.muster.state.api;
+package io.muster.state.compat.evidence;
 
 /** What a log of release 0.3.0 shows of a Redis pipeline's hold. Each outweighs those before it. */
 public enum HoldEvidence {
