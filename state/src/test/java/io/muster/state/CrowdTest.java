@@ -1,6 +1,4 @@
 package io.muster.state;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +32,8 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Fleets whose calls come in lists, beside a group that is given the same calls one by one. */
 class CrowdTest {
@@ -133,19 +133,26 @@ class CrowdTest {
         assertThat(groups.getFirst().listed.inbox.answeredInRanges).isGreaterThan(WORKERS / 2);
     }
 
-    @ParameterizedTest @CsvSource({"1, true", "1, false", "3, true", "3, false"})
-void aParkedCrowdMovesWithItsObject(int size, boolean named) {
-begin(1, named);
-send(workers.stream().map(worker -> worker.at(1).add("indices")).toList());
-List<CallView> parts = IntStream.range(0, 4).mapToObj(party -> workers.get(party).at(2).call("allreduce", Replica.nameIn(true, "sum"), "reduce", 4, party, 0, "sum", new long[] {1})).toList();
-sendTotal(parts.subList(0, size));
-split();
-parts.subList(size, 4).forEach(part -> send(List.of(part)));
+    @ParameterizedTest
+    @CsvSource({"1, true", "1, false", "3, true", "3, false"})
+    void aParkedCrowdMovesWithItsObject(int size, boolean named) {
+        begin(1, named);
+        send(workers.stream().map(worker -> worker.at(1).add("indices")).toList());
+        List<CallView> parts = IntStream.range(0, 4)
+                .mapToObj(party -> workers.get(party)
+                        .at(2)
+                        .call("allreduce", Replica.nameIn(true, "sum"), "reduce", 4, party, 0, "sum", new long[] {1}))
+                .toList();
+        sendTotal(parts.subList(0, size));
+        split();
+        parts.subList(size, 4).forEach(part -> send(List.of(part)));
 
-assertThat(groups.getLast().listed.inbox.results).hasSize(4);
-assertThat(groups).allMatch(twins -> twins.listed.digest() == twins.oneByOne.digest()); }
+        assertThat(groups.getLast().listed.inbox.results).hasSize(4);
+        assertThat(groups).allMatch(twins -> twins.listed.digest() == twins.oneByOne.digest());
+    }
 
-@Test void jointRecordsAreCounted() {
+    @Test
+    void jointRecordsAreCounted() {
         begin(1, true);
         for (int round = 0; round < 50; round++) {
             send(workers.stream()

@@ -1,5 +1,4 @@
 package io.muster.ext.redis;
-import io.muster.state.namespace.StoredObject;
 
 import static io.muster.ext.redis.ReplySizes.FRAMING_BYTES;
 
@@ -9,9 +8,9 @@ import io.muster.objects.map.LiveMap;
 import io.muster.objects.simple.LiveCounter;
 import io.muster.objects.simple.LiveValue;
 import io.muster.objects.values.Key;
-import io.muster.state.apply.Dispatcher;
 import io.muster.state.apply.Purpose;
 import io.muster.state.core.Hashes;
+import io.muster.state.namespace.StoredObject;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -185,9 +185,11 @@ public final class LazyState {
     }
 
     /** Whether the other thread has the state, or is about to. */
-public boolean isAway() { return owedBytes.get() > 0; }
+    public boolean isAway() {
+        return owedBytes.get() > 0;
+    }
 
-public boolean hasRoom() {
+    public boolean hasRoom() {
         return owedBytes.get() < MAX_OWED_BYTES;
     }
 

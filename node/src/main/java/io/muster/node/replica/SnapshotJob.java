@@ -109,9 +109,11 @@ abstract class SnapshotJob {
     }
 
     /** Whether asking what it keeps would have the node thread wait for the other thread. */
-final boolean isAway() { return !drained && state.isAway() && !state.isBusy(); }
+    final boolean isAway() {
+        return !drained && state.isAway() && !state.isBusy();
+    }
 
-boolean isDrained() {
+    boolean isDrained() {
         return drained;
     }
 

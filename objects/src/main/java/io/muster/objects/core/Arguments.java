@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Arguments {
     public static final long LAST_ROUND = Long.MAX_VALUE - 1;
 
-private static final int WRAPPING_BYTES = 32;
+    private static final int WRAPPING_BYTES = 32;
 
     private final String method;
     private final ByteReader in;
@@ -62,9 +62,11 @@ private static final int WRAPPING_BYTES = 32;
         return value;
     }
 
-    public long round() { return integer("ROUND", 0, LAST_ROUND); }
+    public long round() {
+        return integer("ROUND", 0, LAST_ROUND);
+    }
 
-public boolean bool(String name) {
+    public boolean bool(String name) {
         boolean truth = peek(name) == Values.TRUE;
         expect(name, truth ? Values.TRUE : Values.FALSE);
         return truth;

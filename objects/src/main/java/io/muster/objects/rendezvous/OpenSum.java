@@ -1,6 +1,5 @@
 package io.muster.objects.rendezvous;
 
-import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.SavedSums;

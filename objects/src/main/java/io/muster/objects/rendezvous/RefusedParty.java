@@ -59,8 +59,7 @@ public record RefusedParty(long party, long round) {
      */
     public static @Nullable ByteWriter notice(CallView call, String cause) {
         String type = call.type().toString();
-        if (!type.equals("allreduce")
-                || !CONTRIBUTIONS.contains(call.method().toString())) {
+        if (!type.equals("allreduce") || !CONTRIBUTIONS.contains(call.method().toString())) {
             return null;
         }
         RefusedParty refused = read(call.arguments());

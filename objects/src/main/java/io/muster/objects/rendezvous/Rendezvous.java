@@ -22,8 +22,6 @@ abstract sealed class Rendezvous implements LiveObject permits LiveLatch, LiveBa
     /** Two lists of this many of the longest names fit in a status. */
     static final int MAX_LISTED = 8_000;
 
-    
-
     /** A withdrawn call is looked for in every round. */
     private static final int MAX_ROUNDS = 1024;
 

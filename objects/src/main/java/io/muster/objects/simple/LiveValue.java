@@ -65,7 +65,8 @@ public final class LiveValue implements LiveObject {
                 if (isSet()) {
                     call.complete(call.reserveResult(result()));
                 } else {
-                    int callers = call.takeCallers(Long.MAX_VALUE); waiters.add(call.park(), callers);
+                    int callers = call.takeCallers(Long.MAX_VALUE);
+                    waiters.add(call.park(), callers);
                 }
             }
             default -> throw TYPE.noSuchMethod(call);

@@ -1,9 +1,9 @@
 package io.muster.state.api;
-import io.muster.state.compat.evidence.HoldEvidence;
 
 import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
+import io.muster.state.compat.evidence.HoldEvidence;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
 import io.muster.state.records.CallList;

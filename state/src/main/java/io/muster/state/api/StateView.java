@@ -1,7 +1,7 @@
 package io.muster.state.api;
-import io.muster.state.compat.evidence.HalfDoneWorkers;
 
 import io.muster.protocol.CallView;
+import io.muster.state.compat.evidence.HalfDoneWorkers;
 import io.muster.state.core.Room;
 import java.util.BitSet;
 import java.util.List;

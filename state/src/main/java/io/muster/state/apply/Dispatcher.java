@@ -17,8 +17,8 @@ import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.state.compat.evidence.HoldEvidence;
 import io.muster.state.compat.Format4Semaphore;
+import io.muster.state.compat.evidence.HoldEvidence;
 import io.muster.state.core.Replies;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * is left in the host. What is public here is all that an {@link Extension} is given of its group.
  */
 public final class Dispatcher {
-    
 
     private static final byte[] WAITS_QUESTION = BuiltInMethods.WAITS_QUESTION.getBytes(UTF_8);
 
@@ -259,8 +258,7 @@ public final class Dispatcher {
     }
 
     private static Arguments argumentsOf(CallView call) {
-        return new Arguments(
-                call.method().toString(), call.arguments());
+        return new Arguments(call.method().toString(), call.arguments());
     }
 
     private void read(StoredObject object, TypeTable.Method method, CallView call, @Nullable Callee callee) {

@@ -75,10 +75,11 @@ public final class Floors {
                 clients.clear();
                 nextKey = space.clients.table.visitSegment(nextKey, (client, _) -> clients.add(client));
                 for (Client client : clients) {
-                    work += WORK_PER_CLIENT + client.recordCount();
-                    if (client instanceof NamedWorker
-                            && client.recordCount() > 0
-                            && (client.bytes() >= WORTH_FREEING_BYTES || client.resultBytes() >= WORTH_FREEING_BYTES)) {
+                    boolean isHeavy = client.bytes() >= WORTH_FREEING_BYTES;
+                    boolean mayHoldMuch = isHeavy || space.clients.results.bytes() >= WORTH_FREEING_BYTES;
+                    int records = mayHoldMuch && client instanceof NamedWorker ? client.recordCount() : 0;
+                    work += WORK_PER_CLIENT + records;
+                    if (records > 0 && (isHeavy || client.resultBytes() >= WORTH_FREEING_BYTES)) {
                         holders.add(new ResultHolder(space.generation, client.name, client.floor()));
                     }
                 }

@@ -1,5 +1,4 @@
 package io.muster.state.apply;
-import io.muster.state.core.Slots;
 
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.Refusal;
@@ -9,6 +8,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Status;
+import io.muster.state.core.Slots;
 import io.muster.state.core.SnapshotFormat;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;

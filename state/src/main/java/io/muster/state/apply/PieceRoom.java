@@ -93,8 +93,7 @@ final class PieceRoom {
         if (object == null || !call.type().toString().equals(LiveMap.TYPE.name())) {
             return write.room();
         }
-        return Math.min(
-                write.room(), modest + LiveMap.guessedGrowth(object.live, methodOf(write), call.arguments()));
+        return Math.min(write.room(), modest + LiveMap.guessedGrowth(object.live, methodOf(write), call.arguments()));
     }
 
     private static String methodOf(Write write) {

@@ -48,8 +48,6 @@ record RangeMethods(GroupNamespaces spaces, int slot, int end, OperatorMethods o
 
     private record Listed(StoredObject object, long key) {}
 
-    
-
     byte[] apply(CallView call, boolean full, Replies replies) {
         return run(call, full, replies);
     }

@@ -1,5 +1,4 @@
 package io.muster.state.apply;
-import io.muster.state.namespace.StoredObject;
 
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.Refusal;
@@ -11,6 +10,7 @@ import io.muster.state.core.GroupClocks;
 import io.muster.state.core.QuotaSteps;
 import io.muster.state.core.Room;
 import io.muster.state.core.SnapshotFormat;
+import io.muster.state.namespace.StoredObject;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.ResultPool;
 

@@ -335,8 +335,6 @@ public final class Staging {
         return found;
     }
 
-    
-
     private static byte[] noRoom(NamespaceState space) {
         return space.overQuota ? OVER_QUOTA : NO_ROOM;
     }

@@ -3,7 +3,6 @@ package io.muster.state.apply;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
@@ -75,8 +74,7 @@ public final class Turns {
         }
         NamespaceState space = namespaces.change(call.namespace());
         String method = call.method().toString();
-        Arguments arguments =
-                new Arguments(method, call.arguments());
+        Arguments arguments = new Arguments(method, call.arguments());
         try {
             return switch (method) {
                 case RAISE -> raiseAll(space, call, arguments, Slots.ofKey(envelope.objectKey()), groupEnd);

@@ -1,8 +1,8 @@
 package io.muster.state.core;
-import io.muster.state.compat.evidence.OldNumbers;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.state.compat.evidence.OldNumbers;
 
 /** A group's replicated numbers that only rise. */
 public final class GroupClocks {

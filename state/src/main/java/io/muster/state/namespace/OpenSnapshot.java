@@ -34,7 +34,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
 
     private static final int FETCHED_TOGETHER = 64;
 
-/** About what a saved item takes before it keeps anything. */
+    /** About what a saved item takes before it keeps anything. */
     private static final int SAVED_ITEM_BYTES = 256;
 
     /** An item that is yet to be written. */
@@ -66,7 +66,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
     private final CopyOnWrite snapshots;
     private final ByteWriter out = new ByteWriter(256);
     private final Queue<Table> tables = new ArrayDeque<>();
-    
+
     private final Queue<Saved> saved = new ArrayDeque<>();
 
     /** Those of them that calls have changed. Until then an item shares all that it holds with the state. */
@@ -82,13 +82,15 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
     private long reportedBytes;
     private boolean spoilt;
     private long cursor;
-    
-// The segment that the walk has reached, and how far into it.
-private long reachedNamespace; private @Nullable Item[] reached = {}; private int passed;
 
-/** Keeps the compiler from dropping loads. */
-@SuppressWarnings("UnusedVariable") private long sink;
+    // The segment that the walk has reached, and how far into it.
+    private long reachedNamespace;
+    private @Nullable Item[] reached = {};
+    private int passed;
 
+    /** Keeps the compiler from dropping loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long sink;
 
     private int chunks;
     private int results;
@@ -264,7 +266,8 @@ private long reachedNamespace; private @Nullable Item[] reached = {}; private in
             if (!next.item.writeNext(out, this)) {
                 finish(saved.remove());
             }
-        } else if (passed < reached.length) { passNext();
+        } else if (passed < reached.length) {
+            passNext();
         } else if (!tables.isEmpty()) {
             reachNextSegment(tables.element());
         } else {
@@ -274,12 +277,18 @@ private long reachedNamespace; private @Nullable Item[] reached = {}; private in
     }
 
     private void passNext() {
-if (passed % FETCHED_TOGETHER == 0) { sink = Item.touchAll(reached, passed, Math.min(reached.length, passed + FETCHED_TOGETHER), StoredObject.DEPTH); }
-Item item = reached[passed];
-reached[passed++] = null;
-if (item != null) { save(reachedNamespace, item); } }
+        if (passed % FETCHED_TOGETHER == 0) {
+            sink = Item.touchAll(
+                    reached, passed, Math.min(reached.length, passed + FETCHED_TOGETHER), StoredObject.DEPTH);
+        }
+        Item item = reached[passed];
+        reached[passed++] = null;
+        if (item != null) {
+            save(reachedNamespace, item);
+        }
+    }
 
-private void finish(Saved done) {
+    private void finish(Saved done) {
         digest += done.item.digest();
         if (done.countedBytes > 0) {
             keptBytes -= done.countedBytes;
@@ -292,7 +301,9 @@ private void finish(Saved done) {
         while (droppedBytes.firstKey() < reachedNamespace) {
             keptBytes -= droppedBytes.pollFirstEntry().getValue();
         }
-        reached = table.items.copySegment(cursor); passed = 0; cursor = table.items.keyAfterSegment(cursor);
+        reached = table.items.copySegment(cursor);
+        passed = 0;
+        cursor = table.items.keyAfterSegment(cursor);
         if (cursor == KeyTable.END) {
             tables.remove();
             cursor = 0;

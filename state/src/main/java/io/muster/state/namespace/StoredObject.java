@@ -11,12 +11,12 @@ public final class StoredObject extends Item {
     private static final int OVERHEAD_BYTES = 76;
 
     /** What making one is charged, beside its name. */
-public static final int NEW_OBJECT_BYTES = 200;
+    public static final int NEW_OBJECT_BYTES = 200;
 
-/** How many pointers away a map has its values. */
-public static final int DEPTH = 4;
+    /** How many pointers away a map has its values. */
+    public static final int DEPTH = 4;
 
-/** Only an upgrade replaces it. */
+    /** Only an upgrade replaces it. */
     public LiveObject live;
 
     /** Null unless it has a waiter or a timer. */
@@ -27,7 +27,10 @@ public static final int DEPTH = 4;
         this.live = live;
     }
 
-    @Override public long touch(int depth) { return name.length + live.touch(depth - 1); }
+    @Override
+    public long touch(int depth) {
+        return name.length + live.touch(depth - 1);
+    }
 
     @Override
     public boolean isObject() {

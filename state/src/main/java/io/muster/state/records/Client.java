@@ -95,7 +95,10 @@ public abstract class Client extends Item {
     /** What it has set aside for records, which may be more than they need. */
     protected abstract long allocatedBytes();
 
-    @Override public long touch(int depth) { return name.length; }
+    @Override
+    public long touch(int depth) {
+        return name.length;
+    }
 
     /** It comes before any look at all its records, since it makes them all its own. */
     public int recordCount() {

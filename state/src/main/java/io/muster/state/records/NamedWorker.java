@@ -126,7 +126,8 @@ public final class NamedWorker extends NumberedClient {
     }
 
     @Override
-    public long touch(int depth) { return super.touch(depth) + (joint == null ? 0 : joint.rows.lowestNewOf(row));
+    public long touch(int depth) {
+        return super.touch(depth) + (joint == null ? 0 : joint.rows.lowestNewOf(row));
     }
 
     @Override

@@ -45,7 +45,10 @@ sealed class NumberedClient extends Client permits NamedWorker {
     }
 
     @Override
-    public long touch(int depth) { return depth > 1 ? 0 : name.length + newest[Math.max(end - 1, 0)] + newest[Math.min(end + CELLS, newest.length) - 1];
+    public long touch(int depth) {
+        return depth > 1
+                ? 0
+                : name.length + newest[Math.max(end - 1, 0)] + newest[Math.min(end + CELLS, newest.length) - 1];
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.muster.state.snapshot;
-import io.muster.state.core.Slots;
 
 import io.muster.protocol.CallHeader;
 import io.muster.state.api.GroupState;
 import io.muster.state.apply.StateMachine;
+import io.muster.state.core.Slots;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.types.StoredType;
@@ -20,7 +20,11 @@ public final class Reconciliation {
 
     /** Whether the replay that gave this state could not tell what some entry of an earlier release meant. */
     public static boolean restsOnGuess(GroupState state) {
-        return ((StateMachine) state).namespaces().clocks.oldNumbers.isUnsureOf(id -> state.start() <= Slots.ofKey(id) && Slots.ofKey(id) < state.end());
+        return ((StateMachine) state)
+                .namespaces()
+                .clocks
+                .oldNumbers
+                .isUnsureOf(id -> state.start() <= Slots.ofKey(id) && Slots.ofKey(id) < state.end());
     }
 
     public void noteTypesOf(GroupState state) {

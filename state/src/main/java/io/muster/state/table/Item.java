@@ -1,7 +1,7 @@
 package io.muster.state.table;
-import org.jspecify.annotations.Nullable;
 
 import io.muster.state.core.NameBytes;
+import org.jspecify.annotations.Nullable;
 
 /** An object or a client: what a {@link KeyTable} holds, and what a snapshot saves as a unit. */
 public abstract class Item {
@@ -26,12 +26,21 @@ public abstract class Item {
     }
 
     /** A hint to load what is this many pointers away into the cache. The result means nothing. */
-public abstract long touch(int depth);
+    public abstract long touch(int depth);
 
-/** Loads some items and what they hold, a pointer at a time for them all, so that the misses overlap. */
-public static long touchAll(@Nullable Item[] items, int from, int to, int mostDepth) { long sum = 0; for (int depth = 0; depth <= mostDepth; depth++) { for (int i = from; i < to; i++) { Item item = items[i]; sum += item == null ? 0 : depth == 0 ? item.weight : item.touch(depth); } } return sum; }
+    /** Loads some items and what they hold, a pointer at a time for them all, so that the misses overlap. */
+    public static long touchAll(@Nullable Item[] items, int from, int to, int mostDepth) {
+        long sum = 0;
+        for (int depth = 0; depth <= mostDepth; depth++) {
+            for (int i = from; i < to; i++) {
+                Item item = items[i];
+                sum += item == null ? 0 : depth == 0 ? item.weight : item.touch(depth);
+            }
+        }
+        return sum;
+    }
 
-/** An estimate of the heap held, in constant time. */
+    /** An estimate of the heap held, in constant time. */
     public abstract long bytes();
 
     /** Fixes the item as it is now, to be written later. */

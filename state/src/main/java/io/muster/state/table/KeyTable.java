@@ -78,12 +78,17 @@ public final class KeyTable<T extends Item> {
 
     /** Visits the whole segment that covers a key, in no set order. Returns the next one's first key or END. */
     public long visitSegment(long key, ObjLongConsumer<? super T> action) {
-        segments.get(indexOf(key)).forEach(action); return keyAfterSegment(key); }
+        segments.get(indexOf(key)).forEach(action);
+        return keyAfterSegment(key);
+    }
 
+    public @Nullable Item[] copySegment(long key) {
+        return segments.get(indexOf(key)).copyItems();
+    }
 
-public @Nullable Item[] copySegment(long key) { return segments.get(indexOf(key)).copyItems(); }
-
-public long keyAfterSegment(long key) { int index = indexOf(key); return index + 1 < firstKeys.size() ? firstKeys.getLong(index + 1) : END;
+    public long keyAfterSegment(long key) {
+        int index = indexOf(key);
+        return index + 1 < firstKeys.size() ? firstKeys.getLong(index + 1) : END;
     }
 
     public void forEach(ObjLongConsumer<? super T> action) {

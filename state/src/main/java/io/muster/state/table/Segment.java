@@ -113,9 +113,17 @@ final class Segment<T extends Item> {
     }
 
     /** Its items, found without looking at any item. */
-@Nullable Item[] copyItems() { @Nullable Item[] copy = new Item[size]; for (int at = 0, count = 0; count < size; at++) { copy[count] = items[at]; count += items[at] == null ? 0 : 1; } return copy; }
+    @Nullable
+    Item[] copyItems() {
+        @Nullable Item[] copy = new Item[size];
+        for (int at = 0, count = 0; count < size; at++) {
+            copy[count] = items[at];
+            count += items[at] == null ? 0 : 1;
+        }
+        return copy;
+    }
 
-void forEach(ObjLongConsumer<? super T> action) {
+    void forEach(ObjLongConsumer<? super T> action) {
         for (int at = 0; at < keys.length; at++) {
             T item = itemAt(at);
             if (item != null) {

@@ -1,10 +1,10 @@
 package io.muster.state.api;
-import io.muster.state.compat.evidence.HalfDoneWorkers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.state.compat.evidence.HalfDoneWorkers;
 import org.junit.jupiter.api.Test;
 
 class HalfDoneWorkersTest {

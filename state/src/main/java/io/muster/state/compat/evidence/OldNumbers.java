@@ -1,10 +1,10 @@
 package io.muster.state.compat.evidence;
-import java.util.function.LongPredicate;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,7 +178,9 @@ public final class OldNumbers {
     }
 
     /** Whether an entry for the objects with such ids may have meant something else than the replay took it for. */
-    public boolean isUnsureOf(LongPredicate ids) { return unconfirmed.longStream().anyMatch(ids) || guessed.longStream().anyMatch(ids); }
+    public boolean isUnsureOf(LongPredicate ids) {
+        return unconfirmed.longStream().anyMatch(ids) || guessed.longStream().anyMatch(ids);
+    }
 
     /** No old entry follows. */
     public void endDoubt() {
