@@ -1,7 +1,10 @@
 package io.muster.node.relay;
 
+import io.muster.protocol.eras.Era;
+import io.muster.protocol.eras.EraRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.SplittableRandom;
 import io.muster.node.flow.Credits;
 import io.muster.node.status.PathEvent;
 import io.muster.node.wire.CallSection;
@@ -110,6 +113,38 @@ class CallSheetsTest {
         run(60);
 
         assertNothingIsKept();
+    }
+
+    /** Groups keep the tags of parked calls, and answer them to whichever run of the node is there by then. */
+    @Test
+    void eachRunHasTagsOfItsOwn() {
+        long first = new CallSheets(new SplittableRandom(1)).takeTags(1);
+        long ofNextRun = new CallSheets(new SplittableRandom(2)).takeTags(1);
+
+        assertThat(Math.abs(first - ofNextRun)).isGreaterThan(1L << 50);
+    }
+
+    @Test
+    void tagsStepOverTheirFlags() {
+        CallSheets sheets = new CallSheets(new SplittableRandom(1));
+        long first = sheets.takeTags((int) Envelopes.ASKS_IF_PARKED);
+
+        assertThat(sheets.takeTags(1)).isEqualTo(first + 2 * Envelopes.MAY_READ_WHOLE);
+    }
+
+    @Test
+    void equalResultsKeepTheirOwnEntries() {
+        List<Long> indexes = new ArrayList<>();
+        ReplyQueue queue = new ReplyQueue(
+                (result, _) -> indexes.add(result.sources.getFirst().index()), home.relay.eras, home.relay.pending);
+        ReplyBatch batch = new ReplyBatch();
+        for (int index = 1; index <= 2; index++) {
+            batch.from(new EraRange(0, 100, new Era(0, 1, 1)), index).add(index, DONE);
+        }
+        queue.add(new ByteReader(batch.bytes().toArray()), () -> {});
+        queue.takeSomeOrdinary();
+
+        assertThat(indexes).containsExactly(1L, 2L);
     }
 
     @Test
