@@ -1,10 +1,7 @@
 package io.muster.node.relay;
 
-import io.muster.protocol.eras.Era;
-import io.muster.protocol.eras.EraRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.SplittableRandom;
 import io.muster.node.flow.Credits;
 import io.muster.node.status.PathEvent;
 import io.muster.node.wire.CallSection;
@@ -19,11 +16,14 @@ import io.muster.protocol.Frames;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.protocol.eras.Era;
+import io.muster.protocol.eras.EraRange;
 import io.muster.state.records.Envelope;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;

@@ -57,6 +57,10 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
      */
     private static final long DELAYED_ACK_NANOS = 40_000_000;
 
+    // Linux's numbers. The channel's own option would wait for several objects that have left the cache.
+    private static final int IPPROTO_TCP = 6;
+    private static final int TCP_QUICKACK = 12;
+
     private static final ByteReader NO_RESULT = new ByteReader(new byte[0]);
     private static final long WATCH_MILLIS = 1000;
     private static final int PROGRESS_BYTES = 16 << 10;
@@ -284,8 +288,8 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
                 channelHasQueue = host.writer().write(channel(), head, headLength, result, written);
                 countBacklog();
             }
-            if (bareSocket != null && System.nanoTime() - heardAt > DELAYED_ACK_NANOS) {
-                channel().config().setOption(EpollChannelOption.TCP_QUICKACK, false);
+            if (bareSocket != null && System.nanoTime() - heardAt > DELAYED_ACK_NANOS && bareSocket.isOpen()) {
+                bareSocket.setIntOpt(IPPROTO_TCP, TCP_QUICKACK, 0);
             }
         } catch (IOException | ChannelException e) {
             channel().close();
@@ -296,8 +300,8 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     public boolean hasRoomFor(int bytes) {
         // Slow readers cannot take the last of the room from a client that keeps up.
         Fill fill = backlogBytes == 0 && bytes <= ORDINARY_FRAME_BYTES ? Fill.NEARLY_ALL : Fill.MOST;
-        return channel().isActive()
-                && channel().bytesBeforeWritable() <= MOST_BYTES_BEHIND
+        boolean isBare = bareSocket != null && !channelHasQueue && bareSocket.isOpen();
+        return (isBare || (channel().isActive() && channel().bytesBeforeWritable() <= MOST_BYTES_BEHIND))
                 && memory.unsent.hasRoomFor(bytes, fill)
                 && DirectMemory.OF_NODE.hasRoomFor(bytes, Use.PUT_OFF);
     }
