@@ -1,6 +1,7 @@
 package io.muster.server.net;
 
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Payload;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.unix.Socket;
@@ -48,7 +49,7 @@ public final class SocketWriter {
         }
         int length = headLength + result.remaining();
         if (length > buffer.capacity()) {
-            return 0;
+            return HeapTransfers.write(socket, Payload.join(Payload.of(head, 0, headLength), Payload.of(result)));
         }
         buffer.put(0, head, 0, headLength).put(headLength, result.array(), result.position(), result.remaining());
         return socket.send(buffer, 0, length);
