@@ -11,6 +11,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.state.api.GroupState;
+import io.muster.state.apply.Floors;
 import io.muster.state.apply.StateMachine;
 import io.muster.state.apply.Turns;
 import io.muster.state.core.GroupClocks;
@@ -149,6 +150,32 @@ class CrowdTest {
 
         assertThat(groups.getLast().listed.inbox.results).hasSize(4);
         assertThat(groups).allMatch(twins -> twins.listed.digest() == twins.oneByOne.digest());
+    }
+
+    @Test
+    void onceACallFindsNoRoomEachCheckpointMakesSome() {
+        begin(1, true);
+        for (int round = 0; round < 90; round++) {
+            send(workers.stream()
+                    .map(worker -> worker.at(worker.next++).add("indices"))
+                    .toList());
+        }
+        onAll(replica -> replica.state.allow(new Room(0, 0, 0, false)));
+        send(List.of(workers.getFirst().at(91).add("indices")));
+        for (Worker worker : workers) {
+            if (worker.index % 2 == 0) {
+                send(List.of(Caller.logged()
+                        .call(
+                                "$range",
+                                "0",
+                                Floors.RAISE_METHOD,
+                                0,
+                                worker.name().getBytes(StandardCharsets.UTF_8),
+                                worker.next)));
+            }
+        }
+
+        assertThat(groups.getFirst().listed.state.view().bytes()).isLessThan(60L * Client.BYTES_PER_RECORD * WORKERS);
     }
 
     @Test

@@ -139,6 +139,9 @@ final class ExactlyOnce {
         int callers = host.callersTaken();
         if (!ran) {
             byte[] refusal = refusalForWantOfRoom(space, call);
+            if (!host.account.wasPutOff()) {
+                clients.onShortOfRoom();
+            }
             boolean hopeless = Status.of(refusal[0]) == Status.NO_ROOM && couldNeverJoinItsRound(space, envelope);
             host.account.cancel();
             if (hopeless) {

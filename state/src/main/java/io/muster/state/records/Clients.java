@@ -151,6 +151,11 @@ public final class Clients {
         }
     }
 
+    /** A joint record is freed only with its last member, but now each worker's checkpoint must make room by itself. */
+    public void onShortOfRoom() {
+        joint.separateAll();
+    }
+
     public long nextReview() {
         Client first = reviews.peek();
         return first == null ? GroupClocks.NEVER : first.reviewAt;

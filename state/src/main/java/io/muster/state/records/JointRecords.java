@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +65,8 @@ final class JointRecords {
     boolean takesMore(int count) {
         listedSinceSweep += count;
         if (listedSinceSweep >= (long) RECORDS_PER_SWEEP * rows.size()) {
-            sweep();
+            listedSinceSweep = 0;
+            separateEach(this::isSparse);
         }
         return members <= (long) MOST_RECORDS_PER_ROW * rows.size()
                 && lastHandle - freeHandles.size() + count < Integer.MAX_VALUE / MOST_MEMBERS;
@@ -168,11 +170,15 @@ final class JointRecords {
         }
     }
 
-    /** So that a few workers which save no checkpoints do not keep the whole fleet's records. */
-    private void sweep() {
-        listedSinceSweep = 0;
+    void separateAll() {
+        if (members > 0) {
+            separateEach(_ -> true);
+        }
+    }
+
+    private void separateEach(Predicate<JointRecord> wanted) {
         for (JointRecord record : chains.byHandle) {
-            if (record != null && isSparse(record)) {
+            if (record != null && wanted.test(record)) {
                 while (record.keeper < record.size()) {
                     separate(record.rowOf(record.keeper), 0);
                 }
@@ -180,6 +186,7 @@ final class JointRecords {
         }
     }
 
+    /** A few workers that save no checkpoints must not keep the whole fleet's records. */
     private boolean isSparse(JointRecord record) {
         int wanted = record.size() / SPARSE_ONE_IN;
         for (int member = record.keeper; member < record.size() && wanted > 0; member++) {
