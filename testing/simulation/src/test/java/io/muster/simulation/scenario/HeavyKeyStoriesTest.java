@@ -37,12 +37,12 @@ class HeavyKeyStoriesTest extends PileStory {
         reduce().forEach(total -> assertReturns(total, bulk(NODES)));
         List<Long> after = bytesMoved();
 
-        // Five totals in, five results out, and two copies of the log's entry.
+        // Five totals in, four results out to branches, and two copies of the log's entry. A home that is answered alone gets one more.
         assertThat(IntStream.range(0, NODES)
                         .mapToLong(i -> (after.get(i) - before.get(i)) / BYTES)
                         .max()
                         .orElseThrow())
-                .isBetween(12L, 14L);
+                .isBetween(11L, 13L);
         assertThat(counted(COMBINED_CALLS_RESENT)).isZero();
     }
 
