@@ -117,6 +117,7 @@ final class CohortHolds {
                 Pledge.kept(hold.cohort.fleet(), Math.min(1 + roundMillis / PATIENCE_PARTS, MOST_PATIENCE_MILLIS));
         hold.pledgedGroups.forEach(group -> sender.pledge(group, kept));
         lastUsedGroups.put(hold.cohort.fleet(), hold.usedGroups);
+        home.cohorts.watch(hold.cohort.fleet(), !hold.usedGroups.isEmpty());
     }
 
     private void review(Hold hold, long nowNanos) {

@@ -1,5 +1,7 @@
 package io.muster.node.combine;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +17,7 @@ public final class Cohorts {
     private static final int FALL_PARTS = 64;
 
     private final AtomicReferenceArray<@Nullable Cohort> gathering = new AtomicReferenceArray<>(PLACES);
+    private final Set<Integer> watchedFleets = ConcurrentHashMap.newKeySet();
     private final Queue<Cohort> released = new ConcurrentLinkedQueue<>();
     private final LongSupplier nanoClock;
     private final Runnable onDue;
@@ -49,12 +52,23 @@ public final class Cohorts {
     public void onReleased(Cohort cohort) {
         if (!cohort.isReleased()) {
             cohort.release(nanoClock.getAsLong());
-            released.add(cohort);
-            onDue.run();
+            if (watchedFleets.contains(cohort.fleet())) {
+                released.add(cohort);
+                onDue.run();
+            }
         }
     }
 
-    /** Gives each cohort soon after its release. */
+    /** A watched release wakes the node thread, which a small round would feel. */
+    void watch(int fleet, boolean isWatched) {
+        if (isWatched) {
+            watchedFleets.add(fleet);
+        } else {
+            watchedFleets.remove(fleet);
+        }
+    }
+
+    /** Gives each cohort of a watched fleet soon after its release. */
     @Nullable
     Cohort pollReleased() {
         return released.poll();
