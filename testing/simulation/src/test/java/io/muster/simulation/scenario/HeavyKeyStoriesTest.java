@@ -37,7 +37,8 @@ class HeavyKeyStoriesTest extends PileStory {
         reduce().forEach(total -> assertReturns(total, bulk(NODES)));
         List<Long> after = bytesMoved();
 
-        // Five totals in, four results out to branches, and two copies of the log's entry. A home that is answered alone gets one more.
+        // Five totals in, four results out to branches, and two copies of the log's entry. A home that is answered
+        // alone gets one more.
         assertThat(IntStream.range(0, NODES)
                         .mapToLong(i -> (after.get(i) - before.get(i)) / BYTES)
                         .max()
