@@ -213,7 +213,7 @@ final class TaskWorker {
         }
         caller.engine().endTasks(this::endingKey);
         CompletableFuture<?> request = underWay;
-        if (request != null) {
+        if (request != null && !request.isDone()) {
             request.cancel(false);
         }
         Task task = current;

@@ -10,6 +10,8 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +65,7 @@ final class AttemptBatch {
             batcher.enterWave(port, new WaveEntrant.Summed(members, writes));
             return;
         }
-        long id = newId(port);
+        long id = Math.max(1, port.random() & Long.MAX_VALUE);
         Stager stager = new Stager(port, batcher.set, id, members.getFirst().worker, this::moveOn);
         stager.stageAll(writes, threads, () -> {
             byte[] failure = stager.failure();
@@ -95,7 +97,7 @@ final class AttemptBatch {
             return;
         }
         var question = batcher.set.operation("is-won", members.getFirst().task);
-        port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, question, this::moveOn, result -> {
+        batcher.set.ask(port, question, this::moveOn, result -> {
             if (Arrays.equals(result, CommonResults.of(true))) {
                 end(port, members, BatchEnding.BEATEN);
             } else {
@@ -108,34 +110,31 @@ final class AttemptBatch {
         return members.stream().mapToLong(member -> member.task).distinct().toArray();
     }
 
-    static long newId(BatcherPort port) {
-        return Math.max(1, port.random() & Long.MAX_VALUE);
-    }
-
     private void commit(BatcherPort port, long id, long[] receipts) {
         StagedBatch staged = new StagedBatch(port, batcher.set, id, receipts, this::moveOn);
         var decide = batcher.set.operation("decide", batcher.count, id, tasksOf(members), receipts, batcher.id);
-        port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, decide, this::moveOn, result -> {
-            if (!(SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof List<?> decision)) {
-                if (Set.of(Status.ABORTED, Status.DELETED, Status.FULL).contains(Status.of(result[0]))) {
-                    staged.discard();
-                }
-                onRefusal(port, result);
-                return;
-            }
-            long unclaimed = (Long) decision.get(1);
-            batcher.noteUnclaimed(unclaimed);
-            if (!(Boolean) decision.get(0)) {
-                staged.discard();
-                refused(port, setOf(decision.get(2)), (long[]) decision.get(3));
-            } else if (receipts.length == 0) {
+        staged.commit(decide, result -> {
+            long unclaimed = (Long) decisionIn(result).get(1);
+            if (receipts.length == 0) {
                 end(port, members, BatchEnding.WON);
             } else if (unclaimed > 0) {
                 applyAndClaim(port, staged);
             } else {
                 staged.apply(applied -> applied(port, applied));
             }
+        }, result -> {
+            if (SetAddress.isOk(result)) {
+                refused(port, decisionIn(result));
+            } else {
+                onRefusal(port, result);
+            }
         });
+    }
+
+    private List<?> decisionIn(byte[] result) {
+        List<?> decision = (List<?>) Objects.requireNonNull(SetAddress.valueOf(result));
+        batcher.noteUnclaimed((Long) decision.get(1));
+        return decision;
     }
 
     /**
@@ -179,15 +178,10 @@ final class AttemptBatch {
     }
 
     /** The others' writes are in totals with the losers', so they must come again. */
-    private void refused(BatcherPort port, IntSet lost, long[] barred) {
-        List<WorkerCall> others =
-                members.stream().filter(member -> !lost.contains(member.task)).toList();
-        batcher.sendBack(port, others, barred);
-        end(port, members.stream().filter(member -> lost.contains(member.task)).toList(), BatchEnding.BEATEN);
-    }
-
-    private static IntSet setOf(Object tasks) {
-        return IntOpenHashSet.toSet(Arrays.stream((long[]) tasks).mapToInt(task -> (int) task));
+    private void refused(BatcherPort port, List<?> decision) {
+        Map<Boolean, List<WorkerCall>> byDefeat = WorkerCall.byTaskIn((long[]) decision.get(2), members);
+        batcher.sendBack(port, byDefeat.getOrDefault(false, List.of()), (long[]) decision.get(3));
+        end(port, byDefeat.getOrDefault(true, List.of()), BatchEnding.BEATEN);
     }
 
     private void fail(BatcherPort port, byte[] result) {

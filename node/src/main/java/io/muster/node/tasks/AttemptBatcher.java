@@ -197,18 +197,18 @@ final class AttemptBatcher {
 
     /** Their writes are gone. Those whose tasks others have taken first wait to see whether they are still needed. */
     void sendBack(BatcherPort port, List<WorkerCall> members, long[] taken) {
-        Map<Boolean, List<WorkerCall>> byRival = byTaskIn(taken, members);
+        Map<Boolean, List<WorkerCall>> byRival = WorkerCall.byTaskIn(taken, members);
         sendAgain(byRival.getOrDefault(false, List.of()), false);
         List<WorkerCall> rivals = byRival.getOrDefault(true, List.of());
         if (rivals.isEmpty()) {
             return;
         }
         var question = set.operation("await-rivals", count, AttemptBatch.tasksOf(rivals));
-        port.callOnce(set.namespace(), NO_WAIT_LIMIT, question, () -> WorkerCall.moveOn(rivals), result -> {
+        set.ask(port, question, () -> WorkerCall.moveOn(rivals), result -> {
             if (!SetAddress.isOk(result)) {
                 WorkerCall.fail(rivals, result[0] == Status.FULL.code() ? WorkerCall.SEND_AGAIN : result);
             } else if (SetAddress.valueOf(result) instanceof long[] won) {
-                Map<Boolean, List<WorkerCall>> byDefeat = byTaskIn(won, rivals);
+                Map<Boolean, List<WorkerCall>> byDefeat = WorkerCall.byTaskIn(won, rivals);
                 sendAgain(byDefeat.getOrDefault(false, List.of()), true);
                 onEnded(port, byDefeat.getOrDefault(true, List.of()), BatchEnding.BEATEN);
             } else {
@@ -220,11 +220,6 @@ final class AttemptBatcher {
     private void sendAgain(List<WorkerCall> members, boolean haveRivals) {
         members.forEach(member -> expectAgain(member, haveRivals));
         WorkerCall.answer(members, WorkerCall.SEND_AGAIN);
-    }
-
-    private static Map<Boolean, List<WorkerCall>> byTaskIn(long[] tasks, List<WorkerCall> members) {
-        var among = new LongOpenHashSet(tasks);
-        return members.stream().collect(Collectors.partitioningBy(member -> among.contains(member.task)));
     }
 
     synchronized void onStaged() {

@@ -44,12 +44,11 @@ public final class AttemptBatchers {
     }
 
     /**
-     * Takes a whole attempt. Each of the parts is at a list of writes.
+     * Takes a whole attempt.
      *
-     * @param free ends the loan of the parts' bytes, which hold a place in the window. Without it, none of them is kept.
+     * @param free ends the loan of the writes' bytes, which hold a place in the window. Without it, none of them is kept.
      */
-    void finish(AttemptBatcher batcher, WorkerCall caller, List<Arguments> parts, @Nullable Runnable free) {
-        List<AttemptWrite> writes = readWrites(parts);
+    void finish(AttemptBatcher batcher, WorkerCall caller, List<AttemptWrite> writes, @Nullable Runnable free) {
         if (tryAdd(batcher, caller, writes, free)) {
             return;
         }
@@ -59,7 +58,7 @@ public final class AttemptBatchers {
         caller.port.poll(() -> tryAdd(batcher, caller, writes, free) ? -1 : RETRY_NANOS);
     }
 
-    private List<AttemptWrite> readWrites(List<Arguments> parts) {
+    List<AttemptWrite> readWrites(List<Arguments> parts) {
         return AttemptWrite.readAll(parts, Math.clamp(maxBytes / 8, LEAST_OPERAND_BYTES, MOST_OPERAND_BYTES));
     }
 

@@ -78,7 +78,9 @@ record AttemptWrite(
         for (Arguments arguments : parts) {
             ByteReader in = arguments.expect("WRITES", Values.LIST);
             int count = writes.size() + in.count();
-            requireFewEnough(count);
+            if (count > TaskCalls.MAX_WRITES) {
+                throw new Refusal(Status.TOO_LARGE, "a task makes " + TaskCalls.MAX_WRITES + " writes at most");
+            }
             while (writes.size() < count) {
                 int length = arguments.expect("each of WRITES", Values.BYTES).count();
                 int offset = in.skip(length);
@@ -118,12 +120,6 @@ record AttemptWrite(
             }
         }
         return added >= LEAST_WAVE_BYTES && unadded <= MOST_UNADDED_WAVE_BYTES && writes.getLast().step == 0;
-    }
-
-    static void requireFewEnough(int count) {
-        if (count > TaskCalls.MAX_WRITES) {
-            throw new Refusal(Status.TOO_LARGE, "a task makes " + TaskCalls.MAX_WRITES + " writes at most");
-        }
     }
 
     /** Reads what {@link PiledWrites#encode} wrote, as a write of the first step and slot. */

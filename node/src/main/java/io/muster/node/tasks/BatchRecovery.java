@@ -65,10 +65,7 @@ public final class BatchRecovery {
 
     /** If the name is not a set's, there is nobody to commit the batch. */
     private void settle(Job job, long worker, List<AbandonedBatch> pieces) {
-        port.callOnce(
-                job.set.namespace(),
-                NO_WAIT_LIMIT,
-                job.set.operation("settle", job.batch, worker),
+        job.set.ask(port, job.set.operation("settle", job.batch, worker),
                 () -> {},
                 result -> {
                     if (SetAddress.isOk(result)

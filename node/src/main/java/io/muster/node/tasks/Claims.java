@@ -68,11 +68,6 @@ final class Claims {
         return working.containsKey(worker);
     }
 
-    /** How many are at work. */
-    int workers() {
-        return working.size();
-    }
-
     boolean expectsAttempts() {
         return !working.isEmpty() || !queued.isEmpty() || callsUnderWay > 0;
     }
@@ -183,7 +178,7 @@ final class Claims {
             Consumer<byte[]> then) {
         ByteWriter grant = batcher.set.operation(usesReserve ? "grant-next" : "grant", batcher.countAndJob);
         callers.forEach(caller -> grant.raw(Objects.requireNonNull(caller.claim)));
-        port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, grant, stuck, result -> {
+        batcher.set.ask(port, grant, stuck, result -> {
             if (result[0] == Status.FULL.code()) {
                 batcher.checkProgress(port, stuck, phase -> {
                     if (phase == AttemptBatcher.Phase.ENDED && !usesReserve) {

@@ -9,6 +9,7 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,11 @@ record SetAddress(long namespace, String name) {
     ByteWriter operation(String method, @Nullable Object... arguments) {
         return withValues(
                 new ByteWriter().text(TaskCalls.TYPE).blob(nameBytes()).text(method), arguments);
+    }
+
+    /** Runs one of the set's operations once, with no wait limit. */
+    void ask(BatcherPort port, ByteWriter operation, Runnable stuck, Consumer<byte[]> result) {
+        port.callOnce(namespace, CallHeader.NO_WAIT_LIMIT, operation, stuck, result);
     }
 
     /** A whole call that reads the set. It takes no record, so a node that is full answers too. */

@@ -9,6 +9,7 @@ import io.muster.state.apply.Staging;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,6 +31,26 @@ final class StagedBatch {
         this.batch = batch;
         this.receipts = StagedPiece.listOf(receipts);
         this.stuck = stuck;
+    }
+
+    /**
+     * Asks the set to commit the batch. Unless it does, {@code otherwise} gets its answer, and the pieces are discarded if that rules a
+     * commit out. After any other failure the groups ask the set about them, and its primary applies them if need be.
+     */
+    void commit(ByteWriter decide, Consumer<byte[]> committed, Consumer<byte[]> otherwise) {
+        set.ask(port, decide, stuck, result -> {
+            Object answer = SetAddress.isOk(result) ? SetAddress.valueOf(result) : null;
+            if (Boolean.TRUE.equals(answer instanceof List<?> details ? details.getFirst() : answer)) {
+                committed.accept(result);
+            } else if (result[0] == Status.FULL.code()) {
+                discard(() -> otherwise.accept(result)); // What follows needs their room.
+            } else {
+                if (Set.of(Status.OK, Status.ABORTED, Status.DELETED).contains(Status.of(result[0]))) {
+                    discard();
+                }
+                otherwise.accept(result);
+            }
+        });
     }
 
     /** For a batch that is committed. Its result says whether all tasks are done, or is ABORTED if a write was refused. */
@@ -54,7 +75,7 @@ final class StagedBatch {
     private void applyFrom(int first, Consumer<Runnable> lastStep, Consumer<byte[]> then) {
         if (first == receipts.size()) {
             lastStep.accept(
-                    () -> port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("applied", batch), stuck, then));
+                    () -> set.ask(port, set.operation("applied", batch), stuck, then));
             return;
         }
         int end = endOfTurn(first);
@@ -76,7 +97,7 @@ final class StagedBatch {
                 then.accept(problems.getFirst());
                 return;
             }
-            port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("applied", batch, reason), stuck, result -> {
+            set.ask(port, set.operation("applied", batch, reason), stuck, result -> {
                 if (SetAddress.isOk(result)) {
                     discard();
                 }

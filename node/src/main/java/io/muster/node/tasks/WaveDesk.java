@@ -300,8 +300,7 @@ final class WaveDesk implements WaveExchange.Holder {
     /** The sums may yet count, so a worker is told that there is no room only by a later batch of its own. */
     private void abandon(byte[] cause) {
         if (!closed) {
-            port.callOnce(
-                    batcher.set.namespace(), NO_WAIT_LIMIT, batcher.set.operation("dismiss", id), () -> {}, _ -> {});
+            batcher.set.ask(port, batcher.set.operation("dismiss", id), () -> {}, _ -> {});
         }
         boolean isFull = cause[0] == Status.FULL.code() || cause[0] == Status.NO_ROOM.code();
         if (isFull) {

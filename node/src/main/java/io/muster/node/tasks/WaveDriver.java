@@ -151,17 +151,9 @@ final class WaveDriver {
             return;
         }
         var decide = set.operation("decide-wave", id, receipts.toLongArray());
-        port.callOnce(set.namespace(), NO_WAIT_LIMIT, decide, stuck, result -> {
-            if (Arrays.equals(result, CommonResults.of(true))) {
-                staged.apply(this::announceWritten, _ -> {});
-            } else if (SetAddress.isOk(result)) {
-                staged.discard();
-            } else if (result[0] == Status.FULL.code()) {
-                staged.discard(() -> giveUp(Setback.NO_ROOM));
-            } else {
-                // It may be committed. The groups ask the set about the pieces, and the set's primary applies them if
-                // so.
-                giveUp(Setback.REFUSED);
+        staged.commit(decide, _ -> staged.apply(this::announceWritten, _ -> {}), result -> {
+            if (!SetAddress.isOk(result)) {
+                giveUp(result[0] == Status.FULL.code() ? Setback.NO_ROOM : Setback.REFUSED);
             }
         });
     }
@@ -185,7 +177,7 @@ final class WaveDriver {
     @SuppressWarnings("EnumOrdinal")
     private void giveUp(Setback cause) {
         var giveUp = set.operation("give-up", id, cause.ordinal(), lost.toLongArray());
-        port.callOnce(set.namespace(), NO_WAIT_LIMIT, giveUp, stuck, result -> {
+        set.ask(port, giveUp, stuck, result -> {
             if (!SetAddress.isOk(result)) {
                 stuck.run();
             }

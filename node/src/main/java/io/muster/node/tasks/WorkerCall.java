@@ -3,6 +3,8 @@ package io.muster.node.tasks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.protocol.Status;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -98,6 +100,11 @@ final class WorkerCall {
         answer(
                 callers,
                 status.outcome() == Status.Outcome.DID_NOT_HAPPEN || status == Status.DROPPED ? result : SEND_AGAIN);
+    }
+
+    static Map<Boolean, List<WorkerCall>> byTaskIn(long[] tasks, List<WorkerCall> callers) {
+        var among = new LongOpenHashSet(tasks);
+        return callers.stream().collect(Collectors.partitioningBy(caller -> among.contains(caller.task)));
     }
 
     static void moveOn(Collection<WorkerCall> callers) {

@@ -205,7 +205,7 @@ public final class WorkerCalls {
      * gets that copy's answer.
      */
     private void ask(SetAddress set, WorkerCall caller, int task, ByteWriter operation, Consumer<byte[]> then) {
-        port.callOnce(set.namespace(), CallHeader.NO_WAIT_LIMIT, operation, () -> port.moveOn(caller.tag), result -> {
+        set.ask(port, operation, () -> port.moveOn(caller.tag), result -> {
             if (SetAddress.isOk(result) || result[0] == Status.FULL.code()) {
                 then.accept(result);
                 return;
@@ -249,7 +249,7 @@ public final class WorkerCalls {
             return;
         }
         int bytes = in.remaining();
-        List<Arguments> writes = List.of(passWrites(in, slots));
+        List<AttemptWrite> writes = readWrites(List.of(in), slots);
         readAnyClaim(caller, arguments, in);
         if (bytes > largestAttemptBytes.getAsLong() && !caller.isRetry) {
             putOffOrRefuse(batcher, caller, bytes);
@@ -272,12 +272,7 @@ public final class WorkerCalls {
             return;
         }
         inlet.remove(loop);
-        freeIfItThrows(attempt::free, () -> {
-            List<Arguments> writes = attempt.parts().stream()
-                    .map(part -> passWrites(part, slots))
-                    .toList();
-            batchers.finish(batcher, caller, writes, attempt::free);
-        });
+        freeIfItThrows(attempt::free, () -> batchers.finish(batcher, caller, readWrites(attempt.parts(), slots), attempt::free));
     }
 
     private static void freeIfItThrows(@Nullable Runnable free, Runnable handOver) {
@@ -291,18 +286,11 @@ public final class WorkerCalls {
         }
     }
 
-    /** Steps over WRITES, noting the slots that they touch, and returns them to be read. */
-    private static Arguments passWrites(ByteReader in, IntList slots) {
-        Arguments arguments = new Arguments("finish", in);
-        int start = in.position();
-        int count = arguments.expect("WRITES", Values.LIST).count();
-        AttemptWrite.requireFewEnough(count);
-        CallView write = new CallView();
-        for (int i = 0; i < count; i++) {
-            int length = arguments.expect("each of WRITES", Values.BYTES).count();
-            slots.add(Slots.of(write.wrapOperation(in.array(), in.skip(length), length)));
-        }
-        return new Arguments("finish", new ByteReader(in.array(), start, in.position() - start));
+    /** Reads each part's WRITES, and notes the slots that they touch. */
+    private List<AttemptWrite> readWrites(List<ByteReader> parts, IntList slots) {
+        List<AttemptWrite> writes = batchers.readWrites(parts.stream().map(part -> new Arguments("finish", part)).toList());
+        writes.forEach(write -> slots.add(write.slot()));
+        return writes;
     }
 
     private static void readAnyClaim(WorkerCall caller, Arguments arguments, ByteReader in) {
