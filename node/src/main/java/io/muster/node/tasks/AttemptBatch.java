@@ -1,7 +1,5 @@
 package io.muster.node.tasks;
 
-import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
-
 import io.muster.node.pile.Adders;
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.Status;
@@ -113,22 +111,25 @@ final class AttemptBatch {
     private void commit(BatcherPort port, long id, long[] receipts) {
         StagedBatch staged = new StagedBatch(port, batcher.set, id, receipts, this::moveOn);
         var decide = batcher.set.operation("decide", batcher.count, id, tasksOf(members), receipts, batcher.id);
-        staged.commit(decide, result -> {
-            long unclaimed = (Long) decisionIn(result).get(1);
-            if (receipts.length == 0) {
-                end(port, members, BatchEnding.WON);
-            } else if (unclaimed > 0) {
-                applyAndClaim(port, staged);
-            } else {
-                staged.apply(applied -> applied(port, applied));
-            }
-        }, result -> {
-            if (SetAddress.isOk(result)) {
-                refused(port, decisionIn(result));
-            } else {
-                onRefusal(port, result);
-            }
-        });
+        staged.commit(
+                decide,
+                result -> {
+                    long unclaimed = (Long) decisionIn(result).get(1);
+                    if (receipts.length == 0) {
+                        end(port, members, BatchEnding.WON);
+                    } else if (unclaimed > 0) {
+                        applyAndClaim(port, staged);
+                    } else {
+                        staged.apply(applied -> applied(port, applied));
+                    }
+                },
+                result -> {
+                    if (SetAddress.isOk(result)) {
+                        refused(port, decisionIn(result));
+                    } else {
+                        onRefusal(port, result);
+                    }
+                });
     }
 
     private List<?> decisionIn(byte[] result) {

@@ -1,17 +1,13 @@
 package io.muster.node.tasks;
 
-import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
-
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,5 @@
 package io.muster.node.tasks;
 
-import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
-
 import io.muster.protocol.Status;
 import io.muster.state.api.AbandonedBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -65,21 +63,19 @@ public final class BatchRecovery {
 
     /** If the name is not a set's, there is nobody to commit the batch. */
     private void settle(Job job, long worker, List<AbandonedBatch> pieces) {
-        job.set.ask(port, job.set.operation("settle", job.batch, worker),
-                () -> {},
-                result -> {
-                    if (SetAddress.isOk(result)
-                            ? Boolean.FALSE.equals(SetAddress.valueOf(result))
-                            : result[0] == Status.WRONG_TYPE.code()) {
-                        LongArrayList receipts = new LongArrayList();
-                        pieces.stream()
-                                .map(AbandonedBatch.Unsettled.class::cast)
-                                .forEach(piece -> new StagedPiece(piece.turn(), piece.slot(), 0).addTo(receipts));
-                        new StagedBatch(port, job.set, job.batch, receipts.toLongArray(), () -> {})
-                                .discard(() -> underWay.remove(job));
-                    } else {
-                        underWay.remove(job);
-                    }
-                });
+        job.set.ask(port, job.set.operation("settle", job.batch, worker), () -> {}, result -> {
+            if (SetAddress.isOk(result)
+                    ? Boolean.FALSE.equals(SetAddress.valueOf(result))
+                    : result[0] == Status.WRONG_TYPE.code()) {
+                LongArrayList receipts = new LongArrayList();
+                pieces.stream()
+                        .map(AbandonedBatch.Unsettled.class::cast)
+                        .forEach(piece -> new StagedPiece(piece.turn(), piece.slot(), 0).addTo(receipts));
+                new StagedBatch(port, job.set, job.batch, receipts.toLongArray(), () -> {})
+                        .discard(() -> underWay.remove(job));
+            } else {
+                underWay.remove(job);
+            }
+        });
     }
 }

@@ -1,7 +1,5 @@
 package io.muster.node.tasks;
 
-import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
-
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;

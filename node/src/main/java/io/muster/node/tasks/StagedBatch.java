@@ -1,7 +1,5 @@
 package io.muster.node.tasks;
 
-import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
-
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
@@ -74,8 +72,7 @@ final class StagedBatch {
 
     private void applyFrom(int first, Consumer<Runnable> lastStep, Consumer<byte[]> then) {
         if (first == receipts.size()) {
-            lastStep.accept(
-                    () -> set.ask(port, set.operation("applied", batch), stuck, then));
+            lastStep.accept(() -> set.ask(port, set.operation("applied", batch), stuck, then));
             return;
         }
         int end = endOfTurn(first);

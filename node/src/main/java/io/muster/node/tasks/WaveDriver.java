@@ -1,14 +1,11 @@
 package io.muster.node.tasks;
 
-import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
-
 import io.muster.node.pile.Pulls;
 import io.muster.node.pile.Pulls.Service;
 import io.muster.node.tasks.PiledWrites.Stretch;
 import io.muster.node.tasks.SlotGatherer.Order;
 import io.muster.node.tasks.SlotGatherer.Report;
 import io.muster.objects.tasks.Setback;
-import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
@@ -19,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;

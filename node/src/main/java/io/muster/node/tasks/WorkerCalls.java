@@ -10,7 +10,6 @@ import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
@@ -272,7 +271,9 @@ public final class WorkerCalls {
             return;
         }
         inlet.remove(loop);
-        freeIfItThrows(attempt::free, () -> batchers.finish(batcher, caller, readWrites(attempt.parts(), slots), attempt::free));
+        freeIfItThrows(
+                attempt::free,
+                () -> batchers.finish(batcher, caller, readWrites(attempt.parts(), slots), attempt::free));
     }
 
     private static void freeIfItThrows(@Nullable Runnable free, Runnable handOver) {
@@ -288,7 +289,8 @@ public final class WorkerCalls {
 
     /** Reads each part's WRITES, and notes the slots that they touch. */
     private List<AttemptWrite> readWrites(List<ByteReader> parts, IntList slots) {
-        List<AttemptWrite> writes = batchers.readWrites(parts.stream().map(part -> new Arguments("finish", part)).toList());
+        List<AttemptWrite> writes = batchers.readWrites(
+                parts.stream().map(part -> new Arguments("finish", part)).toList());
         writes.forEach(write -> slots.add(write.slot()));
         return writes;
     }
