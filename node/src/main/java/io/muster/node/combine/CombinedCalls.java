@@ -141,10 +141,7 @@ final class CombinedCalls implements Gatherings.Sum {
             Partial partial = combiner.read(total.array(), total.position(), total.remaining());
             Target offered = new Target(member, partial);
             target = target == null ? offered : target;
-            if (!offered.equals(target)
-                    || sum.members() + partial.members() > CombinedMembers.MAX
-                    || !sum.hasRoomFor(partial)
-                    || !sum.addLasting(partial)) {
+            if (!offered.equals(target) || !sum.tryAdd(partial, CombinedMembers.MAX, true)) {
                 return false;
             }
             Payload.of(call.senders()).writeTo(senders);

@@ -137,7 +137,7 @@ public final class HomePile {
 
     /** Returns false, having changed nothing, if it is closed or full, or they do not go together. */
     synchronized boolean add(CallView call, Partial partial, EnvelopeWriter.Call member, boolean mayBeHeld) {
-        if (isClosed() || sum.members() == CombinedMembers.MAX || !sum.hasRoomFor(partial) || !sum.add(partial)) {
+        if (isClosed() || !sum.tryAdd(partial, CombinedMembers.MAX, false)) {
             return false;
         }
         members.add(member);

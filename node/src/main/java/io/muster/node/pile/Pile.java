@@ -16,7 +16,7 @@ public final class Pile {
 
     private final PileMemory memory;
     private @Nullable Partial total;
-    private long bytes;
+    private volatile long bytes;
 
     public Pile(PileMemory memory) {
         this.memory = memory;
@@ -30,23 +30,20 @@ public final class Pile {
         return add(more, true);
     }
 
-    /** The same for one whose bytes never change, and so need not be copied. */
-    public synchronized boolean addLasting(Partial more) {
-        return add(more, false);
+    /**
+     * The same, unless that would take too much memory or make too many members.
+     *
+     * @param isLasting whether its bytes never change, and so need not be copied
+     */
+    public synchronized boolean tryAdd(Partial more, int mostMembers, boolean isLasting) {
+        return (total == null || total.members() + more.members() <= mostMembers)
+                && hasRoomFor(more)
+                && add(more, !isLasting);
     }
 
     /** About the most that {@link #bytes} would gain. */
     public synchronized long growthOnAdding(Partial more) {
         return total == null ? more.bytes() : Math.max(0, more.bytes() + total.growthOnAbsorbing(more));
-    }
-
-    /** A sum may take a few times its parts. One that would take more, as when sparse ones turn dense, must find room first. */
-    public synchronized boolean hasRoomFor(Partial more) {
-        if (bytes + more.bytes() < memory.limitBytes() / SLIGHT_PARTS && !memory.isShort()) {
-            return true;
-        }
-        long growth = growthOnAdding(more);
-        return growth <= 3 * more.bytes() || memory.hasRoomFor(growth);
     }
 
     /** Adds another pile and empties it, or returns false. No two piles may take over each other at once. */
@@ -74,7 +71,7 @@ public final class Pile {
         return total == null ? 0 : Math.toIntExact(total.likelyEncodedBytes());
     }
 
-    public synchronized long bytes() {
+    public long bytes() {
         return bytes;
     }
 
@@ -89,6 +86,15 @@ public final class Pile {
         }
         total = null;
         weigh(0);
+    }
+
+    /** A sum may take a few times its parts. One that would take more, as when sparse ones turn dense, must find room first. */
+    private boolean hasRoomFor(Partial more) {
+        if (bytes + more.bytes() < memory.limitBytes() / SLIGHT_PARTS && !memory.isShort()) {
+            return true;
+        }
+        long growth = growthOnAdding(more);
+        return growth <= 3 * more.bytes() || memory.hasRoomFor(growth);
     }
 
     private boolean add(Partial more, boolean copies) {
@@ -115,7 +121,9 @@ public final class Pile {
     }
 
     private void weigh(long newBytes) {
-        memory.hold(newBytes - bytes);
-        bytes = newBytes;
+        if (newBytes != bytes) {
+            memory.hold(newBytes - bytes);
+            bytes = newBytes;
+        }
     }
 }

@@ -100,23 +100,29 @@ final class DenseBlock {
     void merge(Term term, Block block, int @Nullable [] places, Workbench bench) {
         Merge merge = term.merge();
         int count = term.count();
-        isLayered = merge == Merge.SUM && (isLayered || term.lowerLayerBytes() > 0);
+        if (isLayered ? merge != Merge.SUM : merge == Merge.SUM && term.lowerLayerBytes() > 0) {
+            isLayered = !isLayered;
+        }
         if (count == 0 && (merge == settledBy || term.layer() > 0)) {
             return;
         }
-        settledBy = count == 0 ? merge : null;
+        if (count == 0 || settledBy != null) {
+            settledBy = count == 0 ? merge : null;
+        }
         Object values = places == null ? block : type.isFloating() ? block.doubles() : block.longs();
         for (int index = 0, from = 0; index < chunks.length; index++) {
             int to = places == null ? from + 1 : firstAtLeast(places, from, count, (index + 1) * Chunk.LENGTH);
             if (from < to || (merge != null && term.layer() == 0 && !chunks[index].isSettled(merge))) {
                 Chunk chunk = toChange(index);
-                lowerBytes -= chunk.lowerBytes();
+                int before = chunk.lowerBytes();
                 if (places == null) {
                     chunk.merge(term, block, index * Chunk.LENGTH, bench);
                 } else {
                     chunk.merge(term, places, values, from, to, bench);
                 }
-                lowerBytes += chunk.lowerBytes();
+                if (chunk.lowerBytes() != before) {
+                    lowerBytes += chunk.lowerBytes() - before;
+                }
             }
             from = to;
         }

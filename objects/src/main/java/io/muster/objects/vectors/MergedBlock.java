@@ -91,7 +91,9 @@ final class MergedBlock {
 
     /** Merges terms whose integers add up to no more than the given bound. It keeps none of their bytes. */
     void merge(List<Term> more, long addedBound, Pages pages, Workbench bench) {
-        bound += Math.min(addedBound, Long.MAX_VALUE - bound);
+        if (addedBound != 0) {
+            bound += Math.min(addedBound, Long.MAX_VALUE - bound);
+        }
         if (folded == null && isDue(more)) {
             fold(pages, bench);
         }

@@ -180,9 +180,19 @@ public final class PackedAccumulator extends Accumulator {
 
     void merge(int index, List<Term> terms, long bound, Workbench bench) {
         forgetResult();
-        MergedBlock block = take(index);
+        MergedBlock block = blockAt(index);
+        if (blocks[index] == null) {
+            put(index, block);
+        }
+        long bytesBefore = block.bytes();
+        long workBefore = block.readWork();
         block.merge(terms, bound, pages, bench);
-        put(index, block);
+        // Relays take turns at a pile, so each object that is written to on the way down must move between their
+        // caches.
+        if (block.bytes() != bytesBefore || block.readWork() != workBefore) {
+            blockBytes += block.bytes() - bytesBefore;
+            readWork += block.readWork() - workBefore;
+        }
     }
 
     /** The most that {@link #absorb} adds to {@link #bytes}. */

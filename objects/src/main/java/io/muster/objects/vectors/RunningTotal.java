@@ -76,7 +76,9 @@ public final class RunningTotal {
 
     /** Takes the operands of a total that it {@link #canAbsorb}, which must not be used again. It keeps none of their bytes. */
     public void absorb(RunningTotal other, Pages pages) {
-        magnitude += other.magnitude;
+        if (other.magnitude != 0) {
+            magnitude += other.magnitude;
+        }
         if (other.lone != null) {
             other.lone.mergeInto(open(pages));
         } else if (lone != null) {
