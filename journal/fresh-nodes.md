@@ -52,3 +52,4 @@ These are from a quiet machine, at 2f29d9a5. Each forest cell has two clusters, 
 
 Less inlining saves a sixth of a first forest, and costs a warm round about a tenth. So `muster local` gives the second row only to nodes that
 have at most two cores each and share them with everything else. The first and second forests were not told apart in the output, and the slower is taken for the first.
+Every node has since been given those flags, for [what they gain a fresh round](rows.md#fresh-nodes).
