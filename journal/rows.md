@@ -27,6 +27,9 @@ succeed becomes a `PendingCall` again under the same tag, in `PendingCalls.leave
 **By itself it gained nothing that could be measured.** Fetching fell from 11 ms to 5.5 and the scan went, but the relays' user time was 105 for 103, in a build that also inlined
 less. It is kept for its tags, which let groups take a list as one crowd. A killed primary's worst wait was 868 ms with it and 872 without, on a machine too small for that load.
 
+With no sockets and warm caches, a worker's claim, arrival and read take the relay 1.0 to 1.2 µs, however much is inlined. That is 7 ms a round. The same code takes several times as long
+between system calls, so what remains is most likely cache misses, and skipping checks for a known shape would not remove those.
+
 ## Fresh nodes
 
 Eight seconds after the load began, two threads of each node were still compiling. That takes 17 s of a node's CPU, over 1,800 methods, and the relay has only a ninth of it.
@@ -67,6 +70,8 @@ Relays have 337 of the 581, node threads 83, followers 52, the compiler 44, and 
 and **totals took the last 25**, in which most cores are idle: 11 until the last reached its primary, 9 to commit and apply it, and 4 for the arrivals. At 32 KiB that tail is 44 of 132.
 No one thread holds it up. On a shared machine the node threads spent half of it waiting or reading, and a fifth applying.
 
+On a shared machine with nodes of three cores, TLS took a round from 97 ms to 134. With arrivals spread over a second, the last release came 41 ms after the last arrival.
+
 ## What gave nothing
 
 The first five were drawn at random within one run on a busy host, with four relays, against 89 ms. Each has 28 to 49 rounds, so 4 ms is noise.
@@ -90,7 +95,6 @@ The gains are estimates.
 |---|---|
 | Encode, log and apply a node's groups side by side, as the prototype does | up to 15 |
 | A flat pile for one dense block, in place of twelve objects that all relays write | 2 to 3 |
-| Skip the checks for a call whose operation equals the last one's | under 1 |
 | Fetch a client's objects together, which helps only a process with thousands of clients | 1 |
 
 ## Planted bugs
