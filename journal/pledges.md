@@ -34,6 +34,9 @@ and probing every named merge instead would double a lone merge's trips.
 |---|---|
 | Pledges, the right estimate, sending finished totals of up to 256 KiB, and no copies for the log, together | Quiet, 32 KiB: 134 ms in each of three runs, against 165 to 189 for 0.4.0 in turn. Calls one by one: 315, 207 and 228 against 309, 268 and 278. That build had other changes too. One busy pair against the build before gave 187 against 163, and a later run 135. |
 | A pause of a third of a round is borne while over a thirty-second of a cohort is away | Busy, 4 KiB: cohorts were given up on in 3% of rounds, against 41 and 60%. There were 743 totals against 965, and 599 ms of CPU against 647 and 688. Mean rounds were 94 against 101 and 112, but medians 105 against 88 and 95. |
+| No wake of the node thread at a release that pledges nothing | An allreduce of 4 parties and 1 KiB, with logs in memory, after 14 s: 0.75 and 0.75 ms, against 1.43 and 0.67 before, and 0.73 and 0.79 for 0.4.0. In the first seconds it is 1.3 to 1.6 times slower than 0.4.0. |
+| A merge writes to fewer of its pile's objects | Three threads adding 4 KiB, in turn: 1.7 to 2.3 µs against 2.7 to 3.2. |
+| The receiver shares out the log's window, in place of `PullTurns` | Small calls beside 32 streams of 1 MiB: p99 of 29 and 25 ms against 32 and 36, with other changes. |
 | Totals that meet no other skip the adders | Not timed alone. |
 
 **Wrong guess: that a larger total could be sent unasked at no risk.** On a slow link the probe that guards against loss overtook it, and had it sent twice.
@@ -45,7 +48,21 @@ Holding the probe while the link has a backlog did not help, as bytes in flight 
 |---|---|
 | Joining the homes' totals at 4 KiB: 256 entries for 750 | Busy, in turn within one run: 95.6 ms against 97.7, with a tail of 22.9 against 20.7. |
 | Encoding a round's small totals on the node thread | The same run: 96.1, with a tail of 22.2. |
+| For calls one by one: one batch under way; batches of a twelfth of what waits; both | In turn within one run: 270, 269 and 269 ms against 254. |
 | Adding one pile to another by packing it first, which spares 110 lines | Not kept: every batch of small tasks would pay for it. |
+
+## Other types and shapes
+
+One run each, with nodes and 600 workers on the same eight busy cores. In ms, this build against 0.4.0:
+
+| | |
+|---|---|
+| Sums of 32 KiB: doubles; float32; longs; int32; doubles that are 60% zeros | 33 : 32; 36 : 40; 29 : 25; 22 : 25; 45 : 49 |
+| `min` of doubles; `max` of float32; of longs | 27 : 26; 39 : 37; 28 : 28 |
+| Doubles of 64; 128 KiB | 63 : 65; 103 : 177 |
+| Six workers with 4; 64; 1,024 KiB | 4.5 : 4.4; 6.3 : 5.6; 37 : 45 |
+| Allreduce of four parties with 1; 16; 64 KiB, before the wake was removed | 1.7 : 1.4; 2.0 : 1.6; 3.0 : 2.3 |
+| The same with 1 MiB, in three sittings | 96 : 84; 47 : 28; 30 : 36 |
 
 ## What is left
 
