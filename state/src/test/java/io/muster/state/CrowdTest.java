@@ -178,6 +178,22 @@ class CrowdTest {
         assertThat(groups.getFirst().listed.state.view().bytes()).isLessThan(60L * Client.BYTES_PER_RECORD * WORKERS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2147483600, 1, 2147483647", "-2147483648, 2147483647, 2147483647", "2147483640, 1, 3000000000"})
+    void claimsAtTheEndsOfAnIntAreThoseMadeOneByOne(long start, long each, long limit) {
+        begin(1, true);
+        send(workers.stream()
+                .map(worker -> worker.at(1).call("counter", "indices", "set", start))
+                .toList());
+        send(workers.stream()
+                .map(worker -> worker.at(2).call("counter", "indices", "claim", each, limit))
+                .toList());
+
+        Twins twins = groups.getFirst();
+        assertThat(answersOf(twins.listed)).isEqualTo(answersOf(twins.oneByOne));
+        assertThat(twins.listed.digest()).isEqualTo(twins.oneByOne.digest());
+    }
+
     @Test
     void jointRecordsAreCounted() {
         begin(1, true);
@@ -261,7 +277,7 @@ class CrowdTest {
         long limit = random.nextInt(4) == 0 ? random.nextInt(6) : CallHeader.NO_WAIT_LIMIT;
         long amount = random.nextInt(4) == 0 ? Long.MAX_VALUE / 50 : random.nextInt(-3, 4);
         int round = random.nextInt(6);
-        return switch (random.nextInt(13)) {
+        return switch (random.nextInt(17)) {
             case 0, 1 -> caller -> caller.call("counter", "indices", "add", amount);
             case 2 -> caller -> caller.call("counter", "indices", "get-and-add", amount);
             case 3 -> caller -> caller.call("counter", "indices", "get");
@@ -269,6 +285,9 @@ class CrowdTest {
             case 5, 6, 7 -> caller -> caller.limit(limit).await("step", 50);
             case 8 -> caller -> caller.call("barrier", "step", "arrive", 50);
             case 9 -> caller -> caller.limit(limit).call("barrier", "step", "await-round", round);
+            case 11, 12 -> caller -> caller.call("counter", "indices", "claim", 1 + round, round * 100);
+            case 13 -> caller -> caller.limit(limit).call("value", "model" + round % 2, "await");
+            case 14 -> caller -> caller.call("value", "model" + round % 2, "set", value);
             case 10 -> caller -> caller.call("map", "stats", "put", "key", value);
             default -> caller -> caller.call("map", "stats", "get", "key");
         };

@@ -92,6 +92,8 @@ public final class CallRuns {
                     sum += read != null && read.equals(last) ? 0 : figure.applyAsLong(call);
                     last = read;
                     call.release();
+                } else {
+                    envelopes.skipAlike();
                 }
             }
         } catch (MalformedException _) {

@@ -232,6 +232,13 @@ public final class Envelopes {
         }
     }
 
+    /** May pass over some of the next members, which differ from this one only in their names. */
+    public void skipAlike() {
+        if (rows != null && start < rowsEnd) {
+            rows.skipNames(in);
+        }
+    }
+
     private boolean beginsRows() {
         return isWhole()
                 && wholeLength >= 0

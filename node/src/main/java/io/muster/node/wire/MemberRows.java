@@ -184,6 +184,13 @@ final class MemberRows {
         }
     }
 
+    /** Passes over all but the last of the names that are left in the row. */
+    void skipNames(ByteReader in) {
+        for (; names > 1; names--, tag++) {
+            in.skip(in.u8());
+        }
+    }
+
     /** Moves to the next member. */
     void read(ByteReader in) {
         if (names > 0 || beginRow(in)) {

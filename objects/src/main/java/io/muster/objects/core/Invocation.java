@@ -3,6 +3,7 @@ package io.muster.objects.core;
 import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Limits;
+import java.util.function.IntFunction;
 
 /** One call of a method. The object ends it by exactly one of complete, park, or throwing {@code Refusal}. */
 public interface Invocation extends Context {
@@ -44,6 +45,11 @@ public interface Invocation extends Context {
     /** Answers the first of its callers with a long, and each of the others with a step more than the one before. */
     default void completeEach(long first, long step) {
         complete(first);
+    }
+
+    /** Answers each of its callers, from 0, with a result of at most twelve bytes. The function may be kept, and asked again. */
+    default void completeEach(IntFunction<byte[]> resultOfCaller) {
+        complete(resultOfCaller.apply(0));
     }
 
     /** Answers a request that has been granted a lease. Only the lease's number is recorded. */

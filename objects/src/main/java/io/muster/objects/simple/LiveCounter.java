@@ -65,7 +65,7 @@ public final class LiveCounter implements LiveObject {
                 value = old == expected ? wanted : old;
                 call.complete(CommonResults.of(old == expected));
             }
-            case "claim" -> call.complete(Values.result(new long[] {old, claim(arguments)}));
+            case "claim" -> claim(arguments, call);
             default -> throw TYPE.noSuchMethod(call);
         }
     }
@@ -85,17 +85,20 @@ public final class LiveCounter implements LiveObject {
         return amount > 0 ? value > Long.MAX_VALUE - amount : value < Long.MIN_VALUE - amount;
     }
 
-    private long claim(Arguments arguments) {
+    private void claim(Arguments arguments, Invocation call) {
         long wanted = arguments.integer("N", 1, Long.MAX_VALUE);
         long limit = arguments.integer("LIMIT");
         arguments.end();
-        if (value >= limit) {
-            return 0;
-        }
-        long left = limit - value; // Unsigned: from a negative value it can pass Long.MAX_VALUE.
+        long first = value;
+        long left = first >= limit ? 0 : limit - first; // Unsigned: from a negative value it can pass Long.MAX_VALUE.
         long count = Long.compareUnsigned(left, wanted) < 0 ? left : wanted;
-        value += count;
-        return count;
+        if (first != (int) first || limit != (int) limit || count != (int) count) {
+            value += count;
+            call.complete(Values.result(new long[] {first, count}));
+            return;
+        }
+        value += count * call.takeCallers(count == 0 ? Long.MAX_VALUE : left / count);
+        call.completeEach(caller -> Values.result(new long[] {first + caller * count, count}));
     }
 
     @Override

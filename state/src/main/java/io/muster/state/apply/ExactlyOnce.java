@@ -390,7 +390,7 @@ final class ExactlyOnce {
     private void finishCrowd(NamespaceState space, Envelope first, ListedClients list, int size, Replies replies) {
         fillRecord(space.clients.results, first, host.nextWaiter());
         host.account.settle();
-        host.answerOrPark(list.recordAlike(size, record, host.step()), first.call(), replies);
+        host.answerOrPark(list.recordAlike(size, record, host.resultsOfCallers()), first.call(), replies);
     }
 
     private void fillRecord(ResultPool results, Envelope envelope, long waiter) {

@@ -11,6 +11,7 @@ import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
 import io.muster.state.records.CrowdSearch;
 import io.muster.state.records.Envelope;
+import io.muster.state.records.MemberResults;
 import io.muster.state.table.Item;
 import java.util.Objects;
 import java.util.function.BiPredicate;
@@ -115,13 +116,13 @@ final class ListedClients {
     }
 
     /** Records those that were counted, as {@link CrowdSearch#recordEach} does. */
-    CallCrowd recordAlike(int size, CallRecord record, long step) {
+    CallCrowd recordAlike(int size, CallRecord record, MemberResults results) {
         end = inHand + size;
         wentAlone = 0;
         return isJoint
-                ? search.recordJointly(inHand, end, record, step)
+                ? search.recordJointly(inHand, end, record, results)
                 : search.recordEach(
-                        inHand, end, place -> (Client) Objects.requireNonNull(guesses[place]), record, step);
+                        inHand, end, place -> (Client) Objects.requireNonNull(guesses[place]), record, results);
     }
 
     private void fetch(int from) {

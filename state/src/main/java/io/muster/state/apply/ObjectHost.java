@@ -33,12 +33,14 @@ import io.muster.state.records.CallCrowd;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
 import io.muster.state.records.Envelope;
+import io.muster.state.records.MemberResults;
 import io.muster.state.records.ResultPool;
 import io.muster.state.table.CopyOnWrite;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +98,10 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     private @Nullable LongToIntFunction alike;
 
     private long step;
+
+    /** Null unless the last method stood for several callers, and gave each other bytes. */
+    private @Nullable IntFunction<byte[]> resultOfCaller;
+
     private boolean timerChanged;
     private long timerTime;
     private boolean changedOutsideCalls;
@@ -224,12 +230,11 @@ public final class ObjectHost implements Invocation, ObjectChanges {
         return taken;
     }
 
-    /** By how much each of those callers' result, or number as a waiter, exceeds that of the one before. */
-    long step() {
+    MemberResults resultsOfCallers() {
         return switch (ending()) {
-            case PARKED -> 1;
-            case LONG -> step;
-            default -> 0;
+            case PARKED -> MemberResults.from(parkedAs, 1);
+            case LONG -> MemberResults.from(value, step);
+            default -> resultOfCaller == null ? MemberResults.EQUAL : MemberResults.of(resultOfCaller);
         };
     }
 
@@ -259,7 +264,13 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     void answerOrPark(CallCrowd crowd, CallView call, Replies to) {
         switch (ending()) {
             case LONG -> crowd.answer(value, step, to);
-            case BYTES -> crowd.answer(result, to);
+            case BYTES -> {
+                if (resultOfCaller == null) {
+                    crowd.answer(result, to);
+                } else {
+                    crowd.answerEach(resultOfCaller, to);
+                }
+            }
             default -> {
                 space().room.add(new Waiter(openWaits(), parkedAs, endOfLimit(call), crowd));
                 parkedAs += crowd.size();
@@ -392,6 +403,13 @@ public final class ObjectHost implements Invocation, ObjectChanges {
         }
         hasResult = true;
         grantNumber = 0;
+        resultOfCaller = null;
+    }
+
+    @Override
+    public void completeEach(IntFunction<byte[]> results) {
+        complete(results.apply(0));
+        resultOfCaller = callsInOne > 1 ? results : null;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.muster.state.records;
 
 import io.muster.state.core.Replies;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,14 @@ public final class CallCrowd {
     /** Each member gets a step more than the one before. */
     public void answer(long first, long step, Replies replies) {
         forEachRange((origin, tag, count, member) -> replies.send(origin, tag, count, first + member * step, step));
+    }
+
+    public void answerEach(IntFunction<byte[]> results, Replies replies) {
+        forEachRange((origin, tag, count, member) -> {
+            for (int i = 0; i < count; i++) {
+                replies.send(origin, tag + i, results.apply(member + i));
+            }
+        });
     }
 
     public void park(Replies replies) {

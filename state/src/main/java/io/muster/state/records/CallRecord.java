@@ -1,5 +1,7 @@
 package io.muster.state.records;
 
+import static io.muster.protocol.Invariants.invariant;
+
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
@@ -114,8 +116,13 @@ public final class CallRecord {
     public void setResult(byte[] result, ResultPool pool) {
         if (result.length > MAX_PACKED) {
             set(SHARED, pool.hold(pool.intern(result)));
-            return;
+        } else {
+            setPacked(result);
         }
+    }
+
+    void setPacked(byte[] result) {
+        invariant(result.length <= MAX_PACKED, "a packed result fits in its record");
         set(result.length, pack(result, 0));
         rest = (int) pack(result, Long.BYTES);
     }

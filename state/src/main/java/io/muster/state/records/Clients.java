@@ -147,7 +147,7 @@ public final class Clients {
         if (record.keeper < record.size()) {
             joint.asOfSnapshot();
             record.first.setResult(result, results);
-            record.step = 0;
+            record.results = MemberResults.EQUAL;
         }
     }
 

@@ -103,11 +103,13 @@ public final class CrowdSearch {
         return rows[member];
     }
 
-    /** The record has the first member's result, and holds it once. Each other member's is a step more than the last. */
-    public CallCrowd recordEach(int first, int end, IntFunction<Client> clientOf, CallRecord record, long step) {
+    /** The record has the first member's result, and holds it once.  */
+    public CallCrowd recordEach(
+            int first, int end, IntFunction<Client> clientOf, CallRecord record, MemberResults results) {
         CallCrowd crowd = new CallCrowd(end - first, null, clients.joint);
         record.addHolders(end - first - 1, clients.results);
-        for (int member = first; member < end; member++, record.value += step) {
+        for (int member = first; member < end; member++) {
+            results.giveTo(record, member - first);
             Client client = clientOf.apply(member);
             clients.heardFrom(client, calls.moveTo(member).call());
             record.sequence = calls.sequenceOf(member);
@@ -122,12 +124,12 @@ public final class CrowdSearch {
     }
 
     /** The same for a crowd that was found by its rows. */
-    public CallCrowd recordJointly(int first, int end, CallRecord record, long step) {
+    public CallCrowd recordJointly(int first, int end, CallRecord record, MemberResults results) {
         clients.joint.asOfSnapshot();
         for (int member = first; member < end; member++) {
             heardFrom(rows[member], calls.floorOf(member));
         }
-        JointRecord joint = new JointRecord(record.copy(), step, end - first);
+        JointRecord joint = new JointRecord(record.copy(), results, end - first);
         CallCrowd crowd = new CallCrowd(0, joint, clients.joint);
         int link = clients.joint.add(joint, rows[first]);
         for (int member = first; member < end; ) {

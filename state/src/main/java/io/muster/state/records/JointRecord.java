@@ -1,6 +1,6 @@
 package io.muster.state.records;
 
-/** One record for the named workers of a crowd. Their calls are of one object, and their results differ by a step. */
+/** One record for the named workers of a crowd. Their calls are of one object. */
 final class JointRecord {
     /** In place of a link, for a member that has been given a record of its own. */
     static final int SEPARATE = -1;
@@ -17,7 +17,7 @@ final class JointRecord {
     final CallRecord first;
 
     private final long[] members;
-    long step;
+    MemberResults results;
 
     /** The first member that still needs it, and the handle of the next record that the same worker keeps alive. */
     int keeper;
@@ -28,13 +28,13 @@ final class JointRecord {
     /** Whether a snapshot has begun since it was made. */
     boolean isFrozen;
 
-    JointRecord(CallRecord first, long step, int size) {
-        this(first, step, new long[CELLS * size]);
+    JointRecord(CallRecord first, MemberResults results, int size) {
+        this(first, results, new long[CELLS * size]);
     }
 
-    private JointRecord(CallRecord first, long step, long[] members) {
+    private JointRecord(CallRecord first, MemberResults results, long[] members) {
         this.first = first;
-        this.step = step;
+        this.results = results;
         this.members = members;
     }
 
@@ -78,14 +78,14 @@ final class JointRecord {
     /** A parked one's result is still to change. */
     JointRecord frozen() {
         isFrozen = true;
-        return first.form == CallRecord.PARKED ? new JointRecord(first.copy(), step, members) : this;
+        return first.form == CallRecord.PARKED ? new JointRecord(first.copy(), results, members) : this;
     }
 
     CallRecord recordOf(int member) {
         CallRecord own = first.copy();
         own.sequence = sequenceOf(member);
         own.fingerprint = members[CELLS * member + FINGERPRINT];
-        own.value += member * step;
+        results.giveTo(own, member);
         return own;
     }
 }
