@@ -53,3 +53,5 @@ proof that the sum holds: entries and snapshots that a follower receives are mea
 
 **Tests.** `BuffersIT.longWritesAndReadsOfEveryKindFitBesideTheDataOfNearlyFullNodes`, in which a node dies without the fix, and `HeapMemoryTest`. They replace
 `HeapBoundsTest`, which only added up bounds.
+
+**Since then.** `HeapMemory` has been removed, as long calls and results are now [pulled](../pulled-calls.md).
