@@ -11,6 +11,7 @@ import uuid
 from pathlib import Path
 
 import pytest
+import scripted_node
 from conftest import command, eventually, fails_with, running_cluster
 from proxy import Proxy
 
@@ -167,3 +168,22 @@ def test_a_client_that_has_seen_later_disks_is_refused(doomed_cluster, tmp_path)
     assert command("namespace", "reopen", "--cluster", doomed_cluster.nodes[0]) == "Reopened.\n"
     with muster.Client(doomed_cluster.nodes) as newcomer:
         assert newcomer.counter("trees").get() == 0
+
+
+def test_a_backlog_does_not_go_round_nodes_that_all_send_the_client_on(monkeypatch):
+    welcome = scripted_node.WELCOME
+    monkeypatch.setattr(scripted_node, "WELCOME", welcome + frames.frame(frames.MOVE_ON))
+    client, node = scripted_node.scripted(monkeypatch, "a:1,b:1,c:1")
+    for number in range(500):
+        client.value(f"v{number}").set("x" * 200)
+    home = node.connections[0]
+    for _ in range(100):
+        node.pass_time(0.1)
+        home.received(frames.frame(frames.PONG, bytes(2)), node.now)
+    assert len(node.calls) == 500
+
+    monkeypatch.setattr(scripted_node, "WELCOME", welcome)
+    for _ in range(6):
+        node.engine.home.current.received(frames.frame(frames.PONG, bytes(2)), node.now)
+        node.pass_time(0.1)
+    assert len(node.calls) == 1000

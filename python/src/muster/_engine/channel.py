@@ -68,6 +68,7 @@ class Channel:
         self.is_indirect = False
         #: Whether the connection before it has echoed its id. A snapshot's clones share that, so just one can hear it.
         self.is_heir = False
+        self.sent_bytes = 0
         self.welcomed_at = 0.0
         self.cluster_time = 0
         self.cluster_time_at = 0.0
@@ -101,6 +102,7 @@ class Channel:
             start = (head + rest[:_START_BYTES])[4 : 4 + _START_BYTES]
             head, rest = frames.frame(frames.START, varint(len(head) + len(rest) - 4) + start), b""
         self._output_bytes += len(head) + len(rest)
+        self.sent_bytes += len(head) + len(rest)
         if len(rest) < _GATHERED_BYTES:
             self.output.append(head + rest)
         else:

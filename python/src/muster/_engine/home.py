@@ -21,6 +21,9 @@ _STABLE_AFTER = 1.0
 _QUIET_MOVE_LIMIT = 0.2
 #: Long enough for a new token or certificate to reach the nodes and the client's own files.
 _LOCKED_OUT_AFTER = 15.0
+#: The pace at which a client takes its calls round nodes that all send it on.
+_RESENT_BYTES_PER_SECOND = 10_000
+_LONGEST_STAY = 15.0
 _MAX_ATTEMPTS = 3
 _IDLE_TRIES = 3
 
@@ -107,9 +110,9 @@ class Home:
         channel.cluster_time = welcome.cluster_time
         channel.welcomed_at = channel.cluster_time_at = now
         self._addresses.learn(channel.address, welcome.nodes)
-        if self._needs_node():
+        if self._takes_any_node(now):
             self._adopt(channel, now)
-        elif self._wants_heir and self.current is not None:
+        elif self._wants_heir and self.current is not None and not self._needs_node():
             self.current.send(frames.frame(frames.ECHO, welcome.client_id))
         if not self._ever_welcomed:
             self._ever_welcomed = True
@@ -175,6 +178,16 @@ class Home:
 
     def _needs_node(self) -> bool:
         return self.current is None or self._told_to_move or self.silence.alarmed
+
+    def _takes_any_node(self, now: float) -> bool:
+        """If not, a move waits for the end of this read, in case the new node sends the client on too.
+
+        After a restart of all they all do, and a backlog that went round them would keep them from recovering.
+        """
+        if self.current is None or self.silence.alarmed:
+            return True
+        stay = min(self.current.sent_bytes / _RESENT_BYTES_PER_SECOND, _LONGEST_STAY)
+        return self._told_to_move and now - self.current.welcomed_at >= stay
 
     def _set_back(self, channel: Channel, now: float) -> None:
         """Connections that end as soon as they begin count as failures, so that they too are spaced out."""

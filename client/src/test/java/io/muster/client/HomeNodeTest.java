@@ -291,6 +291,35 @@ class HomeNodeTest {
     }
 
     @Test
+    void aBacklogDoesNotGoRoundNodesThatAllSendTheClientOn() {
+        allSendClientsOn();
+        IntStream.range(0, 5000).forEach(i -> muster.counter("c" + i).incrementAndGetAsync());
+        cluster.run(10_000);
+        assertThat(cluster.takeAll().size()).isEqualTo(5000);
+
+        String healed = muster.node().orElseThrow().equals("a:1") ? "b:1" : "a:1";
+        cluster.greetings.remove(healed);
+        cluster.run(1000);
+        assertThat(muster.node()).contains(healed);
+    }
+
+    @Test
+    void aFewCallsDoSinceOneOfThoseNodesMayServe() {
+        allSendClientsOn();
+        muster.counter("trees").incrementAndGetAsync();
+        cluster.run(200);
+        assertThat(cluster.takeAll())
+                .extracting(call -> call.connection().address)
+                .contains("a:1", "b:1", "c:1");
+    }
+
+    private void allSendClientsOn() {
+        ByteWriter greeting = new ByteWriter().raw(NodeFrames.welcome("home", 9, 0, cluster.listed));
+        greeting.raw(NodeFrames.moveOn());
+        cluster.listed.forEach(node -> cluster.greetings.put(node, greeting.toArray()));
+    }
+
+    @Test
     void clientsGivenOneAddressSpreadEvenly() {
         cluster.listed = List.of("a:1", "b:1", "c:1");
         Map<String, Integer> homes = new HashMap<>();

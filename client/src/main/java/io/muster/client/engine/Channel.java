@@ -104,6 +104,7 @@ final class Channel implements Link.Listener {
 
     int nodesListed;
     long welcomedAt;
+    long sentBytes;
     long clusterTime;
     private long clusterTimeAt;
     private long clusterTimeAtByWallClock;
@@ -154,6 +155,7 @@ final class Channel implements Link.Listener {
     void send(SplicedBytes frame, boolean alone) {
         keeper.onCallSent();
         int length = frame.length() - Integer.BYTES;
+        sentBytes += length;
         if (length <= Math.max(mostFrameBytes, Frames.START_BYTES)) {
             congested |= !link.send(frame, alone);
         } else {

@@ -30,6 +30,10 @@ final class ConnectionKeeper implements Channel.Keeper {
     /** Long enough for a new token or certificate to reach the nodes and the client's own files. */
     private static final long LOCKED_OUT_AFTER = 15 * SECONDS;
 
+    /** The pace at which a client takes its calls round nodes that all send it on. */
+    private static final long RESENT_BYTES_PER_MILLI = 10;
+
+    private static final long LONGEST_STAY_MILLIS = 15_000;
     private static final int MAX_ATTEMPTS = 3;
     private static final int IDLE_TRIES = 3;
 
@@ -193,9 +197,9 @@ final class ConnectionKeeper implements Channel.Keeper {
         channel.nodesListed = welcome.nodes().size();
         channel.setClusterTime(welcome.clusterTime(), now);
         addresses.learn(channel.address, welcome.nodes());
-        if (needsNode()) {
+        if (takesAnyNode(now)) {
             adopt(channel, now);
-        } else if (wantsHeir) {
+        } else if (wantsHeir && !needsNode()) {
             Objects.requireNonNull(current).echo(welcome.id());
         }
         if (!everWelcomed) {
@@ -303,6 +307,18 @@ final class ConnectionKeeper implements Channel.Keeper {
 
     private boolean needsNode() {
         return current == null || toldToMove || silence.isAlarmed();
+    }
+
+    /**
+     * If not, a move waits for the end of this read, in case the new node sends the client on too. Such a node may yet serve
+     * better. But after a restart of all they all say so, and a backlog that went round them would keep them from recovering.
+     */
+    private boolean takesAnyNode(long now) {
+        return current == null
+                || silence.isAlarmed()
+                || (toldToMove
+                        && now - current.welcomedAt
+                                >= Math.min(current.sentBytes / RESENT_BYTES_PER_MILLI, LONGEST_STAY_MILLIS) * MILLIS);
     }
 
     /** Connections that end as soon as they begin count as failures, so that they too are spaced out. */
