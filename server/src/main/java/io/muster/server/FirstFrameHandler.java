@@ -4,6 +4,7 @@ import io.muster.protocol.Frames;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.server.client.RelayHost;
+import io.muster.server.net.EventThread;
 import io.muster.server.net.FrameReader;
 import io.muster.server.peer.PeerHello;
 import io.muster.server.peer.PeerNetwork;
@@ -23,30 +24,40 @@ final class FirstFrameHandler extends FrameReader {
     private final Future<?> deadline;
 
     FirstFrameHandler(
-            Channel channel, RelayHost relay, PeerNetwork peers, Descriptors descriptors, FounderResponder founders) {
+            Channel channel,
+            EventThread greeter,
+            RelayHost relay,
+            PeerNetwork peers,
+            Descriptors descriptors,
+            FounderResponder founders) {
         super(channel, Frames.MAX_HELLO_BYTES);
         this.relay = relay;
         this.peers = peers;
         this.descriptors = descriptors;
         this.founders = founders;
-        deadline = relay.thread().after(TIMEOUT_MILLIS, channel::close);
+        deadline = greeter.after(TIMEOUT_MILLIS, channel::close);
+    }
+
+    @Override
+    protected int readAheadBytes() {
+        return Frames.MAX_HELLO_BYTES;
     }
 
     @Override
     protected void onFrame(byte[] frame, int length) {
         deadline.cancel(false);
         switch (length == 0 ? 0 : frame[0]) {
-            case Frames.HELLO -> greetClient(frame, length);
+            case Frames.HELLO -> greetClient(frame);
             case Frames.PEER_HELLO -> greetPeer(frame, length);
             case Frames.FOUNDING -> founders.answer(this);
             default -> refuse(Status.MALFORMED, NOT_OURS);
         }
     }
 
-    private void greetClient(byte[] frame, int length) {
+    private void greetClient(byte[] hello) {
         if (descriptors.clients().tryAcquire()) {
             channel().closeFuture().addListener(_ -> descriptors.clients().release());
-            relay.adopt(channel(), this, frame, length, descriptors.areHalfFree());
+            channel().pipeline().replace(this, null, new ClientHandover(relay, hello, descriptors.areHalfFree()));
         } else {
             refuse(Status.NOT_SENT, "this node is at its limit of " + descriptors.maxClients() + " connections");
         }

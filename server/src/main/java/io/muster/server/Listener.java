@@ -15,10 +15,14 @@ import io.muster.server.security.Port;
 import io.muster.server.security.Security;
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The node's one port for clients and peers. It deals new connections out to the relays in turn. */
+/**
+ * The node's one port for clients and peers. It deals clients out to the relays in turn. Greetings are read on threads that
+ * do nothing else, so that no backlog of calls can keep out the peers that it is waiting for.
+ */
 final class Listener {
     final FounderResponder founders;
 
@@ -27,6 +31,10 @@ final class Listener {
     private final Descriptors descriptors;
     private final Security security;
     private final EventThread thread;
+
+    /** One for each relay, since a fleet's TLS handshakes need every core. */
+    private final List<EventThread> greeters = new ArrayList<>();
+
     private volatile @Nullable Destinations destinations;
     private volatile String waitingFor = "it is waiting to join its cluster";
     private boolean bound;
@@ -48,6 +56,7 @@ final class Listener {
         }
         thread = new EventThread("listener", transport);
         thread.start();
+        greeters.add(thread);
     }
 
     /** Opens the port. Until {@link #serve}, whoever connects is told to come back later. */
@@ -69,12 +78,16 @@ final class Listener {
     }
 
     void serve(List<RelayHost> relays, PeerNetwork peers) {
+        while (greeters.size() < relays.size()) {
+            greeters.add(new EventThread("listener-" + greeters.size(), transport));
+            greeters.getLast().start();
+        }
         destinations = new Destinations(relays, peers);
         bind();
     }
 
     void close() {
-        thread.stop();
+        greeters.forEach(EventThread::stop);
     }
 
     private void accept(Channel channel) {
@@ -86,12 +99,12 @@ final class Listener {
             thread.after(FirstFrameHandler.TIMEOUT_MILLIS, channel::close);
         } else {
             RelayHost relay = ready.relays().get(next);
+            EventThread greeter = greeters.get(next);
             next = (next + 1) % ready.relays().size();
-            relay.thread()
-                    .execute(() -> register(
-                            channel,
-                            relay.thread(),
-                            new FirstFrameHandler(channel, relay, ready.peers(), descriptors, founders)));
+            greeter.execute(() -> register(
+                    channel,
+                    greeter,
+                    new FirstFrameHandler(channel, greeter, relay, ready.peers(), descriptors, founders)));
         }
     }
 

@@ -61,6 +61,32 @@ class LinksTest {
     }
 
     @Test
+    void aLinkOpensWhileTheRelaysAreStalled() throws Exception {
+        Endpoint ada = node(0, ROOMY);
+        Endpoint bob = node(1, ROOMY);
+        CompletableFuture<Void> thaw = new CompletableFuture<>();
+        opened.addFirst(() -> thaw.complete(null));
+        bob.host.thread().execute(thaw::join);
+        ada.send(bob, (byte) 1);
+        assertThat(bob.nextPacket()).containsExactly(1);
+    }
+
+    @Test
+    void framesThatComeWithTheHelloReachTheRelay() throws Exception {
+        int pings = 5000;
+        ByteWriter frames = hello();
+        for (int i = 0; i < pings; i++) {
+            frames.endSection(Frames.begin(frames, Frames.PING));
+        }
+        Socket client = connect(node(0, ROOMY));
+        client.getOutputStream().write(frames.toArray());
+        assertThat(nextFrame(client)).startsWith(Frames.WELCOME);
+        for (int i = 0; i < pings; i++) {
+            assertThat(nextFrame(client)).startsWith(Frames.PONG);
+        }
+    }
+
+    @Test
     void simultaneousDialsLoseNothingAndLeaveOneConnection() throws Exception {
         for (int round = 0; round < 30; round++) {
             Endpoint ada = node(0, ROOMY);
@@ -405,11 +431,19 @@ class LinksTest {
         return packet;
     }
 
-    private static byte[] answerToHello(Socket client) throws IOException {
+    private static ByteWriter hello() {
         ByteWriter hello = new ByteWriter();
         int begun = Frames.begin(hello, Frames.HELLO);
         hello.i32(Frames.MAGIC).varint(Frames.VERSION).text("").endSection(begun);
-        client.getOutputStream().write(hello.toArray());
+        return hello;
+    }
+
+    private static byte[] answerToHello(Socket client) throws IOException {
+        client.getOutputStream().write(hello().toArray());
+        return nextFrame(client);
+    }
+
+    private static byte[] nextFrame(Socket client) throws IOException {
         return client.getInputStream()
                 .readNBytes(new ByteReader(client.getInputStream().readNBytes(4)).i32());
     }

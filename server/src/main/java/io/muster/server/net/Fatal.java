@@ -78,7 +78,7 @@ public final class Fatal {
     }
 
     /** Netty logs what a task throws and goes on, so every task is wrapped in this. */
-    static Runnable guard(Runnable task) {
+    public static Runnable guard(Runnable task) {
         return () -> {
             try {
                 task.run();
