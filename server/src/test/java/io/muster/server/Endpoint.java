@@ -118,6 +118,10 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
         nodeThread.execute(() -> network.send(to.id, to.address.toString(), Lane.BULK, packet, packet.length));
     }
 
+    void sendControl(Endpoint to, byte... packet) {
+        nodeThread.execute(() -> network.send(to.id, to.address.toString(), Lane.CONTROL, packet, packet.length));
+    }
+
     long backlogTo(Endpoint to) {
         return CompletableFuture.supplyAsync(() -> network.backlogBytes(to.id), nodeThread)
                 .join();

@@ -341,11 +341,13 @@ class LinksTest {
                 && Descriptors.ofThisProcess().maxClients() > 12_100);
         Endpoint ada = node(0, ROOMY);
         Endpoint bob = node(1, ROOMY);
+        ada.sendControl(bob, (byte) 0);
+        bob.nextPacket();
         for (int i = 0; i < 1000; i++) {
             ada.send(bob, (byte) 1);
             bob.nextPacket();
         }
-        assertThat(highDescriptors()).isEqualTo(1);
+        assertThat(highDescriptors()).as("its own, and the control link's").isEqualTo(2);
 
         // A busy link also dials a bulk one, and a reset lets a dial go on.
         ada.sendBulk(bob, (byte) 2);

@@ -42,6 +42,7 @@ final class PeerLink {
     private long writtenAt = nextDialNanos;
     private boolean held;
     private long writes;
+    private boolean hasHighDescriptor;
 
     PeerLink(PeerNetwork network, Peer peer, Lane lane) {
         this.network = network;
@@ -224,12 +225,18 @@ final class PeerLink {
         writtenAt = now;
         if (lane == Lane.DATA && ++writes % WRITES_WHEN_BUSY == 0) {
             network.keepBulkOpen(peer.id(), peer.address());
-            if (writes == WRITES_WHEN_BUSY && socket.channel() instanceof EpollSocketChannel channel) {
-                HighDescriptors.giveOneTo(channel);
-            }
+            closeEarlyOnDeath();
+            peer.link(Lane.CONTROL).closeEarlyOnDeath(); // It is this one's end that begins elections.
         }
         network.stalls().onWrite(socket.channel(), now);
         outbox.flushTo(socket.channel());
+    }
+
+    private void closeEarlyOnDeath() {
+        if (!hasHighDescriptor && open != null && open.channel() instanceof EpollSocketChannel channel) {
+            hasHighDescriptor = true;
+            HighDescriptors.giveOneTo(channel);
+        }
     }
 
     private void broke(String cause) {
@@ -245,6 +252,7 @@ final class PeerLink {
         cancelDial();
         open = socket;
         writes = 0;
+        hasHighDescriptor = false;
         rival = null;
         used = true;
         peer.linkOpened();
