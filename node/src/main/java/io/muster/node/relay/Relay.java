@@ -10,7 +10,6 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
 import io.muster.protocol.eras.EraRange;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +50,7 @@ public final class Relay {
 
     private final ReplyQueue replies;
     private final ClientFrames frames;
+    private final StuckGroups stuckGroups;
     private final LoneCaller loneCaller = new LoneCaller();
     private long lastAnsweredAt;
 
@@ -73,6 +73,7 @@ public final class Relay {
         origin = Envelopes.origin(home.node(), index);
         cohortTracker = new CohortTracker(piles.cohorts);
         pending = new PendingCalls(shares, random, counters);
+        stuckGroups = new StuckGroups(pending, sessions);
         intake = new Intake(this, thread);
         handedBack = new HandedBack(budget, home);
         sender = new CallSender(
@@ -222,16 +223,11 @@ public final class Relay {
 
     /** This node cannot reach the group, though another might. */
     public void moveOnFrom(int group, long olderThanMillis) {
-        long before = home.nowMillis() - olderThanMillis;
-        Consumer<PendingCall> moveIfStuck = call -> {
-            if (call.group == group && call.receivedAt <= before) {
-                sessions.tellToMoveOn(call.session());
-            }
-        };
-        pending.listRows((sheet, row, _) -> sheet.groupAt(row) == group);
-        pending.forEachUnderWay(moveIfStuck);
-        pending.forEachWaiting(moveIfStuck);
-        intake.forEachInLine(sessions::tellToMoveOn);
+        long now = home.nowMillis();
+        stuckGroups.report(group, now - olderThanMillis);
+        if (stuckGroups.moveClientsOn(now)) {
+            intake.forEachInLine(sessions::tellToMoveOn);
+        }
     }
 
     /** Whether groups have been answering its calls. */

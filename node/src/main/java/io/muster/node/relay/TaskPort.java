@@ -15,7 +15,9 @@ import io.muster.protocol.eras.EraRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -27,6 +29,7 @@ final class TaskPort implements BatcherPort {
     private final WorkerCalls workers;
     private final Executor thread;
     private final Deque<Runnable> due = new ArrayDeque<>();
+    private final Set<Runnable> stuckAndDue = new HashSet<>();
     private final Deque<Outcome> answers = new ArrayDeque<>();
     private final List<LongSupplier> alarms = new ArrayList<>();
 
@@ -203,8 +206,11 @@ final class TaskPort implements BatcherPort {
 
         @Override
         public void onStuck() {
-            if (!due.contains(stuck)) {
-                due.add(stuck);
+            if (stuckAndDue.add(stuck)) {
+                due.add(() -> {
+                    stuckAndDue.remove(stuck);
+                    stuck.run();
+                });
             }
         }
 

@@ -3,6 +3,7 @@ package io.muster.node.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.flow.Credits.Fill;
+import io.muster.node.wire.SystemCall;
 import io.muster.node.wire.TagRanges;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -39,6 +40,25 @@ class RelayOverloadTest {
         assertThat(senders.getLast().frames).as("so that it stays").contains(Frames.PONG);
         answerUntilQuiet();
         assertThat(senders).allMatch(sender -> sender.statuses.equals(List.of(Status.OK)) && !sender.paused);
+    }
+
+    @Test
+    void reportsOfStuckGroupsShareTheirPassesOverABacklog() {
+        home = new ScriptedHome(256 << 20);
+        Client sender = new Client();
+        for (int i = 0; i < 20_000; i++) {
+            sender.call("counter", "add", 0);
+        }
+        int[] passes = {0};
+        ByteWriter own = new SystemCall("counter", "name", "get", List.of(), false).write(new ByteWriter());
+        home.relay.taskPort().call(own, () -> passes[0]++, _ -> {});
+        run(100);
+        for (int i = 0; i < 1000; i++) {
+            home.relay.moveOnFrom(0, 50);
+            run(1);
+        }
+        assertThat(passes[0]).isBetween(1, 10);
+        assertThat(sender.frames).contains(Frames.MOVE_ON);
     }
 
     @Test
