@@ -187,3 +187,15 @@ def test_a_backlog_does_not_go_round_nodes_that_all_send_the_client_on(monkeypat
         node.engine.home.current.received(frames.frame(frames.PONG, bytes(2)), node.now)
         node.pass_time(0.1)
     assert len(node.calls) == 1000
+
+
+def test_a_pinned_client_is_invited_back_to_its_node_but_to_no_other(monkeypatch):
+    client, node = scripted_node.scripted(monkeypatch, "a:1,b:1")
+    client.counter("c").get()
+    first = node.connections[0].address
+    node.send(frames.frame(frames.MOVE_ON))
+    for address in ("c:1", first):
+        assert len(node.connections) == 2
+        node.send(frames.frame(frames.INVITATION, text(address)))
+    node.pass_time(0.3)
+    assert node.engine.home.current.address == first

@@ -24,7 +24,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class EnvelopeWriterTest {
-    @Property(tries = 200, seed = "1")
+    @Property(tries = 400, seed = "1")
     void everyCallIsReadAsItWasWritten(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         List<EnvelopeWriter.Call> calls = IntStream.range(0, 50)

@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,8 +67,9 @@ class UpgradedDataIT {
         }
     }
 
-    @Test
-    void aFolderThatAnEarlierReleaseLeftBlankJoinsLikeAnyOtherThoughItsNodeDiesAtTheCommit() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFolderThatAnEarlierReleaseLeftBlankJoinsLikeAnyOther(boolean diesAtTheCommit) throws Exception {
         Shell shell = new Shell(folder);
         Path home = folder.resolve("new");
         shell.run("local start --nodes 2 --port", SparePorts.reserve(), "--dir", home)
@@ -84,15 +84,17 @@ class UpgradedDataIT {
             }
 
             List<String> join = List.of("--join", cluster.addresses().getFirst());
-            shell.run("local stop --dir", home).succeeds();
-            node.start(JvmFlags.forOneOf(3, false), join);
-            List<Path> obstacles = obstructCommit(node);
-            shell.run("local start --dir", home).succeeds();
-            while (node.isRunning()) {
-                Thread.sleep(50);
-            }
-            for (Path obstacle : obstacles) {
-                Files.delete(obstacle);
+            if (diesAtTheCommit) {
+                shell.run("local stop --dir", home).succeeds();
+                node.start(JvmFlags.forOneOf(3, false), join);
+                List<Path> obstacles = obstructCommit(node);
+                shell.run("local start --dir", home).succeeds();
+                while (node.isRunning()) {
+                    Thread.sleep(50);
+                }
+                for (Path obstacle : obstacles) {
+                    Files.delete(obstacle);
+                }
             }
 
             node.start(JvmFlags.forOneOf(3, false), join);
