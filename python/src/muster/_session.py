@@ -9,7 +9,6 @@ from weakref import ref
 
 from ._engine.effect import HANDS_OUT_LEASE
 from ._engine.engine import Engine
-from ._task_backlog import BACKLOGS
 from ._typing import TYPE_CHECKING, Any, NamedTuple
 
 if TYPE_CHECKING:
@@ -50,8 +49,6 @@ class Session:
 
     def run(self, request: Request[Any]) -> Any:
         driver = self.driver()
-        for backlog in BACKLOGS.copy() if BACKLOGS else ():
-            backlog.precede(request)
         if request.effect in HANDS_OUT_LEASE:
             request.then(self._lease_keeper().keeping)
         try:

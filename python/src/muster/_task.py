@@ -12,7 +12,6 @@ from ._handle import given
 from ._objects import Merge
 from ._task_worker import MAX_WRITES, operation
 from ._typing import TYPE_CHECKING, Any, Literal, Protocol
-from ._wire.frames import is_sum
 
 if TYPE_CHECKING:
     from typing import NoReturn
@@ -53,8 +52,6 @@ class Task:
         self._state: Literal["new", "open", "finishing", "finished", "failing", "failed", "given back"] = "new"
         self._is_last = False
         self._writes: list[bytes] = []
-        self._written_names: set[str] = set()
-        self._has_only_sums = True
 
     def __repr__(self) -> str:
         return f"<muster task {self.index}>"
@@ -114,8 +111,6 @@ class Task:
             raise DidNotHappenError(Status.TOO_LARGE, f"a task makes {MAX_WRITES} writes at most: use merge_all")
         added = operation(type, name, method, arguments)  # At once, since the body may go on to change its arrays.
         self._require_open(name)
-        self._written_names.add(name)
-        self._has_only_sums &= (type, method) == ("counter", "add") or is_sum(added, method, arguments)
         self._writes.append(added)
         self._require_open(name)  # Again, so that a write from another thread is either taken or refused.
 

@@ -8,8 +8,6 @@ _MOST_SIZES = 8
 _MOST_TASKS = 1 << 16
 #: How many more tasks a claim names than it asks for, in case some have gone.
 _SPARE_HINTS = 64
-#: After so many sets with the same number of tasks, a loop takes its share for fair.
-_SETS_TO_SETTLE = 3
 
 
 class Trail:
@@ -21,9 +19,6 @@ class Trail:
         self._history: dict[int, list[Trail]] | None = history
         self._done: list[int] = []
         self._wanted: list[int] | None = None
-        self._share = self._sets_with_share = 0
-        #: False once a body has had to wait for an earlier task's writes, as those of later sets then would.
-        self.may_run_ahead = True
 
     @staticmethod
     def take(name: str, count: int, history: dict[int, list[Trail]]) -> Trail:
@@ -34,9 +29,6 @@ class Trail:
         except LookupError:
             return trail
         trail._wanted, trail._done = (last._wanted, last._done) if last._name == name else (last._done, [])
-        trail._share = len(last._done)
-        trail._sets_with_share = last._sets_with_share + 1 if trail._share == last._share else 0
-        trail.may_run_ahead = last.may_run_ahead
         return trail
 
     def give_back(self) -> None:
@@ -45,10 +37,6 @@ class Trail:
             history.setdefault(self._count, []).append(self)
             for count in list(history)[:-_MOST_SIZES]:
                 history.pop(count, None)
-
-    def has_more(self) -> bool:
-        """False once it has had all the tasks that it asks for, unless others may have too many."""
-        return self._wanted != [] or self._sets_with_share < _SETS_TO_SETTLE
 
     def hint(self, batch: int) -> object:
         """For a claim of so many tasks, or None in a loop's first set."""

@@ -11,9 +11,7 @@ from ._engine.program import TASKS_DONE, TASKS_FAILED
 from ._engine.request import Request
 from ._errors import DidNotHappenError, MisuseError, MusterError, Status
 from ._task import FORM, Task
-from ._task_backlog import Backlog, Footprint
-from ._task_company import Company
-from ._task_worker import Worker, fits_one_call
+from ._task_worker import Worker
 from ._typing import TYPE_CHECKING, Any, TypeVar, cast
 
 if TYPE_CHECKING:
@@ -41,8 +39,6 @@ class Loop:
             self._program.scopes[worker] = None
         self._renewals = session.renewals()
         self._renewals.add(worker)
-        self._backlog = Backlog(worker, session.driver(), self._renewals)
-        self._company = Company()
         self._lock = threading.Lock()
         self._current: Task | None = None
         self._lost_write: str | None = None
@@ -88,9 +84,7 @@ class Loop:
             self.worker.begin_ending()
         writes, task._writes = list(task._writes), []
         try:
-            if error is None and goes_on and self.blocking:
-                yield from self._finish_and_go_on(task, writes)
-            elif error is None:
+            if error is None:
                 yield from self.worker.finish(writes, goes_on, leaves=task._is_last)
             else:
                 # An interrupt or an exit says nothing against the task.
@@ -99,28 +93,6 @@ class Loop:
             task._state = "finished" if error is None else "failed"
         if task._is_last:
             yield from self.close()
-
-    def _finish_and_go_on(self, task: Task, writes: list[bytes]) -> Generator[Request[Any], Any, None]:
-        """Where that is safe, it gets the next task without waiting for these writes."""
-        worker, backlog = self.worker, self._backlog
-        footprint = Footprint(frozenset(task._written_names), task._has_only_sums)
-        suits_backlog = not task._is_last and fits_one_call(writes)
-        if not (suits_backlog and backlog.lets_pass(footprint)):
-            backlog.await_all(hurries=True)
-        yield from worker.take_answers(backlog.take_answered())
-        if backlog.is_empty() and not (suits_backlog and self._may_run_ahead()):
-            yield from worker.finish(writes, True, leaves=task._is_last)
-            return
-        finish = yield from worker.finish_ahead(writes)
-        backlog.send(finish, footprint)
-        backlog.await_all_but_last()
-        yield from worker.take_answers(backlog.take_answered())
-        if worker.all_done or not (self._may_run_ahead() and (yield from worker.claim_behind(finish))):
-            backlog.await_all(hurries=False)
-            yield from worker.take_answers(backlog.take_answered())
-
-    def _may_run_ahead(self) -> bool:
-        return self.worker.may_run_ahead() and not self._company.is_present()
 
     def close(self) -> Generator[Request[Any], Any, None]:
         """Gives back the tasks that it holds, so that others need not wait for their leases to lapse."""
@@ -133,12 +105,9 @@ class Loop:
             if self._current is not None and self._current._state in ("new", "open"):
                 self._current._state = "given back"
             release = self.worker.release()
-        try:
-            if release is not None:
-                with suppress(MusterError, MisuseError):  # The collector can run this in the middle of another call.
-                    yield release
-        finally:
-            self._backlog.close(self.worker.lease_seconds)
+        if release is not None:
+            with suppress(MusterError, MisuseError):  # The collector can run this in the middle of another call.
+                yield release
 
     def resume_program(self) -> None:
         """Puts a named client's calls in program order again."""

@@ -6,7 +6,6 @@ import os
 from array import array
 from collections.abc import Generator
 from contextlib import suppress
-from functools import partial
 
 from ._engine.effect import effect_of
 from ._engine.program import key_of
@@ -26,8 +25,6 @@ _MAY_COUNT = "may count"
 _MAX_REASON_CHARACTERS = 240
 _MAX_TRACEBACK_BYTES = 8 << 10
 _COUNT_BITS = 31
-#: A worker takes a new number for each task that it runs ahead of. The set knows it by the bits below these.
-_NUMBER_STEP = 1 << 56
 _CANCELLING = (Status.ABORTED, Status.DELETED, Status.NO_NAMESPACE, Status.DROPPED)
 
 
@@ -49,30 +46,6 @@ def operation(type_name: str, name: str, method: str, arguments: tuple[object, .
     return frames.operation(frames.target(type_name, name), method, arguments)
 
 
-class Finish:
-    """One that its worker has gone on from. It keeps the worker's old number, and so its lease."""
-
-    def __init__(self, request: Request[Any], index: int, period: float, about_lease: Callable[..., Request[Any]]):
-        self.request = request
-        self.period = period
-        self._index = index
-        self._about_lease = about_lease
-
-    def has_left(self) -> bool:
-        """Whether calls that are made from now on reach the node after it."""
-        return self.request.done or bool(self.request.procedure.may_have_happened())
-
-    def renewal(self) -> Request[Any] | None:
-        if self.request.done:
-            return None
-        request = self._about_lease("renew", array("q", [self._index]))
-        request.options = Options(deadline=self.period)
-        return request
-
-    def release(self) -> Request[Any]:
-        return self._about_lease("release")
-
-
 class Worker:
     """A task finishes in one call, which carries its writes and perhaps a claim of the next."""
 
@@ -80,9 +53,8 @@ class Worker:
         self.all_done = False
         #: Whether its set has been aborted or deleted.
         self.has_failed = False
-        self.lease_seconds = terms.lease_millis / 1000
         #: Seconds between renewals.
-        self.period = self.lease_seconds / 3
+        self.period = terms.lease_millis / 3000
         self.trail = trail
         #: The map and key that it asks to be sent when all tasks are done, and their value in a list if it came.
         self.final_read: tuple[str, ...] = ()
@@ -92,7 +64,7 @@ class Worker:
         self._count_and_job = terms.count_of_tasks if terms.job is None else _with_job(terms.count_of_tasks, terms.job)
         self._renewal: Request[Any] | None = None
         self._options = options._replace(step=None, sequence=0)
-        self._number = int.from_bytes(os.urandom(8), "little") >> 1
+        self._number = int.from_bytes(os.urandom(8), "little", signed=True)
         #: Whether its last attempt succeeded.
         self._proven = False
         #: The tasks that it has yet to end. Never changed in place, as renewals read it.
@@ -129,61 +101,21 @@ class Worker:
 
         try:
             self.check()  # The body may have stopped early, and the set may have been reopened since.
-            if fits_one_call(writes):
+            if _size(writes) <= _PART_BYTES:
                 result = yield finishing(writes)
             else:
                 result = yield from self._upload(index, _parts(writes), finishing)
         except MusterError as error:
-            raise (yield from self._give_up(error)) from None
+            self._note(error)
+            yield from self.fail(None)
+            if error.status is Status.NO_ROOM:  # A node says so in place of FULL if an earlier copy may count.
+                raise OutcomeUnknownError(Status.FULL, error.message) from None
+            raise
         finally:
             self._ending = ()
         self._beaten = result is True or self._grants == self._ended_grant
         if (claims and result is not True) or result is None:
             self._take(result)
-
-    def may_run_ahead(self) -> bool:
-        """Whether it expects another task, and gains by beginning that before the last one's writes are made."""
-        return (
-            self._terms.batch == 1 and not self._terms.overlaps and self.trail.may_run_ahead and self.trail.has_more()
-        )
-
-    def finish_ahead(self, writes: list[bytes]) -> Generator[Request[Any], Any, Finish]:
-        """Returns the finish for its caller to send. Its answer is for `take_answers`."""
-        if (cancellation := self._cancellation()) is not None:
-            raise (yield from self._give_up(DidNotHappenError(cancellation.status, cancellation.message)))
-        (index,) = self._ending
-        self._proven = True
-        self.trail.did(index)
-        request = self._wait("finish", index, False, writes)
-        request.is_unattended = True
-        finish = Finish(request, index, self.period, partial(self._about_lease, number=self._number))
-        self._ending, self._number = (), (self._number + _NUMBER_STEP) % (1 << 63)
-        return finish
-
-    def claim_behind(self, finish: Finish) -> Generator[Request[Any], Any, bool]:
-        """Returns whether it got a task at once. The home has the finish by then, so the next body cannot lose it."""
-        claim = self._wait("claim", *self._claim())
-        claim.options, claim.begins_when = self._options._replace(wait_limit=0), finish.has_left
-        with suppress(MusterError):  # A claim that waits follows the finish, and is told what matters.
-            self._take((yield claim))
-        return bool(self._held)
-
-    def take_answers(self, finishes: list[Finish]) -> Generator[Request[Any], Any, None]:
-        requests = [finish.request for finish in finishes]
-        self.all_done |= any(request.error is None and request.value is None for request in requests)
-        for request in requests:
-            if isinstance(request.error, MusterError) and not self.all_done:
-                raise (yield from self._give_up(request.error))
-
-    def hurry(self) -> Request[Any]:
-        return self._request("change", "hurry")
-
-    def _give_up(self, error: MusterError) -> Generator[Request[Any], Any, MusterError]:
-        """Gives back its tasks after a finish has failed, and returns the error for the caller."""
-        self._note(error)
-        yield from self.fail(None)
-        # A node says NO_ROOM in place of FULL if an earlier copy may count.
-        return OutcomeUnknownError(Status.FULL, error.message) if error.status is Status.NO_ROOM else error
 
     def fail(self, error: Exception | None) -> Generator[Request[Any], Any, None]:
         """Gives back all its tasks. There is no error if the worker was only interrupted."""
@@ -284,9 +216,9 @@ class Worker:
         """As a wait, it has no deadline for a frozen worker to wake up behind."""
         return self._request("wait", method, self._count_and_job, self._number, *arguments)
 
-    def _about_lease(self, method: str, *arguments: object, number: int | None = None) -> Request[Any]:
-        request = self._request("change", method, self._number if number is None else number, *arguments)
-        request.options = Options(deadline=self.lease_seconds)  # By then it has lapsed anyway.
+    def _about_lease(self, method: str, *arguments: object) -> Request[Any]:
+        request = self._request("change", method, self._number, *arguments)
+        request.options = Options(deadline=self._terms.lease_millis / 1000)  # By then it has lapsed anyway.
         return request
 
     def _request(self, kind: Kind, method: str, *arguments: object) -> Request[Any]:
@@ -310,10 +242,6 @@ def _described(error: Exception) -> tuple[str, bytes]:
 
 def _short(text: str) -> str:
     return text[:_MAX_REASON_CHARACTERS].encode(errors="replace").decode()
-
-
-def fits_one_call(writes: list[bytes]) -> bool:
-    return _size(writes) <= _PART_BYTES
 
 
 def _size(writes: list[bytes]) -> int:

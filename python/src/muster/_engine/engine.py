@@ -231,8 +231,6 @@ class Engine:
             else:
                 channel.give_up_room()
         self.due = min(due, home.silence.due, calls.due, procedures.due, close_by)
-        if procedures.not_begun:
-            procedures.wake_those_that_may_begin()
         if procedures.woken:
             self.advance(now)
 

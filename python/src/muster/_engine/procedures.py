@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Generator
 
 from .._errors import DidNotHappenError, MisuseError, MusterError, OutcomeUnknownError, Status
-from .._typing import TYPE_CHECKING, Any, Callable, TypeVar
+from .._typing import TYPE_CHECKING, Any, TypeVar
 from .._wire.frames import Result
 from . import outcomes
 from .calls import Call, Calls
@@ -128,9 +128,6 @@ class Procedure:
     def whole_course(self) -> Course[None]:
         request = self.request
         if not (request.done or self.is_abandoned):
-            while request.begins_when is not None and not request.begins_when():
-                self.procedures.not_begun[self] = request.begins_when
-                yield
             try:
                 request.finish((yield from self.work()), None)
             except RequestFailedError as failed:
@@ -149,7 +146,6 @@ class Procedures:
         self._is_patient = chosen_deadline is None
         self.live: dict[Procedure, None] = {}
         self.woken: deque[Procedure] = deque()
-        self.not_begun: dict[Procedure, Callable[[], bool]] = {}
         #: Requests whose callers have yet to be woken.
         self.finished: list[Request[Any]] = []
         #: The leases whose items or permits may be neither free nor with a caller, each with its latest call.
@@ -185,12 +181,6 @@ class Procedures:
                     self._end(procedure)
                 else:
                     procedure.before_waiting()
-
-    def wake_those_that_may_begin(self) -> None:
-        for procedure, may_begin in list(self.not_begun.items()):
-            if procedure not in self.live or may_begin():
-                self.woken.append(procedure)
-                del self.not_begun[procedure]
 
     def answered(self, call: Call) -> None:
         self.woken.append(call.owner)

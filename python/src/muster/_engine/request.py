@@ -47,10 +47,6 @@ class Request(Generic[T]):
     beside_next = False
     #: Of a chain that has been begun.
     progress: ChainProgress | None = None
-    #: Nothing is done for it until this holds, which is asked at the end of each turn.
-    begins_when: Callable[[], bool] | None = None
-    #: Whether it needs turns while its caller is busy elsewhere.
-    is_unattended = False
     deadline = NEVER
     wait_limit_at = NEVER
     #: From then on, the grant that is its value may have expired.

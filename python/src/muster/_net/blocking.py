@@ -78,7 +78,7 @@ class BlockingDriver(Driver):
         self._raise_left_over()
 
     def keep_in_touch(self) -> None:
-        if self._stand_in is None and self._needs_turns():
+        if self._stand_in is None and self.engine.is_winding_up():
             StandIn(self._turn_of_stand_in).start()
 
     def watch(self, link: Link) -> None:
@@ -86,10 +86,6 @@ class BlockingDriver(Driver):
 
     def unwatch(self, link: Link) -> None:
         self._watched = None
-
-    def _needs_turns(self) -> bool:
-        unattended = (request for request in self._callers.copy() if request.is_unattended)
-        return any(not request.done for request in unattended) or self.engine.is_winding_up()
 
     def _interrupted_waiter(self) -> _Waiter | None:
         """The one that this thread will go back to, if it is in a signal handler or a finalizer."""
@@ -177,7 +173,7 @@ class BlockingDriver(Driver):
         if self._stand_in not in (None, stand_in):
             return
         self._stand_in = None  # So another can start, if an exception ends this one.
-        if not self._needs_turns():
+        if not self.engine.is_winding_up():
             return
         watched, stand_in.watched = stand_in.watched, None
         if self._leader is None or self._leader.is_over():

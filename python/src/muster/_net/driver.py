@@ -86,10 +86,6 @@ class Driver(ABC):
         """Sends them all at once. `run` then waits for each, and those that are left when the caller is over end."""
         self._turn(self._begin_all, requests, caller)
 
-    def forget(self, request: Request[Any]) -> None:
-        """For one that was sent ahead, and that `run` will not be asked for. If it has yet to end, it goes on."""
-        self._callers.pop(request, None)
-
     def due(self) -> float:
         """When the next turn is needed, if nothing happens before."""
         return min(self.engine.due, *(race.due for race in self._races.values())) if self._races else self.engine.due

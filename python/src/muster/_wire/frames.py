@@ -127,18 +127,12 @@ def target(type_name: str, object_name: str) -> bytes:
 
 def operation(encoded_target: bytes, method: str, arguments: tuple[object, ...]) -> bytes:
     arrays = values.WHOLE if encoded_target[1] == _SYSTEM_PREFIX or encoded_target[:6] == _TASKS else values.PACK
-    if method in _MERGES and is_sum(encoded_target, method, arguments):
-        arrays = values.PACK_FOR_SUM
+    if method in _MERGES:
+        encoded_type, place = _MERGES[method]
+        how = arguments[place] if len(arguments) > place else None
+        if encoded_target.startswith(encoded_type) and (how is None or (isinstance(how, str) and how == "sum")):
+            arrays = values.PACK_FOR_SUM
     return values.encode(arguments, encoded_target + _method_name(method), arrays)
-
-
-def is_sum(encoded_target: bytes, method: str, arguments: tuple[object, ...]) -> bool:
-    """Whether it is a merge or a contribution that adds."""
-    if method not in _MERGES:
-        return False
-    encoded_type, place = _MERGES[method]
-    how = arguments[place] if len(arguments) > place else None
-    return encoded_target.startswith(encoded_type) and (how is None or (isinstance(how, str) and how == "sum"))
 
 
 def target_of(encoded_operation: bytes) -> bytes:

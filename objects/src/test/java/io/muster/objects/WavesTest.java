@@ -92,35 +92,6 @@ class WavesTest {
         return ((Map<?, ?>) tasks.call("status")).get(field);
     }
 
-    @ParameterizedTest
-    @CsvSource({"true", "false"})
-    void aWaveStopsWaitingForRunningTasksOnceAWorkerHurriesIt(boolean beforeItsReservation) {
-        begin(2, 2);
-        pass(1600);
-        if (beforeItsReservation) {
-            tasks.call("hurry");
-        }
-        reserve(1, 0);
-        Reply news = attend(1, 1);
-        if (!beforeItsReservation) {
-            tasks.call("hurry");
-        }
-        assertThat(millisUntil(news)).isEqualTo(1600 / 16);
-        assertThat(orderOf(news.value())).isNotEmpty();
-    }
-
-    @Test
-    void aWaveLeavesTheLastUnclaimedTasksToWorkersThatKeepClaiming() {
-        begin(6, 3);
-        pass(200);
-        claim(3);
-        reserve(1, 0);
-        Reply news = attend(1, 1);
-        pass(80);
-        claim(4);
-        assertThat(millisUntil(news)).isEqualTo(100);
-    }
-
     @Test
     void theLastHomeToReserveDrivesAndTheOthersHearOnceTheWritesAreMade() {
         begin(4, 3);

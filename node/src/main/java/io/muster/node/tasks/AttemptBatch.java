@@ -158,11 +158,6 @@ final class AttemptBatch {
         staged.apply(
                 tellSet -> {
                     written = true;
-                    List<WorkerCall> ahead = members.stream()
-                            .filter(member -> member.runsAhead && member.claim == null)
-                            .toList();
-                    WorkerCall.answer(ahead, Claims.NO_TASKS);
-                    members.removeAll(Set.copyOf(ahead));
                     members.removeAll(Set.copyOf(claimants));
                     goOn.run();
                     tellSet.run();

@@ -291,13 +291,11 @@ final class AttemptBatcher {
         } else {
             List<WorkerCall> leaving = new ArrayList<>();
             for (WorkerCall member : members) {
-                if (member.claim != null) {
-                    claims.add(port, member);
-                    continue;
-                }
-                leaving.add(member);
-                if (!member.runsAhead) {
+                if (member.claim == null) {
+                    leaving.add(member);
                     claims.expect(member.worker, false); // It has more tasks, unless it is leaving.
+                } else {
+                    claims.add(port, member);
                 }
             }
             WorkerCall.answer(leaving, ending == BatchEnding.BEATEN ? CommonResults.of(true) : Claims.NO_TASKS);

@@ -89,8 +89,7 @@ final class Claims {
 
     /** A first claim brings the worker's terms, and an earlier copy may have been granted, so those always go to the set. */
     void add(BatcherPort port, WorkerCall caller) {
-        boolean followsFinish = caller.task != WorkerCall.NO_TASK || (caller.goesOn && caller.deadline <= node.nanos());
-        if (exhausted && followsFinish && !caller.isRetry) {
+        if (exhausted && caller.task != WorkerCall.NO_TASK && !caller.isRetry) {
             park(port, caller);
         } else {
             queued.add(caller);
@@ -162,7 +161,7 @@ final class Claims {
 
     static void ask(
             BatcherPort port, AttemptBatcher batcher, List<WorkerCall> callers, Runnable stuck, Consumer<byte[]> then) {
-        boolean goOn = callers.stream().allMatch(caller -> caller.goesOn);
+        boolean goOn = callers.stream().allMatch(caller -> caller.task != WorkerCall.NO_TASK);
         ask(port, batcher, callers, goOn, stuck, then);
     }
 

@@ -137,9 +137,9 @@ final class WaveDesk implements WaveExchange.Holder {
             Held held = find(name);
             if (held != null && batcher.hasUnclaimed()) {
                 List<WorkerCall> claimants = held.members.stream()
-                        .filter(WorkerCall::wantsAnotherTask)
+                        .filter(member -> member.claim != null)
                         .toList();
-                held.members.removeIf(WorkerCall::wantsAnotherTask);
+                held.members.removeIf(member -> member.claim != null);
                 batcher.onEnded(port, claimants, BatchEnding.WON);
             }
         });
@@ -196,9 +196,6 @@ final class WaveDesk implements WaveExchange.Holder {
     private static Haste hasteOf(WorkerCall member) {
         if (member.overlaps) {
             return Haste.OVERLAPS;
-        }
-        if (member.runsAhead) {
-            return Haste.CONTENT;
         }
         return member.claim == null ? Haste.MUST_GO_ON : member.hasMoreToDo ? Haste.WANTS_MORE : Haste.CONTENT;
     }

@@ -57,10 +57,6 @@ final class WorkerCall {
     /** Whether it would like its next task as soon as its home holds this attempt. */
     boolean overlaps;
 
-    /** Whether its worker goes on meanwhile, under another number. */
-    boolean runsAhead;
-    /** Whether its worker has just finished a task, whose lease the next one replaces. */
-    boolean goesOn;
     /** What it is told. It is set by whoever takes the caller from its batcher. */
     private byte[] result = SEND_AGAIN;
 
@@ -71,10 +67,6 @@ final class WorkerCall {
         this.isRetry = isRetry;
         this.deadline = deadline;
         this.gone = gone;
-    }
-
-    boolean wantsAnotherTask() {
-        return claim != null || runsAhead;
     }
 
     static void answer(Collection<WorkerCall> callers, byte[] result) {

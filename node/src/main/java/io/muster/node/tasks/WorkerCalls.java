@@ -238,11 +238,7 @@ public final class WorkerCalls {
             IntList slots,
             @Nullable Supplier<Inlet> inlet) {
         caller.task = (int) arguments.integer("TASK", 0, batcher.count - 1L);
-        caller.goesOn = true;
-        if (in.hasMore() && (in.peek() == Values.TRUE || in.peek() == Values.FALSE)) {
-            caller.overlaps = arguments.bool("OVERLAP");
-            caller.runsAhead = !caller.overlaps;
-        }
+        caller.overlaps = in.hasMore() && in.peek() == Values.TRUE && arguments.bool("OVERLAP");
         if (in.hasMore() && in.peek() == Values.LONG) {
             finishHeld(batcher, caller, arguments, in, slots, required(inlet, arguments));
             return;
@@ -313,7 +309,6 @@ public final class WorkerCalls {
         ByteWriter out = new ByteWriter(16 + length);
         Values.write(out, caller.worker);
         caller.claim = out.raw(in.array(), start, length).toArray();
-        caller.goesOn |= claim.proven();
         caller.tasksWanted = claim.tasks();
         long[] hint = claim.hint();
         caller.hasMoreToDo = hint == null || hint.length > 0;

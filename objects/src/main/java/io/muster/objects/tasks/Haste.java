@@ -4,7 +4,7 @@ package io.muster.objects.tasks;
 public enum Haste {
     /** It does not wait. */
     OVERLAPS,
-    /** It has done all the tasks that it asked for, or is doing the next meanwhile. */
+    /** It has done all the tasks that it asked for. */
     CONTENT,
     /** It would take a task that is still unclaimed. */
     WANTS_MORE,

@@ -44,7 +44,6 @@ public final class TaskSet implements LiveObject {
                     entry("decide-wave", SHRINKS),
                     entry("give-up", SHRINKS),
                     entry("dismiss", SHRINKS),
-                    entry("hurry", SHRINKS),
                     entry("renew", UPDATES),
                     entry("hold", UPDATES),
                     entry("release", UPDATES),
@@ -113,7 +112,6 @@ public final class TaskSet implements LiveObject {
             case "decide-wave" -> call.complete(CommonResults.of(new WaveCalls(set).decide(arguments, call)));
             case "give-up" -> call.complete(CommonResults.of(new WaveCalls(set).giveUp(arguments, call.now())));
             case "dismiss" -> new WaveCalls(set).dismiss(arguments, call);
-            case "hurry" -> new WaveCalls(set).hurry(arguments, call);
             case "await", "watch" -> await(arguments, call);
             case "renew", "release", "fail" -> changeLease(arguments, call);
             case "hold" -> call.complete(CommonResults.of(hold(arguments, call)));

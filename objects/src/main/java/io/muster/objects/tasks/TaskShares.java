@@ -16,9 +16,6 @@ final class TaskShares {
     static final int LAST_TASK = 30;
     static final int NONE = -1;
 
-    /** A worker that runs ahead changes the other bits of its number from task to task. */
-    private static final long LASTING_BITS = (1L << 56) - 1;
-
     /** A worker that is not listed has one task. */
     private final Map<Long, Integer> byWorker = new TreeMap<>();
 
@@ -27,18 +24,18 @@ final class TaskShares {
 
     void onFirstClaim(long worker, long[] hint) {
         if (hint.length > 1 && hint[hint.length - 1] >>> 31 == 0) {
-            byWorker.put(worker & LASTING_BITS, hint.length);
+            byWorker.put(worker, hint.length);
             lastTasks.add((long) hint.length << 32 | hint[hint.length - 1]);
         }
     }
 
     /** A task for a worker that has done its own, or {@link #NONE} if that would make the shares no more even. */
     int takeSurplus(long worker, IntPredicate isUnclaimed) {
-        int share = byWorker.getOrDefault(worker & LASTING_BITS, 1);
+        int share = byWorker.getOrDefault(worker, 1);
         while (!lastTasks.isEmpty() && lastTasks.last() >> 32 > share + 1) {
             int task = lastTasks.pollLast().intValue();
             if (isUnclaimed.test(task)) {
-                byWorker.put(worker & LASTING_BITS, share + 1);
+                byWorker.put(worker, share + 1);
                 return task;
             }
         }

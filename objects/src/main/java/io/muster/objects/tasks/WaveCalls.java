@@ -24,7 +24,6 @@ import java.util.stream.LongStream;
  *   <li>{@code decide-wave TRY RECEIPTS}: whether the try is committed, or else never will be.
  *   <li>{@code give-up TRY SETBACK RESERVATIONS}: ends the try unless it is committed, which the answer says.
  *   <li>{@code dismiss DESK}: frees its reservations.
- *   <li>{@code hurry}, which a worker calls: the set's waves no longer wait for the tasks that are running.
  * </ul>
  */
 record WaveCalls(SetState set) {
@@ -130,14 +129,6 @@ record WaveCalls(SetState set) {
         arguments.end();
         if (set.waves != null) {
             set.waves.dismiss(desk, call);
-        }
-        call.complete(CommonResults.NULL);
-    }
-
-    void hurry(Arguments arguments, Invocation call) {
-        arguments.end();
-        if (set.waves != null) {
-            set.waves.closing.hurry();
         }
         call.complete(CommonResults.NULL);
     }

@@ -35,7 +35,6 @@ final class WaveClosing {
 
     private long lastStartAt;
     private int misses;
-    private boolean isHurried;
 
     /** An attempt has begun. */
     void onStart(long now) {
@@ -52,11 +51,6 @@ final class WaveClosing {
             heldUpSince = Math.min(heldUpSince, now);
             idleLeases += leasesLeft;
         }
-    }
-
-    /** A worker that ran ahead needs its earlier writes. Their reservation may be yet to come, so this lasts. */
-    void hurry() {
-        isHurried = true;
     }
 
     void closeBy(long time) {
@@ -79,17 +73,12 @@ final class WaveClosing {
         }
         long at = Math.min(deadline, schedule.lateAt(lastStartAt));
         at = Math.min(at, after(offeredSince, OFFER_MILLIS));
-        at = Math.min(at, after(isHurried ? waitingSince : heldUpSince, patienceMillis(schedule)));
+        at = Math.min(at, after(heldUpSince, patienceMillis(schedule)));
         if (hasUnclaimed) {
             at = Math.min(at, after(wantingSince, patienceMillis(schedule)));
-            at = Math.min(at, after(neglectedSince(schedule), schedule.graceMillis()));
+            at = Math.min(at, after(waitingSince, schedule.graceMillis()));
         }
         return at;
-    }
-
-    /** Since when waiting workers could have had the unclaimed tasks. The last few are left to others while those keep claiming. */
-    private long neglectedSince(Schedule schedule) {
-        return schedule.unclaimed() <= schedule.liveLeases() ? Math.max(waitingSince, lastStartAt) : waitingSince;
     }
 
     /** A sixteenth of a task, or up to half of one if a further wave would cost more than that. */
@@ -130,8 +119,7 @@ final class WaveClosing {
                 .signed(lastStartAt)
                 .varint(wanting)
                 .varint(largestBytes)
-                .varint(misses)
-                .bool(isHurried);
+                .varint(misses);
     }
 
     void restore(ByteReader in) {
@@ -145,6 +133,5 @@ final class WaveClosing {
         wanting = in.natural();
         largestBytes = in.varint();
         misses = in.natural();
-        isHurried = in.bool();
     }
 }

@@ -76,20 +76,6 @@ class WaveStoriesTest extends WaveStory {
     }
 
     @Test
-    void aFinishThatItsWorkerGoesOnFromSharesTheNextOnesWaveAndOutlivesItsHome() {
-        handOutAndRun(2);
-        SimulatedClient worker = clientOnlyOf(c);
-        Answer first = raw(worker, "finish", 2, 0, 0, false, mergingWide(1));
-        assertNoAnswerFor(SECOND, first);
-        assertThat(timesReached(Moment.TASKS_RESERVED)).isPositive();
-
-        c.crash();
-        c.start();
-        assertAllSucceed(List.of(first, raw(worker, "finish", 2, 1, 1, false, mergingWide(10))));
-        assertTotals(11);
-    }
-
-    @Test
     void aDuplicateOfAReservedTaskWaitsForItAndSpoilsNoSum() {
         handOutAndRun(3);
         List<Answer> answers = List.of(
