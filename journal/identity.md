@@ -8,7 +8,7 @@ created or restored again under its name, retired founders that returned, one wi
 under its node. The simulator had missed them all, because it harmed one disk at a time and never copied one.
 
 They have two causes. Nobody but a node itself remembered how far its disk had got. And recovery counted a blank replica's word,
-though that says no more than a dead node's silence. [The manual](../docs/identity.md) has the design; this has the reasons.
+though that says no more than a dead node's silence. [The manual](../docs/identity.md) and [the node's notes](../node/README.md#identity) have the design; this has the reasons.
 
 ## The cluster's id
 

@@ -312,7 +312,7 @@ they do not show drift.
 | `mix` at 1,000,000/s | p99 25 ms | Sustained, but **missed:** p50 80-85 ms, p99 177-202 ms | p50 92 ms, p99 203 ms |
 | `hot` | 400,000/s | **Missed:** 207,000-224,000/s | 234,000/s |
 
-The network sets these figures. A call makes three round trips, or four through a [junction](../docs/architecture.md#large-clusters), and at
+The network sets these figures. A call makes three round trips, or four through a [junction](../node/README.md#large-clusters), and at
 only 20,000 calls a second `mix` already has a p50 of 7 ms and a p99 of 16.
 
 | Nodes | `mix --rate 0`, calls a second, two runs | With 2,000 workers on 20 connections for each node, one run |
@@ -466,3 +466,17 @@ In the third series the host withheld CPU in every run, and more from 38ae9627 (
 supports no comparison.
 
 In the fourth, it withheld 32 and 13 s from the first pair, and under 6 s from each other run. The small round was again about a tenth slower. The manual has these figures.
+
+## The soak
+
+These figures are of a release before 0.5.0.
+[`muster soak`](../testing/README.md#the-soak) kills a node every minute and wipes it every ten. In these runs of 30 minutes no call
+failed. Three nodes and 6,000 workers with doubles shared one virtual machine of 8 cores, which sets the round times. Sizes are the
+largest seen, and a refill includes the node's start.
+
+| Workload | Folder, MiB | Log, MiB | Live heap, MiB | Longest refill | Median round: first 10 minutes, last 10 |
+|---|---|---|---|---|---|
+| `round`, 32 KiB | 500 | 425 | 162 | 11 s | 496, 468 ms |
+| `round`, 256 KiB | 929 | 436 | 491 | 16 s | 7.9, 7.8 s |
+| `tasks`, 32 KiB | 562 | 442 | 180 | 11 s | 615, 631 ms |
+| `allreduce`, 32 KiB | 306 | 239 | 41 | 11 s | 104, 145 ms |

@@ -48,7 +48,7 @@ On a machine that others kept busy, with heaps of 1 GiB:
 
 ## Half an hour of each load
 
-[Four soaks](../docs/storage.md#when-senders-are-slowed) ran side by side, each on a virtual machine of its own, and all passed at the first full
+[Four soaks](measurements.md#the-soak) ran side by side, each on a virtual machine of its own, and all passed at the first full
 attempt. They ran before primaries waited by count for large totals. Logs stayed under 443 MiB, and a wiped node was refilled as fast as a restarted one.
 
 - **The allreduce passed by 1 ms.** Its median went from 81 ms in the eighth minute to 182 in the twenty-second, and back to 130. Heap and disk were

@@ -23,6 +23,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>*/README.md</include>
         <include>testing/**/README.md</include>
         <include>examples/*/README.md</include>
         <include>journal/**</include>

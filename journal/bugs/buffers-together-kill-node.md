@@ -22,7 +22,7 @@ of up to 1 MiB. Send queues lie in direct memory, which [has one total](send-que
 died in both runs. Its heap held about twenty copies in a dozen places. Either port's writers alone left it alive.
 
 **What was tried first.** Half of the copies were Redis commands, which are now [held within a total](redis-writers-kill-small-node.md). A primary also kept its last eight results
-whatever their size, and now keeps only what fits in two [units](../../docs/architecture.md#overload). The nodes then outlived one run of that load, and in a second, another node died.
+whatever their size, and now keeps only what fits in two [units](../../node/README.md#overload). The nodes then outlived one run of that load, and in a second, another node died.
 We added waiting contributions, small writes and a disk that hangs, for one run each:
 
 | Heap, MiB | Data, MiB | Values, MB | Nodes that died |

@@ -18,9 +18,14 @@ class ManualLinksTest {
 
     @Test
     void everyLinkLeadsToAPageAndHeadingThatExist() throws IOException {
-        List<Path> pages = new ArrayList<>(List.of(Path.of("../README.md"), Path.of("../testing/README.md")));
+        List<Path> pages = new ArrayList<>(List.of(Path.of("../README.md")));
         try (Stream<Path> files = Files.list(Path.of("../docs"))) {
             files.filter(file -> file.toString().endsWith(".md")).forEach(pages::add);
+        }
+        try (Stream<Path> modules = Files.list(Path.of(".."))) {
+            modules.map(module -> module.resolve("README.md"))
+                    .filter(Files::exists)
+                    .forEach(pages::add);
         }
         List<String> broken = new ArrayList<>();
         for (Path page : pages) {
