@@ -306,7 +306,7 @@ public final class SeededRun {
         if (hasLeases) {
             workloads.add(new LeaseContests(cluster, leasesDice));
         } else if (leasesDice.chance(0.15)) {
-            workloads.add(new BulkRounds(cluster, leasesDice));
+            workloads.add(new BulkRounds(cluster, setup, leasesDice));
         }
     }
 

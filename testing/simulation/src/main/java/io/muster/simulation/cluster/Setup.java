@@ -100,6 +100,11 @@ public final class Setup {
         return setup;
     }
 
+    /** About how long so much bulk takes to be logged: a window for each commit, whose write and sync wait for the ones before. */
+    public long nanosToLog(long bytes) {
+        return bytes / node.bulkWindowBytes() * (2 * networkLatency + 4 * diskLatency);
+    }
+
     /** In place of the usual first map: group i is on the nodes from i on, and the directory is with group 0. */
     public Setup groups(int count, int replicasEach) {
         groups = count;

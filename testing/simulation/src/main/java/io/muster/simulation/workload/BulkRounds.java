@@ -6,6 +6,7 @@ import io.muster.client.Muster;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Cluster;
+import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Violation;
@@ -27,15 +28,17 @@ public final class BulkRounds implements Workload {
     private final Dice dice;
     private final int workers;
     private final long mostPause;
+    private final long loggingNanos;
     private final long[] vector = new long[Frames.BULK_BYTES / 2 / Long.BYTES];
     private int deathsLeft = 2;
     private int finished;
 
-    public BulkRounds(Cluster cluster, Dice dice) {
+    public BulkRounds(Cluster cluster, Setup setup, Dice dice) {
         this.cluster = cluster;
         this.dice = dice;
         workers = dice.between(4, 12);
         mostPause = dice.spread(1, 300 * MILLISECOND);
+        loggingNanos = setup.nanosToLog((long) ROUNDS * workers * Frames.BULK_BYTES);
         Arrays.fill(vector, ELEMENT);
         IntStream.range(0, workers).forEach(this::launch);
     }
@@ -80,6 +83,12 @@ public final class BulkRounds implements Workload {
         var _ = chain.awaitAsync("barrier", "bulk-step", "await", workers, worker, round);
         return chain.callAsync("map", "bulk-" + rare, "get", key)
                 .thenApply(total -> total instanceof long[] sums && sums[0] == sum && sums[sums.length - 1] == sum);
+    }
+
+    /** The narrowest logs take minutes to log each merge once. */
+    @Override
+    public long deadline(long usual) {
+        return usual + loggingNanos;
     }
 
     @Override
