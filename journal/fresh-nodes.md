@@ -1,6 +1,6 @@
 # Fresh nodes: the compiler and the collector
 
-Only the last section changed a flag. In the others, each figure is one run on 8 cores of a busy machine, where one build's time varied by half.
+In the first two sections, each figure is one run on 8 cores of a busy machine, where one build's time varied by half.
 
 ## The compiler
 
@@ -53,3 +53,39 @@ These are from a quiet machine, at 2f29d9a5. Each forest cell has two clusters, 
 Less inlining saves a sixth of a first forest, and costs a warm round about a tenth. So `muster local` gives the second row only to nodes that
 have at most two cores each and share them with everything else. The first and second forests were not told apart in the output, and the slower is taken for the first.
 Every node has since been given those flags, for [what they gain a fresh round](rows.md#fresh-nodes).
+
+## The cache, with profiles
+
+The first verdict on the cache came from one busy run, and was wrong. These are seconds until a first forest's last level ends, on 8 cores of a quiet machine, with
+CPU-seconds of three nodes for the million rows. Each cell has two runs.
+
+| Flags | A million rows | `letters` | C2 | The nodes' own threads |
+|---|---|---|---|---|
+| None | 9.7, 9.5 | 6.1, 5.8 | 11 | 16.5 |
+| **A cache from one forest, with profiles** | 8.8, 8.2 | 5.3, 4.7 | 10.5 | 11.5 |
+| The same cache, with classes alone | 10.1, 9.1 | 6.6, 6.5 | 10.5 | 16 |
+| The JVM's own trap limits | 9.9, 9.6 | 6.4, 6.5 | 11 | 16.5 |
+| C2 at nice 10; on idle cores only | 10.0, 9.6; 9.9, 9.6 | 6.5, 6.4; 6.6, 6.5 | 11 | 17.5 |
+| C2's thresholds ten times as high | 9.5, 9.1 | 6.1, 6.3 | 2 | 18 |
+| Twenty times, and C1's a third | 9.0, 8.8 | 5.5, 5.7 | 1 | 18 |
+| C2 only for the arrays' code | 9.3, 9.6 | 5.8, 5.7 | 2 | 20 |
+| A fixed young space of 384 MiB, with tenuring at 6 | 9.2, 9.4 | 5.9, 5.7 | 11 | 15.5 |
+
+So the code that gathers profiles costs more than the compiler, which largely runs while the workers wait. With profiles in the cache, that code is never made. A cache
+fits only one build of the JDK, so none can be shipped. `muster tune` makes it from eight benches side by side and a failover, in about 30 s, or 45 on two cores.
+
+That broad cache is not as good as the forest's own. These are whole first forests in a later sitting, and the 4 KiB round 8 s after the start, on nodes of four cores.
+
+| | A million rows, s | `letters`, s | Round, ms |
+|---|---|---|---|
+| No cache | 11.7, 9.5, 10.3 | 7.6, 6.5, 7.4 | 60, 63, 59 |
+| `muster tune` | 11.1, 9.7, 9.8 | 7.9, 7.4, 7.7 | 59, 63, 60 |
+| **With `Tier2InvokeNotifyFreqLog=14`** | 10.1, 9.4, 9.2 | 6.4, 7.1, 5.5 | 67, 64, 63 |
+| With that and the fixed young space | 10.0, 9.1, 8.9 | 6.2, 6.9, 5.6 | |
+| Ray | 9.2, 7.8, 7.7 | 7.7, 6.9, 6.3 | |
+
+All of Muster's rows [ran ahead](running-ahead.md). The third and fourth had other neighbours on the machine than the rest. On a busy machine, the broad cache alone did gain: levels took
+9.3 s against 11.0, and 6.2 against 7.7, and the flag then halved C2's time but saved no more. A guess is that tuning on a quiet machine marks far more methods as hot. Only local nodes with few cores get the flag.
+
+With the cache, three nodes start in 7.4 CPU-seconds against 10.1. Under `mix` at 100,000 calls a second, their own threads took about 8% more CPU once warm, in one pair of runs.
+Latencies were better in that pair and worse in another.

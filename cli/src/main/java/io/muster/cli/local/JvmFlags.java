@@ -22,6 +22,13 @@ public final class JvmFlags {
     private static final int MIN_HEAP_MIB = 256;
     private static final int MAX_HEAP_MIB = 8192;
     private static final int MAX_CORES = 8;
+    private static final int FEW_CORES = 2;
+
+    /**
+     * With the cache, any method that was hot in tuning is optimized after 2,048 calls. Where the compiler takes its time from the
+     * workers, eight times as many halve its work. A node with cores of its own would warm up later. See journal/fresh-nodes.md.
+     */
+    private static final String OPTIMIZE_LATER = "-XX:Tier2InvokeNotifyFreqLog=14";
 
     /** Heaps get half the memory. The rest is for buffers, the page cache and the workers. */
     private static final int HEAPS_PER_MACHINE = 2;
@@ -51,6 +58,9 @@ public final class JvmFlags {
         if (!pinnedToCpus) {
             int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / nodes, 1, MAX_CORES);
             flags.add("-XX:ActiveProcessorCount=" + cores);
+            if (cores <= FEW_CORES) {
+                flags.add(OPTIMIZE_LATER);
+            }
         }
         if (more.isEmpty() && Files.exists(CLASS_ARCHIVE)) {
             flags.add("-XX:SharedArchiveFile=" + CLASS_ARCHIVE);
