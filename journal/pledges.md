@@ -48,6 +48,7 @@ Holding the probe while the link has a backlog did not help, as bytes in flight 
 |---|---|
 | Joining the homes' totals at 4 KiB: 256 entries for 750 | Busy, in turn within one run: 95.6 ms against 97.7, with a tail of 22.9 against 20.7. |
 | Encoding a round's small totals on the node thread | The same run: 96.1, with a tail of 22.2. |
+| Four switches in all 16 combinations, at 4 KiB with logs in memory | The tail was 10.3 ms with none. Followers never applying on the node thread added 0.1; encoding and flushing at once 0; the data lane for totals 0.1; joining 1.2. |
 | For calls one by one: one batch under way; batches of a twelfth of what waits; both | In turn within one run: 270, 269 and 269 ms against 254. |
 | Adding one pile to another by packing it first, which spares 110 lines | Not kept: every batch of small tasks would pay for it. |
 
