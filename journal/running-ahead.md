@@ -38,3 +38,17 @@ Where nodes have cores of their own, it should gain more. That was not measured.
 
 In one traced run on a busy machine, `bench levels` at level 11 took ten waves of about 230 ms, four fifths of it in gathering. Adding took about 40 ms of each adder thread, so the rest is probably waiting for cores.
 On such a machine, `bench tasks` with 4,000 workers of 32 KiB took 181 ms, against 278 for 0.4.0 and 193 for the plain round, in one run each.
+
+`ReplicaTest` caught two bugs planted in the reads: a leader that takes anybody's word, and a follower on an old disk that gives its own.
+
+## Forests that nobody tuned to
+
+Each is one run on fresh nodes and 8 cores of a busy machine, while workers still ran ahead. The models were equal.
+
+| Seconds | Muster | Ray | Where Muster's workers waited |
+|---|---|---|---|
+| `magic04` | 5.6 | 5.1 | |
+| `letters`, 2 workers | 12.2 | 8.4 | About 9 ms for a claim between any two splits |
+| `magic04` to depth 8, 32 workers | 13.5 | 7.3 | In their own imports, during which a third of the first tasks were duplicated |
+
+With doubles in place of the counts, and no running ahead, the million rows' levels took 11.9 s against about 9.5. From level 9 on, each wave took 0.6 s, and a third of the cores' time was idle. The cause was not found.
