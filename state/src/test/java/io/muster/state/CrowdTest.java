@@ -48,6 +48,8 @@ class CrowdTest {
     private SplittableRandom random = new SplittableRandom(1);
     private long lastTag;
     private int lastParty;
+    private Room room = Room.UNLIMITED;
+    private long namespace = CallHeader.DEFAULT_NAMESPACE;
 
     private record Twins(Replica listed, Replica oneByOne) {
         void forEach(Consumer<Replica> step) {
@@ -56,7 +58,7 @@ class CrowdTest {
         }
     }
 
-    private static final class Worker {
+    private final class Worker {
         final int index;
         final boolean isNamed;
         long next = 1;
@@ -77,18 +79,22 @@ class CrowdTest {
 
         Caller at(long number) {
             return (isNamed ? Caller.numbered(name(), number, turn) : Caller.generated(index, number))
-                    .floor(Math.min(floor, number));
+                    .floor(Math.min(floor, number))
+                    .in(namespace);
         }
     }
 
     @Property(tries = 300, seed = "1")
     void crowdsLeaveWhatTheirCallsWouldOneByOne(@ForAll long seed) {
         begin(seed, seed % 4 != 0);
+        namespace = 7; // The default one can have no quota.
         int calmness = random.nextBoolean() ? 10 : 200;
         for (int step = 0; step < 120; step++) {
             switch (random.nextInt(40)) {
                 case 0 -> takeSnapshotsAcross(() -> IntStream.range(0, 10).forEach(_ -> step(calmness)));
                 case 1 -> split();
+                case 2 -> groups.get(random.nextInt(groups.size())).forEach(Replica::reload);
+                case 3 -> onAll(replica -> replica.pass(Replica.FORGET_MILLIS / 8));
                 default -> step(calmness);
             }
         }
@@ -216,6 +222,8 @@ class CrowdTest {
         groups.clear();
         workers.clear();
         sent.clear();
+        lastTag = lastParty = 0;
+        room = Room.UNLIMITED;
         groups.add(new Twins(new Replica(), new Replica()));
         IntStream.range(0, WORKERS).forEach(index -> workers.add(new Worker(index, named)));
     }
@@ -223,7 +231,7 @@ class CrowdTest {
     private void step(int calmness) {
         int millis = random.nextInt(3);
         long ceiling = groups.getFirst().oneByOne.state.view().charges().total() + random.nextInt(600);
-        Room room = switch (random.nextInt(20)) {
+        room = switch (random.nextInt(20)) {
             case 0 -> new Room(0, 0, 100, false);
             case 1 -> new Room(ceiling, 1 << 20, 2 << 20, false);
             default -> Room.UNLIMITED;
@@ -232,7 +240,7 @@ class CrowdTest {
             replica.state.allow(room);
             replica.pass(millis);
         });
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(14)) {
             case 0 ->
                 (random.nextBoolean() ? workers : some())
                         .forEach(worker -> worker.floor = Math.max(worker.floor, worker.next - random.nextInt(3)));
@@ -248,6 +256,13 @@ class CrowdTest {
                         .map(worker -> contributionOf(worker.at(worker.next++)))
                         .toList());
             case 3, 4 -> sendSideBySide(calmness);
+            case 6 ->
+                sent.stream()
+                        .skip(Math.max(0, sent.size() - 100))
+                        .filter(_ -> random.nextInt(calmness) == 0)
+                        .toList()
+                        .forEach(this::withdraw);
+            case 7 -> keepHouse();
             default ->
                 send(some().stream()
                         .map(worker -> callerOf(worker, calmness))
@@ -277,7 +292,7 @@ class CrowdTest {
         long limit = random.nextInt(4) == 0 ? random.nextInt(6) : CallHeader.NO_WAIT_LIMIT;
         long amount = random.nextInt(4) == 0 ? Long.MAX_VALUE / 50 : random.nextInt(-3, 4);
         int round = random.nextInt(6);
-        return switch (random.nextInt(17)) {
+        return switch (random.nextInt(21)) {
             case 0, 1 -> caller -> caller.call("counter", "indices", "add", amount);
             case 2 -> caller -> caller.call("counter", "indices", "get-and-add", amount);
             case 3 -> caller -> caller.call("counter", "indices", "get");
@@ -289,8 +304,56 @@ class CrowdTest {
             case 13 -> caller -> caller.limit(limit).call("value", "model" + round % 2, "await");
             case 14 -> caller -> caller.call("value", "model" + round % 2, "set", value);
             case 10 -> caller -> caller.call("map", "stats", "put", "key", value);
+            case 15 -> caller -> caller.limit(limit).call("latch", "loaded", "await");
+            case 16 -> caller -> caller.limit(limit).call("allreduce", "sum" + sent.size() / 300, "total", 0);
+            case 17, 18 -> endOfWaits(value);
             default -> caller -> caller.call("map", "stats", "get", "key");
         };
+    }
+
+    private Function<Caller, CallView> endOfWaits(String text) {
+        return switch (random.nextInt(6)) {
+            case 0 -> caller -> caller.call("barrier", "step", "abort", text);
+            case 1 -> caller -> caller.call("barrier", "step", "delete");
+            case 2 -> caller -> caller.call("latch", "loaded", "init", 0);
+            case 3 -> caller -> caller.call("latch", "loaded", "delete");
+            case 4 -> caller -> caller.call("value", "model0", "delete");
+            default -> caller -> caller.call("allreduce", "sum" + sent.size() / 300, "abort");
+        };
+    }
+
+    private void withdraw(CallView call) {
+        byte[] bytes = call.bytes().clone();
+        bytes[0] |= (byte) CallHeader.WITHDRAW;
+        logOnAll(new CallView().wrap(bytes, 0, bytes.length));
+    }
+
+    /** Only one replica is asked who uses its memory, which gives all its workers their own records. */
+    private void keepHouse() {
+        Worker worker = workers.get(random.nextInt(WORKERS));
+        long[] overQuota = random.nextInt(4) == 0 ? new long[] {namespace} : new long[0];
+        for (Twins twins : groups) {
+            String start = Integer.toString(twins.listed.state.start());
+            logOnAll(Caller.logged().call("$range", start, "over-quota", overQuota));
+            logOnAll(Caller.logged()
+                    .call(
+                            "$range",
+                            start,
+                            Floors.RAISE_METHOD,
+                            namespace,
+                            worker.name().getBytes(StandardCharsets.UTF_8),
+                            worker.floor));
+            if (random.nextInt(4) == 0) {
+                twins.listed.state.read(
+                        new Envelope(Caller.reader().call("$range", start, "clients", namespace, 0), 1, 0),
+                        new Inbox());
+            }
+        }
+    }
+
+    private void logOnAll(CallView call) {
+        Envelope envelope = new Envelope(call, 1, ++lastTag);
+        onAll(replica -> replica.state.apply(envelope, false, replica.inbox));
     }
 
     /** Each worker's two merges go into the same total or into different ones, of which either may come first. */
@@ -337,12 +400,16 @@ class CrowdTest {
             if (twins.listed.state.applyCombined(
                             CallLists.of(members), new ByteReader(out.toArray()), false, twins.listed.inbox)
                     == GroupState.Combined.RAN) {
+                // Its members pool what they have prepaid, so it may pass a ceiling that puts the first off.
+                twins.oneByOne.state.allow(Room.UNLIMITED);
                 whole.forEach(merge -> twins.oneByOne.state.apply(merge, false, twins.oneByOne.inbox));
+                twins.oneByOne.state.allow(room);
             }
             // A total is charged as a whole, and one that ends a round parks none of its members first.
             GroupClocks clocks = ((StateMachine) twins.listed.state).namespaces().clocks;
             GroupClocks others = ((StateMachine) twins.oneByOne.state).namespaces().clocks;
             others.charged = clocks.charged;
+            others.overdrawn = clocks.overdrawn;
             others.nextNumber = clocks.nextNumber;
         }
     }
@@ -374,6 +441,7 @@ class CrowdTest {
         for (Twins twins : groups) {
             Envelope raise = new Envelope(
                     Caller.logged()
+                            .in(namespace)
                             .call(
                                     "$range",
                                     Integer.toString(twins.listed.state.start()),
