@@ -51,4 +51,4 @@ Each is one run on fresh nodes and 8 cores of a busy machine, while workers stil
 | `letters`, 2 workers | 12.2 | 8.4 | About 9 ms for a claim between any two splits |
 | `magic04` to depth 8, 32 workers | 13.5 | 7.3 | In their own imports, during which a third of the first tasks were duplicated |
 
-With doubles in place of the counts, and no running ahead, the million rows' levels took 11.9 s against about 9.5. From level 9 on, each wave took 0.6 s, and a third of the cores' time was idle. The cause was not found.
+With doubles in place of the counts, and no running ahead, the million rows' levels took 11.9 s against about 9.5. From level 9 on, each wave took 0.6 s, and a third of the cores' time was idle. A profile showed no single cause: exact adding, pauses and first touches of pages each took 2 to 4 CPU-seconds.
