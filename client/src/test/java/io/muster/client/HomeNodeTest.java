@@ -132,6 +132,29 @@ class HomeNodeTest {
         }
     }
 
+    /** A thread that moves hundreds of clients is late for the last of them. */
+    @Test
+    void aLateTickIsNoExcuseForANodeThatAnotherClientHasLeft() {
+        Connection home = waitOn(muster);
+        answerAnotherClientAt(home.address, 50).breakOff();
+        cluster.silent.add(home.address);
+        cluster.run(250);
+        cluster.freeze(100);
+        cluster.run(0);
+        assertThat(home.closed).isTrue();
+    }
+
+    @Test
+    void aNodeIsLeftAsSoonAsItHasBeenSilentToTheWholeProcess() {
+        Connection home = waitOn(muster);
+        answerAnotherClientAt(home.address, 50).breakOff();
+        cluster.silent.add(home.address);
+        cluster.run(299);
+        assertThat(home.closed).isFalse();
+        cluster.run(2);
+        assertThat(home.closed).isTrue();
+    }
+
     @Test
     void severalSilentNodesOfManyCostATenthOfASecondEach() {
         cluster.listed = List.of("a:1", "b:1", "c:1", "d:1", "e:1", "f:1", "g:1");

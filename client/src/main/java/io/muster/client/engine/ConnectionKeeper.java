@@ -145,7 +145,7 @@ final class ConnectionKeeper implements Channel.Keeper {
 
     void tick(boolean late, long now) {
         isContent = false;
-        if (late) {
+        if (late && (current == null || !current.reputation.isGivenUp(now))) {
             silence.excuse(now);
         }
         if (current != null) {

@@ -116,7 +116,8 @@ final class IdleTimer {
                 ping(channel, now);
             }
         } else if (lenient && now < since + LENIENCE * Math.max(PATIENCE, patience(now))) {
-            alarmAt = now + AFTER_OWN_PAUSE;
+            long livelyUntil = channel.reputation.livelyUntil();
+            alarmAt = Math.min(now + AFTER_OWN_PAUSE, livelyUntil > now ? livelyUntil : NEVER);
         } else {
             recentAlarms = Math.min(alarmsRemembered(now) + 1, MAX_ALARMS);
             lastAlarmAt = now;

@@ -33,6 +33,10 @@ public final class Suspects {
             }
         }
 
+        long livelyUntil() {
+            return livelyUntil;
+        }
+
         long avoidedUntil() {
             return avoidedUntil;
         }
@@ -40,6 +44,11 @@ public final class Suspects {
         /** When it last spoke to some client, or a little earlier. Nothing counts while it is under suspicion. */
         long trustedAt(long now) {
             return now < avoidedUntil || !isLively(now) ? Long.MIN_VALUE : livelyUntil - LIVELY_FOR;
+        }
+
+        /** Whether it has failed some client, and has lately spoken to none. */
+        boolean isGivenUp(long now) {
+            return now < avoidedUntil && !isLively(now);
         }
 
         /** Whether it spoke to some client just now: if so, it is slow rather than gone. */
