@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -70,9 +72,9 @@ final class TuneCommand implements Callable<Integer> {
     }
 
     private void keepBusy(LocalCluster cluster) throws InterruptedException {
-        List<Callable<List<String>>> loads = LOADS.stream()
-                .<Callable<List<String>>>map(load -> () -> problemsOf(load, cluster))
-                .toList();
+        List<Callable<List<String>>> loads = new ArrayList<>();
+        LOADS.forEach(load -> loads.add(() -> problemsOf(load, cluster)));
+        loads.add(() -> failOver(cluster));
         try {
             for (Future<List<String>> problems : Executors.newCachedThreadPool()
                     .invokeAll(loads, (long) seconds + SPARE_SECONDS, TimeUnit.SECONDS)) {
@@ -83,6 +85,13 @@ final class TuneCommand implements Callable<Integer> {
         } catch (ExecutionException e) {
             throw CommandFailure.refused("a load on the temporary cluster failed: " + e.getCause());
         }
+    }
+
+    /** Or a node would load and link that code during its first real one, while callers wait. */
+    private List<String> failOver(LocalCluster cluster) throws InterruptedException {
+        Thread.sleep(Duration.ofSeconds(seconds).multipliedBy(3).dividedBy(4));
+        cluster.node(2).kill();
+        return List.of();
     }
 
     private List<String> problemsOf(String load, LocalCluster cluster) throws InterruptedException {
