@@ -66,3 +66,29 @@ run again, and `LessorTest` checks the order of several waiting receivers. A sec
 | `SeededRun`, on restores | A restore earns time by its size, and only while it has advanced within a minute. | No bug was planted. |
 
 The checks of order and of limits leave out named takes, whose requests and limits cannot be told from their twins'.
+
+## The changes after 353282d7
+
+A reader who wrote none of them compared every changed or deleted test, story, checker and fault scenario with its old form. Every check that was put back passes.
+
+| Weaker | What it had lost | Now |
+|---|---|---|
+| `HomeNodeTest`, on going back | A client was back within 4 s of its node's restart. The story in its place asked for 9 of 20 within 8 s. | `ReturningClientsTest` needs four fifths of a node's share within 4.2 s, also of pinned clients. A lone client no longer returns, which no page promises. |
+| `test_faults.py`, on going back | It no longer had a pinned client, and no Python test sent an invitation. | `test_addresses.py` has both. |
+| `UpgradedDataIT` | A blank folder always died at its commit, so none simply joined. | It runs both ways. |
+| `EnvelopeWriterTest` | Half of its tries went to a new kind of list. | It has twice as many. |
+| `HeapMemoryTest` | It went with its mechanism, and so did the promise that a full heap of 256 MiB outlives a flood of the largest values. | That is [a known issue](../docs/known-issues.md). |
+
+| As strict as before | Why |
+|---|---|
+| `ChainedCalls` | Its keys already had the namespace, so only calls of one namespace are ever compared. An unknown namespace now throws. |
+| `OpenSeedsTest` | It only expected three seeds to fail. Their causes have tests that must pass: `SlowLogStoriesTest`, the repeated checkpoint in `RerunStoriesTest`, and `ChainedCallsTest`. |
+| `HoldingTest`, on the primary | `PledgeStoriesTest` has the wait for all homes, a silent home, a home that stops merging, and slow totals that are sent once. |
+| `NamedClientTest`, `test_reruns.py` | Clones are now tried in both orders. Two tests that pinned bugs gave way to tests of the fixes. |
+| `LeaseContest` | `close` may throw, but only after a lease of a day was given up. If it does not throw, that lease must be gone. |
+| `ProgramRun` | A third of the workers receive and confirm, among them always the first. |
+| `BulkRounds` | Its extra time is fixed in advance, by the bytes of each merge once, so a stall still fails. |
+| `CallListTest` | The sizes may differ only by a bounded row for each worker. Answers and digests must still be equal. |
+| `CrowdTest`, on room | The twin that applies a total's members one by one has no ceiling, since a total pools what they prepaid. The total's own replica keeps it. |
+| `CreditsTest` on loans; the tests of running ahead | They went with mechanisms that promised users nothing. |
+| `QueueModel`, `Takes`, `LeaseLedger`, `Restoration`, `HeavyKeyStoriesTest`, `PackageRulesTest` | They check more. |

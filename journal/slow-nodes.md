@@ -60,6 +60,11 @@ Those bursts still open up to 166 connections, probably because clients doubt a 
 In the last overload run 0.4% of periods were bad, no link was called faulty, and no call failed. But primaries did move: 27 were elected as the load began, and
 30 in five later episodes, each undone within about 3 s. In the first run's logs such elections followed a node's silence. Collections alone took up to 300 ms.
 
+Those logs were not kept, so we ran a quarter of that load on 12 nodes and 2 cores for five minutes, with a build that logged each pause and each reason to stand.
+All 12 elections fell in the first 20 s, while the workers started. They belong to two episodes, in each of which a follower had heard nothing for the whole 500 ms;
+in one, the primary's own clock showed a pause of 495 ms. The short limit of 300 ms also ran out against four other nodes, with no election.
+So those elections are the machine's doing, and nothing was changed. The 48 nodes' later episodes, of 4 to 8 elections, each fit one node that lost groups and got them back.
+
 ## Failover
 
 `bench/disrupt` with `mix --rate 150000 --parked 6000`, in turns on a machine that ran nothing else, and without the AOT cache. Worst waits in ms:
@@ -69,13 +74,7 @@ In the last overload run 0.4% of periods were bad, no link was called faulty, an
 | Kill | 265, 176, 215 | 478, 354, 400 | |
 | Silence | 639, 535, 565 | 623, 706, 652 | 755, 741, 651 |
 
-The aims of 150 and 500 are missed, and both have got worse. The cause is not known. Suspects are the flags that inline less, and the relay's new scans for slow calls.
-
-## The scenario `own-type` that timed out
-
-It passed on eight shared cores, and failed on four with seed 804534696. All nodes were restarted under an open load, and for four minutes none opened a link
-to another: every dial got no answer. A relay's thread reads each connection's first frame, a dial gives up after 2.5 s, and the relays did not answer `status`
-either. So nodes depend on their clients' threads to reach each other. That is not fixed.
+Both had got worse. We suspected the flags that inline less, and the relay's new scans for slow calls. [Failover](failover.md#slower-than-040-and-why) has the causes.
 
 ## Wrong guesses
 
