@@ -18,12 +18,12 @@ class RoundCostTest extends RoundStory {
 
     private final List<Muster> workers = new ArrayList<>();
 
-    private record Cost(long entries, long logBytes, long nanos) {
+    private record Cost(long entries, long logBytes, long answersToLists, long nanos) {
         Cost perRoundSince(Cost before) {
             return new Cost(
                     (entries - before.entries) / ROUNDS,
                     (logBytes - before.logBytes) / ROUNDS,
-                    (nanos - before.nanos) / ROUNDS);
+                    (answersToLists - before.answersToLists) / ROUNDS, (nanos - before.nanos) / ROUNDS);
         }
     }
 
@@ -38,8 +38,9 @@ class RoundCostTest extends RoundStory {
         Cost many = costOfRound(360);
         assertThat((many.logBytes - few.logBytes) / 300)
                 .as("log bytes for each worker")
-                .isBetween(1L, 80L);
-        assertThat(many.entries).as("log entries").isBetween(1L, 18L);
+                .isBetween(1L, 70L);
+        assertThat(many.entries).as("log entries").isBetween(1L, 17L);
+assertThat(many.answersToLists).as("answers to the 1,080 arrivals, claims and reads").isBetween(1L, 20L);
         // A hop takes from a half to one and a half times its mean, and each stage waits for its slowest.
         assertThat(many.nanos / HOP).as("mean hops").isLessThan(19);
     }
@@ -71,6 +72,6 @@ class RoundCostTest extends RoundStory {
         return new Cost(
                 timesReached(Moment.ENTRY_LOGGED) / 3,
                 Objects.requireNonNull(a.running()).status().logBytesWritten(),
-                world.now());
+                world.tally().of("answer to a list"), world.now());
     }
 }
