@@ -78,7 +78,9 @@ class CrowdTest {
         }
 
         Caller at(long number) {
-            return (isNamed ? Caller.numbered(name(), number, turn) : Caller.generated(index, number))
+            return (isNamed
+                            ? Caller.numbered(name(), number, turn)
+                            : Caller.generated(index, number).stamp(number))
                     .floor(Math.min(floor, number))
                     .in(namespace);
         }

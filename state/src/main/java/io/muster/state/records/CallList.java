@@ -27,7 +27,8 @@ public final class CallList extends AbstractList<Envelope> {
     private static final int SEQUENCE = 6;
     private static final int FLOOR = 7;
     private static final int TURN = 8;
-    private static final int CELLS = 9;
+    private static final int STAMP = 9;
+    private static final int CELLS = 10;
 
     /** It goes on for a word past the last name, so that names can be read by words. */
     final byte[] bytes;
@@ -144,6 +145,7 @@ public final class CallList extends AbstractList<Envelope> {
             cells[header + SEQUENCE] = call.sequence();
             cells[header + FLOOR] = call.floor();
             cells[header + TURN] = call.turn();
+            cells[header + STAMP] = call.stamp();
             allMay &= call.kind() == kind && CombinedMembers.mayInclude(call);
 
             boolean hasShortName = call.kind() == CallHeader.NUMBERED
@@ -211,6 +213,10 @@ public final class CallList extends AbstractList<Envelope> {
 
     long turnOf(int member) {
         return cells[headerOf(member) + TURN];
+    }
+
+    long stampOf(int member) {
+        return cells[headerOf(member) + STAMP];
     }
 
     int nameAt(int member) {

@@ -148,9 +148,9 @@ public abstract class Client extends Item {
     }
 
     /** Takes in a call's floor and stamp. */
-    void heard(CallView call) {
-        stamp = Math.max(stamp, call.stamp());
-        takeFloor(call.floor());
+    void heard(long callsStamp, long callsFloor) {
+        stamp = Math.max(stamp, callsStamp);
+        takeFloor(callsFloor);
     }
 
     /** Frees what the client will never ask for again. */

@@ -108,8 +108,12 @@ public final class Clients {
 
     /** Takes in a call's floor and stamp. The caller reweighs the client once it has dealt with the call. */
     public void heardFrom(Client client, CallView call) {
+        heardFrom(client, call.stamp(), call.floor());
+    }
+
+    void heardFrom(Client client, long stamp, long floor) {
         touch(client);
-        client.heard(call);
+        client.heard(stamp, floor);
     }
 
     public void heardOfCheckpoint(Client client, long floor) {

@@ -111,7 +111,7 @@ public final class CrowdSearch {
         for (int member = first; member < end; member++) {
             results.giveTo(record, member - first);
             Client client = clientOf.apply(member);
-            clients.heardFrom(client, calls.moveTo(member).call());
+            clients.heardFrom(client, calls.stampOf(member), calls.floorOf(member));
             record.sequence = calls.sequenceOf(member);
             record.fingerprint = calls.fingerprintOf(member);
             client.addRecord(record);

@@ -6,13 +6,15 @@ import io.muster.state.core.Replies;
 record WatchedReplies(Replies outlet, Machine machine) implements Replies.InRanges {
     @Override
     public void send(int origin, long firstTag, int count, byte[] result) {
-        countIfCrowd(count, "crowd answered"); countAnswer();
+        countIfCrowd(count, "crowd answered");
+        countAnswer();
         outlet.send(origin, firstTag, count, result);
     }
 
     @Override
     public void send(int origin, long firstTag, int count, long first, long step) {
-        countIfCrowd(count, "crowd given numbers"); countAnswer();
+        countIfCrowd(count, "crowd given numbers");
+        countAnswer();
         outlet.send(origin, firstTag, count, first, step);
     }
 
@@ -32,9 +34,13 @@ record WatchedReplies(Replies outlet, Machine machine) implements Replies.InRang
         outlet.hurry();
     }
 
-    private void countAnswer() { if (!outlet.equals(Replies.NONE)) { machine.count("answer to a list"); } }
+    private void countAnswer() {
+        if (!outlet.equals(Replies.NONE)) {
+            machine.count("answer to a list");
+        }
+    }
 
-private void countIfCrowd(int calls, String path) {
+    private void countIfCrowd(int calls, String path) {
         if (calls > 1) {
             machine.count(path);
         }

@@ -23,7 +23,8 @@ class RoundCostTest extends RoundStory {
             return new Cost(
                     (entries - before.entries) / ROUNDS,
                     (logBytes - before.logBytes) / ROUNDS,
-                    (answersToLists - before.answersToLists) / ROUNDS, (nanos - before.nanos) / ROUNDS);
+                    (answersToLists - before.answersToLists) / ROUNDS,
+                    (nanos - before.nanos) / ROUNDS);
         }
     }
 
@@ -40,7 +41,9 @@ class RoundCostTest extends RoundStory {
                 .as("log bytes for each worker")
                 .isBetween(1L, 70L);
         assertThat(many.entries).as("log entries").isBetween(1L, 17L);
-assertThat(many.answersToLists).as("answers to the 1,080 arrivals, claims and reads").isBetween(1L, 20L);
+        assertThat(many.answersToLists)
+                .as("answers to the 1,080 arrivals, claims and reads")
+                .isBetween(1L, 20L);
         // A hop takes from a half to one and a half times its mean, and each stage waits for its slowest.
         assertThat(many.nanos / HOP).as("mean hops").isLessThan(19);
     }
@@ -72,6 +75,7 @@ assertThat(many.answersToLists).as("answers to the 1,080 arrivals, claims and re
         return new Cost(
                 timesReached(Moment.ENTRY_LOGGED) / 3,
                 Objects.requireNonNull(a.running()).status().logBytesWritten(),
-                world.tally().of("answer to a list"), world.now());
+                world.tally().of("answer to a list"),
+                world.now());
     }
 }
