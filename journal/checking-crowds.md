@@ -17,10 +17,10 @@ or required it to be unique. Workers differed in how they cut it into chains, in
 Many results held their caller's number, so that a reply to the wrong caller would show.
 
 Nodes were killed, frozen, cut off, wiped, added, drained, cordoned and filled. Workers were reset, run again and run twice at once. Some jobs were finished a second
-time from a backup or salvage that was taken under load, and one ran in a namespace that 0.4.0 had left. One ran over TLS.
+time from a backup or salvage that was taken under load, and two ran in a namespace that 0.4.0 had left. Two ran over TLS.
 Most runs used a copy of the nodes that compared digests twice a second, and two also had queues of 64 KiB. Over three million answers held.
-The checker caught seven kinds of doctored record, and a planted bug that gave all of a joint record's members the first one's number.
-Afterwards the nodes' heaps held no request, pile or hold.
+The checker caught seven kinds of doctored record, and two planted bugs. One gave all of a joint record's members the first one's number, and the other gave a call the reply before its own.
+After two runs the nodes' heaps were looked at, and held no request, pile or hold.
 
 **Sums.** Merges and allreduces of all nine element types, from 2 to 700,000 elements, were compared with integer arithmetic. Terms included NaN, -0.0,
 infinities, subnormals, ties and the largest numbers. About 50,000 totals held while nodes failed and a worker died between its two merges. All NaNs counted as one.
@@ -35,7 +35,7 @@ Memory that is freed lazily, as a side effect of work, needs another way out whe
 
 ## Wrong guesses
 
-- A stall in the first run came from the test. It had lowered the log's limit to 6 MiB, and the log was never trimmed.
+- The first run stalled, most likely through the test. It had lowered the log's limit to 6 MiB, and the log was never trimmed.
 - `CrowdTest` now also aborts, deletes, withdraws, reloads, forgets clients and passes quotas. Two of its seeds then differed, both because a total is
   admitted and charged as a whole: it passed a ceiling that put off its member, and left the group's `overdrawn` flag in another state. All replicas
   apply the same totals, so the comparison was wrong and not the group. With that corrected, 1,500 seeds agree.
