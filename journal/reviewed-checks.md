@@ -77,6 +77,7 @@ A reader who wrote none of them compared every changed or deleted test, story, c
 | `test_faults.py`, on going back | It no longer had a pinned client, and no Python test sent an invitation. | `test_addresses.py` has both. |
 | `UpgradedDataIT` | A blank folder always died at its commit, so none simply joined. | It runs both ways. |
 | `EnvelopeWriterTest` | Half of its tries went to a new kind of list. | It has twice as many. |
+| `CrowdTest`, on room | The twin that applies a total's members one by one lost its ceiling, rightly, since a total pools what they prepaid. | The total's own charge is checked against the ceiling. |
 | `HeapMemoryTest` | It went with its mechanism, and so did the promise that a full heap of 256 MiB outlives a flood of the largest values. | That is [a known issue](../docs/known-issues.md). |
 
 | As strict as before | Why |
@@ -89,6 +90,5 @@ A reader who wrote none of them compared every changed or deleted test, story, c
 | `ProgramRun` | A third of the workers receive and confirm, among them always the first. |
 | `BulkRounds` | Its extra time is fixed in advance, by the bytes of each merge once, so a stall still fails. |
 | `CallListTest` | The sizes may differ only by a bounded row for each worker. Answers and digests must still be equal. |
-| `CrowdTest`, on room | The twin that applies a total's members one by one has no ceiling, since a total pools what they prepaid. The total's own replica keeps it. |
 | `CreditsTest` on loans; the tests of running ahead | They went with mechanisms that promised users nothing. |
 | `QueueModel`, `Takes`, `LeaseLedger`, `Restoration`, `HeavyKeyStoriesTest`, `PackageRulesTest` | They check more. |

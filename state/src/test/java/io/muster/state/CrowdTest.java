@@ -399,16 +399,18 @@ class CrowdTest {
         ByteWriter out = new ByteWriter();
         total.writeTo(out);
         for (Twins twins : groups) {
+            GroupClocks clocks = ((StateMachine) twins.listed.state).namespaces().clocks;
+            long mostCharged = Math.max(room.ceiling(), clocks.charged + Room.SLIGHT_BYTES);
             if (twins.listed.state.applyCombined(
                             CallLists.of(members), new ByteReader(out.toArray()), false, twins.listed.inbox)
                     == GroupState.Combined.RAN) {
+                assertThat(clocks.charged).isLessThanOrEqualTo(mostCharged);
                 // Its members pool what they have prepaid, so it may pass a ceiling that puts the first off.
                 twins.oneByOne.state.allow(Room.UNLIMITED);
                 whole.forEach(merge -> twins.oneByOne.state.apply(merge, false, twins.oneByOne.inbox));
                 twins.oneByOne.state.allow(room);
             }
             // A total is charged as a whole, and one that ends a round parks none of its members first.
-            GroupClocks clocks = ((StateMachine) twins.listed.state).namespaces().clocks;
             GroupClocks others = ((StateMachine) twins.oneByOne.state).namespaces().clocks;
             others.charged = clocks.charged;
             others.overdrawn = clocks.overdrawn;
