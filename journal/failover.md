@@ -201,3 +201,35 @@ Three nodes in network namespaces, behind a router that dropped packets by `ip r
 | Everything between two nodes, for 7 s; for 20 s | 272; 289 ms, and no client was moved in the second |
 
 Late in the first of those cuts, one second had a wait of 1.1 s. That run had no trace, and the longer one did not repeat it.
+
+## Slower than 0.4.0, and why
+
+A kill cost 400 ms against that release's 215, and silence 652 against 565. A scratch build counted answers, worst waits and each step of a handshake in every 20 ms.
+All runs are of `mix --parked 6000`, with 100,000 to 300,000 objects.
+
+| What it showed | Change |
+|---|---|
+| Both builds had elected by 75 ms, but the backlog drained by 326 ms instead of 200 and 213. Every client held each moved group's results and asked about its [era](eras.md), and its relay then read the group. Both trips went through the backlog. | An era says where the one before it ended. |
+| In both builds, elections began about 30 ms after the first link had closed. Only the link of calls had the high descriptor, and it is the control link's end that counts. | Both have one. Elections end at 24 to 48 ms, against 54 to 107. |
+| After a silence, the last calls ended about 80 ms after the others, at 580 ms. That fits the 150 ms which a client adds if its own thread was late, or if its node has lately spoken to another. | Neither is added for a node that has failed the whole process. No such tail showed in four runs. |
+
+| Kill, at 150,000/s | Worst wait, ms | Elected at, ms |
+|---|---|---|
+| 0.4.0 | 313, 395, 156 | 80, 105, 54 |
+| The first two changes | 360, 311, 176 | 47, 38, 24 |
+| With the JVM's cache | 231, 256 | 35, 30 |
+| **With a kill in the cache's training** | 246, 230, 210 | 26, 28, 25 |
+| That, with the usual inlining | 233 | 27 |
+| That, with every branch compiled in the generator | 269, 229 | 48, 31 |
+
+That machine ran nothing else, but its host withheld 30 to 140 core-seconds a minute, except in the third figure of the rows that have three. So the kill in the training shows
+only in the election, and the inlining flags, which we had suspected, not at all.
+
+| Silence | 0.4.0 | Before the third change | After it |
+|---|---|---|---|
+| 150,000/s, on that machine | 662 | 773, 703 | not run |
+| 50,000/s, on 16 cores of a busy one | 526, 511, 491, 467 | 584, 578, without the cache | 504, 472, 549 |
+
+Both are now about where 0.4.0 was, and the aim for a kill is still missed. No timer is left in it. On nodes of three cores at 80,000/s, 2,000 clients dialled from 40 to 140 ms, and were
+welcomed from 60 to 220, in cold code at both ends, while C2 took up to two thirds of a core on each node. Adding 8,000 connections to the training gave 191 and 422 ms against 221 and 428, and was not kept.
+The next idea is for a client that only waits to let those with calls under way reconnect first.
