@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectAppender implements Closeable {
     static final int BLOCK_BYTES = 4096;
-    private static final int BUFFER_BYTES = 4 << 20;
+    private static final int BUFFER_BYTES = 1 << 20;
 
     /** Is told of each write to the file. */
     interface Witness {
@@ -41,7 +41,7 @@ final class DirectAppender implements Closeable {
     }
 
     static ByteBuffer newBuffer(Arena arena) {
-        return NativeFile.allocate(arena, BUFFER_BYTES);
+        return arena.allocate(BUFFER_BYTES, BLOCK_BYTES).asByteBuffer();
     }
 
     /** Null if the file system has no such writes. */

@@ -27,9 +27,6 @@ final class NativeFile {
     private static final int INTERRUPTED = 4;
     private static final int INVALID = 22;
     private static final int SET_FLAGS = 4;
-    private static final int MADV_DONTNEED = 4;
-    private static final int MADV_HUGEPAGE = 14;
-    private static final int HUGE_PAGE_BYTES = 2 << 20;
 
     private final int descriptor;
     private boolean isDirect = true;
@@ -48,16 +45,6 @@ final class NativeFile {
             int descriptor = (int) call(() -> (int) Calls.OPEN.invokeExact(path, READ_WRITE_CLOSE_ON_EXEC | DIRECT));
             return descriptor < 0 ? null : new NativeFile(descriptor);
         }
-    }
-
-    /** In huge pages if the system has any, since a drive takes one long stretch of memory far faster than hundreds of pages. */
-    static ByteBuffer allocate(Arena arena, int bytes) {
-        MemorySegment memory = arena.allocate(bytes, HUGE_PAGE_BYTES);
-        // The second piece of advice frees the small pages that the arena has just zeroed.
-        for (int advice : new int[] {MADV_HUGEPAGE, MADV_DONTNEED}) {
-            call(() -> (int) Calls.ADVISE.invokeExact(memory, memory.byteSize(), advice));
-        }
-        return memory.asByteBuffer();
     }
 
     int read(ByteBuffer into, long position) throws IOException {
@@ -115,8 +102,6 @@ final class NativeFile {
                 "fcntl",
                 FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
                 Linker.Option.firstVariadicArg(2));
-        static final MethodHandle ADVISE =
-                link("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
         static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
         static final MethodHandle DESCRIBE = link("strerror", FunctionDescriptor.of(JAVA_LONG, JAVA_INT));
     }

@@ -34,7 +34,7 @@ class DirectAppenderTest {
                 Disk.Handle file = disk.openLog(FileNames.segment(1))) {
             for (int i = 0; i < 300; i++) {
                 int toEndOfBlock = -expected.size() & (DirectAppender.BLOCK_BYTES - 1);
-                byte[] bytes = new byte[i % 100 == 1 ? 9 << 19 : i % 7 == 0 ? toEndOfBlock : random.nextInt(9000)];
+                byte[] bytes = new byte[i % 100 == 1 ? 3 << 19 : i % 7 == 0 ? toEndOfBlock : random.nextInt(9000)];
                 random.nextBytes(bytes);
                 file.write(expected.size(), bytes, bytes.length);
                 expected.raw(bytes);
