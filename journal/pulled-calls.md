@@ -16,7 +16,7 @@ while half of its queue is free. That needs no new pool. It answers a repeated o
 A client that asks for more room than its home could ever have is told the limit, and sends only the frame's start. A call that the home lacks room
 for just now is still read, since a named client's record can be found only by the fingerprint of the whole.
 
-Results were at first left alone, as a call does ask for its result. A heap dump showed that to be wrong: five of the eight largest arrays on a dead node
+Results were at first left alone, as a call does ask for its result. A heap dump showed that to be wrong: at least three of the eight largest arrays on a dead node
 were results. One of over 2 MiB is now named, and pulled when its home has room. Pulling from 64 KiB on would add a trip to every round's read, and was not tried.
 
 ## Floods on small heaps
@@ -29,8 +29,9 @@ were results. One of over 2 MiB is now named, and pulled when its home has room.
 | Without it | 1 of 8 | 206-249 | 15-30 |
 | Results pulled too | 0 of 8 | 210-251 | 12-27 |
 | **A Redis reply no longer copied twice** | 0 of 8 | 211-228 | 17-30 |
+| The same on later code, with `GCTimeRatio=1` | 0 of 5 | 211-245 | 11-20 |
 
-So the margin is about 15 MiB less than it was. With 32 MB of ballast, the third row lost a node in all eight runs. On 16 nodes of 256 MiB, 48 workers that
+So the margin is 15 to 30 MiB less than it was. With 32 MB of ballast, the third row lost a node in all eight runs. On 16 nodes of 256 MiB, 48 workers that
 each got or merged 12 MB killed none, and nor did one reader of 24 such values.
 
 ## What is left, and why
