@@ -45,14 +45,23 @@ class OfferedCallStoriesTest extends CombiningStory {
 
         List<Object> places = resultsOf(putByEach(writers));
         assertThat(places).doesNotHaveDuplicates().contains(12L);
-        assertThat(places.subList(0, 6))
-                .as("the homes take turns, after the three calls that found room at once")
-                .filteredOn(place -> (Long) place > 3 && (Long) place <= 7)
-                .hasSize(2);
         assertThat(d.bytesSent() + e.bytesSent() - sent).isLessThan(13L * BYTES);
         assertThat(counted(CALLS_PULLED)).isEqualTo(12);
         assertThat(valueOf(writers.getFirst().muster().awaitAsync("queue", "q", "take")))
                 .isEqualTo(ITEM);
+    }
+
+    /** The link is the limit, but no pull takes so long that its home is rightly passed as slow. */
+    @Test
+    void promptHomesTakeTurns() {
+        List<SimulatedClient> writers = workers(6, this::clientOnlyOf, d, e);
+        network.uplinks().limit(16 << 20);
+
+        List<Object> places = resultsOf(putByEach(writers));
+        assertThat(places.subList(0, 6))
+                .as("the homes take turns, after the three calls that found room at once")
+                .filteredOn(place -> (Long) place > 3 && (Long) place <= 7)
+                .hasSize(2);
     }
 
     @Test
