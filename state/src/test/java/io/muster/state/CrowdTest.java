@@ -187,7 +187,12 @@ class CrowdTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2147483600, 1, 2147483647", "-2147483648, 2147483647, 2147483647", "2147483640, 1, 3000000000"})
+    @CsvSource({
+        "2147483600, 1, 2147483647",
+        "-2147483648, 2147483647, 2147483647",
+        "2147483620, 1, 3000000000",
+        "0, 1, 9223372036854775807"
+    })
     void claimsAtTheEndsOfAnIntAreThoseMadeOneByOne(long start, long each, long limit) {
         begin(1, true);
         send(workers.stream()
@@ -200,6 +205,17 @@ class CrowdTest {
         Twins twins = groups.getFirst();
         assertThat(answersOf(twins.listed)).isEqualTo(answersOf(twins.oneByOne));
         assertThat(twins.listed.digest()).isEqualTo(twins.oneByOne.digest());
+    }
+
+    @Test
+    void claimsWithNoLimitFormCrowds() {
+        begin(1, true);
+        for (int round = 0; round < 2; round++) {
+            send(workers.stream()
+                    .map(worker -> worker.at(worker.next++).call("counter", "indices", "claim", 1, Long.MAX_VALUE))
+                    .toList());
+        }
+        assertThat(bytesBeyondOneByOne()).as("the rows that only a crowd makes").isPositive();
     }
 
     @Test

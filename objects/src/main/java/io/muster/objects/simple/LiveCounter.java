@@ -92,12 +92,17 @@ public final class LiveCounter implements LiveObject {
         long first = value;
         long left = first >= limit ? 0 : limit - first; // Unsigned: from a negative value it can pass Long.MAX_VALUE.
         long count = Long.compareUnsigned(left, wanted) < 0 ? left : wanted;
-        if (first != (int) first || limit != (int) limit || count != (int) count) {
+        // Only a pair of ints is short enough for a crowd.
+        if (first != (int) first || count != (int) count) {
             value += count;
             call.complete(Values.result(new long[] {first, count}));
             return;
         }
-        value += count * call.takeCallers(count == 0 ? Long.MAX_VALUE : left / count);
+        value += count
+                * call.takeCallers(
+                        count == 0
+                                ? Long.MAX_VALUE
+                                : Math.max(1, (Math.min(limit, Integer.MAX_VALUE) - first) / count));
         call.completeEach(caller -> Values.result(new long[] {first + caller * count, count}));
     }
 
