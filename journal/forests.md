@@ -19,3 +19,8 @@ driver submits short calls for each pass. Trees are never sent: each pass's deci
 copies. A new worker or driver replays them.
 
 **Imports.** The code of levels lies outside `muster.sklearn`, so its workers do not import scikit-learn.
+
+**Whole trees on small data.** Five hundred trees on `letters` took 9.3 s on eight busy cores, beside scikit-learn's 2.7. A timeline showed that workers spent half
+their time storing results. Each tree's array of 26 classes, mostly zeros, was stored by three calls of its own, and the driver fetched and freed them one by one. Results
+are now compressed and stored whole, batches shrink towards the end (64 calls for 167), and workers import while the rows are sent. Together these gave 4.0 s, and they were
+not timed apart. What remains is mostly the 1.3 s in which each worker imports scikit-learn, which its own threads do not pay.

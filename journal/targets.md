@@ -30,5 +30,10 @@ Of 4,000 fresh seeds, four failed. One is [fixed](repairing-sets.md#a-wrong-gues
 | 730002427 | The allreduce was not at fault. A worker repeated a checkpoint that it had given up, each time with a higher serial number. It then resumed, and its own late copy superseded it. |
 | 730000563 | The checker was wrong. It ordered the calls of two namespaces' namesakes in one list. |
 
-Seed 51391 showed that pulled totals bypass `Primary.isOverloaded`, so a steady stream of them can starve tasks' staging in that group. Piles that wait
-for room now combine, which lets that seed finish, but the bypass remains.
+Of 2,800 more on later builds, three failed, none with a wrong answer.
+
+| Seed, and where it replays | Cause |
+|---|---|
+| 810000506 at 542a2e27 | Two copies of a folder each reached one partner, and one partner was then rebooted. It is open, and has a story that is expected to fail. |
+| 820000451 at 6fd5df41 | The new workload of bulk rounds could not fit its 9 MB through a log of about 35 KB a second in three minutes. It now gets time in proportion to its bytes. |
+| 820000996 at 6fd5df41 | Tasks were still finishing, at 77 s a level, behind a queue of 584 bytes. Two in five staged writes were discarded. Why was not traced, and the seed's limit stands. |
