@@ -11,9 +11,13 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.Vector;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The home has room for about eight piles. */
 class FullPilesTest extends PileStory {
@@ -27,12 +31,15 @@ class FullPilesTest extends PileStory {
         return new Setup(4).groups(1, 3).queuedBytes(QUEUE);
     }
 
-    @Test
-    void mergesWaitForRoomAndAreThenCombined() {
+    /** The relay lets in only eight at once anyway, so only the longer merges show that the piles' own share holds. */
+    @ParameterizedTest
+    @ValueSource(ints = {BYTES, 3 * BYTES})
+    void mergesWaitForRoomAndAreThenCombined(int bytes) {
+        Vector vector = Vector.of(new SplittableRandom(1).longs(bytes / Long.BYTES, -1L << 50, 1L << 50).toArray());
         List<SimulatedClient> workers = workers(WORKERS, this::clientOnlyOf, home);
         Cut pulls = network.hold(packet -> packet.to().equals(home) && packet.lane() == Lane.DATA);
         List<Answer> merges = IntStream.range(0, WORKERS)
-                .mapToObj(i -> workers.get(i).call(mergeInto("key " + i)))
+                .mapToObj(i -> workers.get(i).call(ModelRequest.of("map", TOTAL.name(), "merge", "key " + i, vector)))
                 .toList();
         world.runFor(200 * MILLISECOND);
         assertThat(home.running().node().pileBytes()).isBetween(32L * QUEUE, 32L * QUEUE + 3 * BYTES);
