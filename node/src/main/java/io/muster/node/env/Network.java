@@ -24,6 +24,11 @@ public interface Network {
         return 0;
     }
 
+    /** The same for all peers together. */
+    default long backlogBytes() {
+        return 0;
+    }
+
     /** Whether all links together have room for so much that could as well be sent later. */
     default boolean hasRoomFor(long bytes) {
         return true;

@@ -268,9 +268,9 @@ public final class Peers {
         bytesMoved += bytes;
     }
 
-    /** To and from other nodes, since the start. */
+    /** To and from other nodes, since the start. Bytes count as they leave, or a burst would pass for a link's speed. */
     public long bytesMoved() {
-        return bytesMoved;
+        return bytesMoved - network.backlogBytes();
     }
 
     /** For how long no other node has been heard. */

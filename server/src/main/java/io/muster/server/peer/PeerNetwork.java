@@ -175,7 +175,7 @@ public final class PeerNetwork implements Network {
         if (queued + length <= UNCOUNTED_QUEUE_BYTES || hasRoomFor(length, Use.PEER)) {
             return false;
         }
-        Stream.concat(List.copyOf(peers.keySet()).stream(), bulk == null ? Stream.empty() : bulk.peers().stream())
+        knownPeers()
                 .filter(other -> backlogBytes(other) > length)
                 .max(Comparator.comparingLong(this::backlogBytes))
                 .ifPresent(this::reset);
@@ -209,6 +209,15 @@ public final class PeerNetwork implements Network {
             bytes += each.backlogBytes();
         }
         return bytes;
+    }
+
+    @Override
+    public long backlogBytes() {
+        return knownPeers().mapToLong(this::backlogBytes).sum();
+    }
+
+    private Stream<Integer> knownPeers() {
+        return Stream.concat(List.copyOf(peers.keySet()).stream(), bulk == null ? Stream.empty() : bulk.peers().stream()).distinct();
     }
 
     @Override

@@ -261,6 +261,11 @@ public final class RunningNode {
         }
 
         @Override
+        public long backlogBytes() {
+            return cluster.network().uplinks().backlogBytesOf(machine, world.now());
+        }
+
+        @Override
         public long arrivals(int peer, Lane lane) {
             boolean arriving = lane == Lane.BULK
                     && peers.stream()

@@ -43,6 +43,11 @@ public final class Uplinks {
         return of(sent, machine).bytes + of(received, machine).bytes;
     }
 
+    /** What has yet to pass the machine's own end. */
+    long backlogBytesOf(Machine machine, long now) {
+        return areLimited() ? (long) (Math.max(0, of(sent, machine).bulkFreeAt - now) / nanosPerByte) : 0;
+    }
+
     boolean areLimited() {
         return nanosPerByte > 0;
     }

@@ -16,10 +16,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Six nodes judge each other's speed, while one of them holds piles. */
+/** Twelve nodes judge each other's speed, while one of them holds piles. */
 class BusyHomeStoriesTest extends WaveStory {
-    private static final int NODES = 6;
-    private static final int TOTALS = 50;
+    private static final int NODES = 12;
+    private static final int TOTALS = 10;
 
     private final Machine home = cluster.machineOf(5);
     private int calls;
@@ -49,7 +49,7 @@ class BusyHomeStoriesTest extends WaveStory {
             long began = world.now();
             List<Answer> merges = IntStream.range(0, TOTALS)
                     .mapToObj(i -> workers.get(i)
-                            .follow(workers.get(i).muster().map("stats-" + i).mergeAsync("k", wide(1, 40_000))))
+                            .follow(workers.get(i).muster().map("stats-" + i).mergeAsync("k", wide(1, 250_000))))
                     .toList();
             within(60 * SECOND, () -> someoneStandsAside() || merges.stream().allMatch(Answer::isGiven));
 
