@@ -217,7 +217,9 @@ public final class PeerNetwork implements Network {
     }
 
     private Stream<Integer> knownPeers() {
-        return Stream.concat(List.copyOf(peers.keySet()).stream(), bulk == null ? Stream.empty() : bulk.peers().stream()).distinct();
+        return Stream.concat(
+                        List.copyOf(peers.keySet()).stream(), bulk == null ? Stream.empty() : bulk.peers().stream())
+                .distinct();
     }
 
     @Override

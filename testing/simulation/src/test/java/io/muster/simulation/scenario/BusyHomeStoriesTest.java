@@ -36,7 +36,8 @@ class BusyHomeStoriesTest extends WaveStory {
     }
 
     private void keepCounting(SimulatedClient client) {
-        client.call(ModelRequest.of("counter", "c" + calls++ % 100, "add", 1)).then(_ -> client.process().after(50 * MILLISECOND, () -> keepCounting(client)));
+        client.call(ModelRequest.of("counter", "c" + calls++ % 100, "add", 1))
+                .then(_ -> client.process().after(50 * MILLISECOND, () -> keepCounting(client)));
     }
 
     /** Each has its turn, so that the later ones have neighbours that have moved as much. */
@@ -53,7 +54,9 @@ class BusyHomeStoriesTest extends WaveStory {
                     .toList();
             within(60 * SECOND, () -> someoneStandsAside() || merges.stream().allMatch(Answer::isGiven));
 
-            assertThat(cluster.newestMap().describeAside()).as("while %s is busy", busy).isEmpty();
+            assertThat(cluster.newestMap().describeAside())
+                    .as("while %s is busy", busy)
+                    .isEmpty();
             assertAllSucceed(merges);
             assertThat(world.now() - began).as("long enough for a verdict").isGreaterThan(3 * SECOND);
         }

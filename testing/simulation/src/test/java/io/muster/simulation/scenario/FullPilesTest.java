@@ -35,7 +35,9 @@ class FullPilesTest extends PileStory {
     @ParameterizedTest
     @ValueSource(ints = {BYTES, 3 * BYTES})
     void mergesWaitForRoomAndAreThenCombined(int bytes) {
-        Vector vector = Vector.of(new SplittableRandom(1).longs(bytes / Long.BYTES, -1L << 50, 1L << 50).toArray());
+        Vector vector = Vector.of(new SplittableRandom(1)
+                .longs(bytes / Long.BYTES, -1L << 50, 1L << 50)
+                .toArray());
         List<SimulatedClient> workers = workers(WORKERS, this::clientOnlyOf, home);
         Cut pulls = network.hold(packet -> packet.to().equals(home) && packet.lane() == Lane.DATA);
         List<Answer> merges = IntStream.range(0, WORKERS)

@@ -45,8 +45,9 @@ class OmittedZerosStoriesTest extends CombiningStory {
     @Test
     void aFewBytesThatClaimAHugeShapeStayFewInPilesOnLinksAndInTheState() {
         int length = 2_000_000;
-        long few = length * Long.BYTES / 16;
-        int[] places = IntStream.range(0, NONZEROS).map(i -> i * (length / NONZEROS)).toArray();
+        long few = (long) length * Long.BYTES / 16;
+        int[] places =
+                IntStream.range(0, NONZEROS).map(i -> i * (length / NONZEROS)).toArray();
         network.uplinks().limit(few);
 
         List<Answer> merges = merge("sum", _ -> new SparseLongs(length, places, WaveStory.wide(1, NONZEROS)));
@@ -68,7 +69,9 @@ class OmittedZerosStoriesTest extends CombiningStory {
     private List<Answer> merge(String how, IntFunction<Object> vectorOf) {
         return together(() -> IntStream.range(0, workers.size())
                 .mapToObj(i -> workers.get(i)
-                        .follow(workers.get(i).muster().callAsync("map", "stats", "merge", "k", vectorOf.apply(i), how)))
+                        .follow(workers.get(i)
+                                .muster()
+                                .callAsync("map", "stats", "merge", "k", vectorOf.apply(i), how)))
                 .toList());
     }
 

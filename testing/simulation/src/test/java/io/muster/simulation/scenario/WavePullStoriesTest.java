@@ -6,13 +6,13 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.engine.Operations;
-import io.muster.state.core.Slots;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedNetwork.Packet;
 import io.muster.simulation.cluster.SimulatedNetwork.Weather;
+import io.muster.state.core.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
