@@ -36,8 +36,10 @@ each got or merged 12 MB killed none, and nor did one reader of 24 such values.
 
 ## What is left, and why
 
-Gone are `HeapMemory` with its five `Inflow`s, `Loans`, and the narrowing of the home's window. That leaves 19 pools of `Credits` where there were 20 and the heap's
-total; six are the Redis port's. The thresholds of 128 KiB, 1.5 MiB, 16 MiB and 512 MiB went, and one of 2 MiB came.
+`Loans` and the narrowing of the home's window are gone, which leaves 19 pools of `Credits` where there were 20. Six are the Redis port's.
+
+Removing `HeapMemory` was a wrong guess. After 13 clean floods, a node died in `BuffersIT` beside the whole suite, so it is back with four `Inflow`s. That node's log
+was not kept, and want of heap is inferred from the margins above.
 
 | Kept | Reason |
 |---|---|

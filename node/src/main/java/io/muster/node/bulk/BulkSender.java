@@ -18,6 +18,9 @@ public interface BulkSender {
     /** How much has come of a frame that is still arriving, or 0. */
     int unfinishedFrameBytes();
 
+    /** Returns whether the heap may take so many bytes, which the client has yet to send. */
+    boolean tryAdmit(int bytes);
+
     /** A whole frame's turn has come. Unless the array is {@code owned}, it is used again after this returns. */
     void onBulk(byte[] frame, int length, boolean owned);
 

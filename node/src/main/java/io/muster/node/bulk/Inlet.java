@@ -96,7 +96,7 @@ public final class Inlet {
         }
         if (filling == null) {
             WindowPlace shared = placeOfPart(length);
-            filling = shared != null ? shared : newPlace(length);
+            filling = shared != null ? shared : placeToCome(length);
         }
         if (!filling.tryOpen()) {
             advanceAndCount();
@@ -123,7 +123,7 @@ public final class Inlet {
             frame.place = place;
         } else { // Or slow senders whose links recover could all get past the calls that are under way.
             frame.slowPlace = place;
-            frame.place = newPlace(frameBytes);
+            frame.place = placeOnHeap(frameBytes);
         }
         filling = null;
         array = NO_BYTES;
@@ -135,7 +135,7 @@ public final class Inlet {
     public void onWhole(byte[] bytes, int length) {
         WholeFrame frame = new WholeFrame(bytes, length, null);
         WindowPlace place = takePromise(length);
-        frame.place = place != null ? place : newPlace(length);
+        frame.place = place != null ? place : placeOnHeap(length);
         unplaced.add(frame);
         advanceAndCount();
     }
@@ -157,7 +157,7 @@ public final class Inlet {
             return;
         }
         HeldParts attempt =
-                new HeldParts(id, sizes, newPlace(Arrays.stream(sizes).sum()));
+                new HeldParts(id, sizes, placeToCome(Arrays.stream(sizes).sum()));
         attempts.put(worker, attempt);
         attempt.await(mayGoOn);
         advanceAndCount();
@@ -179,7 +179,7 @@ public final class Inlet {
     public @Nullable HeldParts remove(Object worker) {
         HeldParts attempt = attempts.remove(worker);
         if (attempt != null && attempt.place == filling) {
-            filling = newPlace(frameBytes);
+            filling = placeOnHeap(frameBytes);
         }
         inlets.thread.execute(this::advance);
         return attempt;
@@ -319,7 +319,7 @@ public final class Inlet {
             return shared;
         }
         if (promised == null) {
-            promised = newPlace(askedBytes);
+            promised = placeToCome(askedBytes);
             promised.order = askedOrder;
         }
         return promised;
@@ -330,8 +330,14 @@ public final class Inlet {
         return first != null && !first.isWaiting() && first.expects(length) ? first.place : null;
     }
 
-    private WindowPlace newPlace(long length) {
-        return new WindowPlace(inlets.window, Footprint.ofArray(length), inlets.thread, this::advance);
+    private WindowPlace placeToCome(long length) {
+        int bytes = Math.clamp(length, 0, Integer.MAX_VALUE);
+        return new WindowPlace(
+                inlets.window, Footprint.ofArray(length), inlets.thread, () -> sender.tryAdmit(bytes), this::advance);
+    }
+
+    private WindowPlace placeOnHeap(int length) {
+        return new WindowPlace(inlets.window, Footprint.ofArray(length), inlets.thread, () -> true, this::advance);
     }
 
     private @Nullable HeldParts attempt() {

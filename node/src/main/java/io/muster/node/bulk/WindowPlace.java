@@ -3,6 +3,7 @@ package io.muster.node.bulk;
 import io.muster.node.flow.Credits;
 import io.muster.node.flow.Credits.Fill;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class WindowPlace {
 
     private final HomeWindow window;
     private final Executor thread;
+    private final BooleanSupplier heapHasRoom;
     private final Runnable opened;
 
     /** Where all its bytes are charged, while it is open. */
@@ -41,10 +43,11 @@ final class WindowPlace {
     private long stalledMillis;
     private long arrivedAtProgress;
 
-    WindowPlace(HomeWindow window, long bytes, Executor thread, Runnable opened) {
+    WindowPlace(HomeWindow window, long bytes, Executor thread, BooleanSupplier heapHasRoom, Runnable opened) {
         this.window = window;
         this.bytes = bytes;
         this.thread = thread;
+        this.heapHasRoom = heapHasRoom;
         this.opened = opened;
     }
 
@@ -124,12 +127,18 @@ final class WindowPlace {
         }
         leaveLine = null;
         openIn(granted);
-        opened.run();
+        if (isOpen()) {
+            opened.run();
+        }
     }
 
     private void openIn(Credits granted) {
-        share = granted;
-        window.setAside.giveBack(setAsideBytes);
+        if (heapHasRoom.getAsBoolean()) {
+            share = granted;
+            window.setAside.giveBack(setAsideBytes);
+        } else {
+            granted.giveBack(bytes); // Calls that are on the heap already need it to get out.
+        }
         openMillis = stalledMillis = 0;
     }
 }

@@ -34,6 +34,11 @@ public interface Network {
         return true;
     }
 
+    /** Returns whether the heap may take a call or result of this length on its way, which can be asked for again. */
+    default boolean tryAdmit(Inflow inflow, int bytes) {
+        return true;
+    }
+
     /** Like {@link #send}, but the packet may wait a few milliseconds for others to travel with. Order is kept. */
     default void sendSoon(int peer, @Nullable String address, Lane lane, byte[] packet, int length) {
         send(peer, address, lane, packet, length);

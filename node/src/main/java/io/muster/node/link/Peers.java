@@ -2,6 +2,7 @@ package io.muster.node.link;
 
 import static java.util.Objects.requireNonNull;
 
+import io.muster.node.env.Inflow;
 import io.muster.node.env.Lane;
 import io.muster.node.env.Network;
 import io.muster.node.env.NodeClock;
@@ -240,6 +241,10 @@ public final class Peers {
     /** As {@link Network#hasRoomFor}. */
     public boolean hasRoomFor(long bytes) {
         return network.hasRoomFor(bytes);
+    }
+
+    public boolean tryAdmit(Inflow inflow, int bytes) {
+        return network.tryAdmit(inflow, bytes);
     }
 
     public long backlogBytes(int node) {

@@ -26,6 +26,11 @@ public interface Connection {
         return BulkLimits.NONE;
     }
 
+    /** Returns whether the heap may take a call of this length, which the client has yet to send. */
+    default boolean tryAdmit(int bytes) {
+        return true;
+    }
+
     /** Whether some of what was sent has yet to be taken by the socket. */
     default boolean isBehind() {
         return false;

@@ -240,6 +240,11 @@ public final class Session implements BulkSender {
         return !closed && connection.hasRoomFor(bytes);
     }
 
+    @Override
+    public boolean tryAdmit(int bytes) {
+        return connection.tryAdmit(bytes);
+    }
+
     boolean isClosed() {
         return closed;
     }

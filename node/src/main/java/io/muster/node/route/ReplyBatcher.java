@@ -1,6 +1,7 @@
 package io.muster.node.route;
 
 import io.muster.node.combine.PileReceiver;
+import io.muster.node.env.Inflow;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.Peers;
 import io.muster.node.wire.Envelopes;
@@ -103,7 +104,8 @@ public final class ReplyBatcher implements Replies {
             boolean isFree = shared != null && Envelopes.nodeOf(origin) == self;
             long awaited = shared == null ? sharedResults.awaitedBytesBefore(result, origin) : 0;
             hasRoom = Math.max(awaited, isFree ? 0 : sentThisTurn) + backlogTo(origin) <= maxBytesUnderWay
-                    && linksHaveRoomFor(origin, result);
+                    && linksHaveRoomFor(origin, result)
+                    && (shared != null || peers.tryAdmit(Inflow.OWN_RESULT, result.length));
             // A result that is kept anyway can be pulled.
             if (!hasRoom && (shared == null || Envelopes.nodeOf(origin) == self)) {
                 batchFor(origin).add(tag, count, CONGESTED);

@@ -1,5 +1,6 @@
 package io.muster.node.route;
 
+import io.muster.node.env.Inflow;
 import io.muster.node.env.NodeClock;
 import io.muster.node.link.ForwardingHeader;
 import io.muster.node.link.Junctions;
@@ -153,6 +154,8 @@ public final class ResultCache {
             then.accept(cached.result());
         } else if (waiting != null) {
             waiting.takers.add(then);
+        } else if (!peers.tryAdmit(Inflow.PEERS_RESULT, length)) {
+            then.accept(null);
         } else {
             awaited.put(key, new AwaitedResult(new ArrayList<>(List.of(then)), new IntOpenHashSet()));
             unasked.put(key, new Delivery(SharedReplies.NOTHING, holder, length));
@@ -190,7 +193,8 @@ public final class ResultCache {
 
     private @Nullable Cached find(int sender, SharedReplies replies) {
         Key key = new Key(sender, replies.id());
-        if (replies.carried().hasMore()) {
+        if (replies.carried().hasMore()
+                && peers.tryAdmit(Inflow.PEERS_RESULT, replies.carried().remaining())) {
             add(key, new Cached(replies.carried(), clock.now(), new IntOpenHashSet(0)));
         }
         return leastUsedFirst.get(key);

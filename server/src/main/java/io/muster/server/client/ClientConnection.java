@@ -2,6 +2,7 @@ package io.muster.server.client;
 
 import io.muster.node.bulk.BulkLimits;
 import io.muster.node.bulk.Inlet;
+import io.muster.node.env.Inflow;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Session;
@@ -14,6 +15,7 @@ import io.muster.server.net.DirectMemory.Use;
 import io.muster.server.net.DirectReads;
 import io.muster.server.net.FrameCredit;
 import io.muster.server.net.FrameReader;
+import io.muster.server.net.HeapMemory;
 import io.muster.server.net.SendBuffer;
 import io.muster.server.net.SharedReadBuffer;
 import io.muster.server.net.SocketWriter;
@@ -309,6 +311,11 @@ final class ClientConnection extends FrameReader implements Connection, DirectRe
     @Override
     public BulkLimits limits() {
         return memory.limits;
+    }
+
+    @Override
+    public boolean tryAdmit(int bytes) {
+        return HeapMemory.OF_NODE.tryAdmit(Inflow.CLIENTS_CALL, bytes);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.muster.server.peer;
 
+import io.muster.node.env.Inflow;
 import io.muster.node.env.Lane;
 import io.muster.node.env.Network;
 import io.muster.placement.map.Member;
@@ -8,6 +9,7 @@ import io.muster.server.net.Address;
 import io.muster.server.net.DirectMemory;
 import io.muster.server.net.DirectMemory.Use;
 import io.muster.server.net.EventThread;
+import io.muster.server.net.HeapMemory;
 import io.muster.server.net.Transport;
 import io.muster.server.security.Security;
 import io.netty.bootstrap.Bootstrap;
@@ -164,6 +166,11 @@ public final class PeerNetwork implements Network {
 
     private boolean hasRoomFor(long bytes, Use use) {
         return bounds.sending().hasRoomFor(bytes + (bulk == null ? 0 : bulk.unframedBytes()), use);
+    }
+
+    @Override
+    public boolean tryAdmit(Inflow inflow, int bytes) {
+        return HeapMemory.OF_NODE.tryAdmit(inflow, bytes);
     }
 
     /** The peer that is furthest behind loses its links too, or it could keep all others from sending. */

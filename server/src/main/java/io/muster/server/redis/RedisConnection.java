@@ -1,6 +1,7 @@
 package io.muster.server.redis;
 
 import io.muster.ext.redis.RedisError;
+import io.muster.node.env.Inflow;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Relay;
 import io.muster.protocol.ByteWriter;
@@ -9,6 +10,7 @@ import io.muster.server.net.DirectMemory;
 import io.muster.server.net.DirectMemory.Use;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.Fatal;
+import io.muster.server.net.HeapMemory;
 import io.muster.server.net.SendBuffer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -290,7 +292,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         } else if (!port.commands().tryTake(bytes, bytes <= ORDINARY_WORD_BYTES ? Fill.MOST : Fill.HALF)) {
             return false;
         }
-        boolean admitted = port.memory().tryTake(bytes, Fill.ALL);
+        boolean admitted = HeapMemory.OF_NODE.tryAdmit(Inflow.REDIS_COMMAND, bytes)
+                && port.memory().tryTake(bytes, Fill.ALL);
         if (!admitted) {
             port.commands().giveBack(bytes);
         }
