@@ -62,6 +62,10 @@ class OfferedCallStoriesTest extends CombiningStory {
                 .as("the homes take turns, after the three calls that found room at once")
                 .filteredOn(place -> (Long) place > 3 && (Long) place <= 7)
                 .hasSize(2);
+        assertThat(places.subList(0, 6))
+                .as("the first home is not favoured")
+                .filteredOn(place -> (Long) place <= 6)
+                .hasSizeLessThanOrEqualTo(3);
     }
 
     @Test
