@@ -233,3 +233,5 @@ only in the election, and the inlining flags, which we had suspected, not at all
 Both are now about where 0.4.0 was, and the aim for a kill is still missed. No timer is left in it. On nodes of three cores at 80,000/s, 2,000 clients dialled from 40 to 140 ms, and were
 welcomed from 60 to 220, in cold code at both ends, while C2 took up to two thirds of a core on each node. Adding 8,000 connections to the training gave 191 and 422 ms against 221 and 428, and was not kept.
 The next idea is for a client that only waits to let those with calls under way reconnect first.
+
+The change to eras (9a21d5c9) was later [taken back](targets.md#open-failures), so these figures must be measured again.

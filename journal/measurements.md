@@ -480,3 +480,39 @@ largest seen, and a refill includes the node's start.
 | `round`, 256 KiB | 929 | 436 | 491 | 16 s | 7.9, 7.8 s |
 | `tasks`, 32 KiB | 562 | 442 | 180 | 11 s | 615, 631 ms |
 | `allreduce`, 32 KiB | 306 | 239 | 41 | 11 s | 104, 145 ms |
+
+## Figures of release 0.3.0
+
+The previous release is 0.2.0.
+
+| Median round, in ms | Muster | Previous release | JRaft | Floor | Target |
+|---|---|---|---|---|---|
+| 32 KiB of doubles | 144 (142-144) | 158 (152-358) | 384 (359-431) | 48 | Three times as fast as JRaft: **missed**, at 2.7 |
+| 4 KiB of doubles | 70 (67-72) | 68 (67-76) | 72 (68-74) | 20 | Twice as fast as JRaft: **missed** |
+| 4 KiB of longs | 56 (54-58) | 58 (55-62) | 39 (39-40) | 20 | Within 1.5 times the floor: **missed** |
+| 256 KiB of doubles | 1,437 (1,430-1,516) | 1,647 (1,644-2,091) | | 314 | Within 3 times the floor: **missed** |
+| 32 KiB of doubles, unnamed clients calling one by one | 194 (186-213) | | | | Within 1.5 times the first row: met |
+
+The first four rows' p99 is 1.2, 1.7, 1.5 and 1.0 times their median: the second **misses** the 1.5 target. Ten-minute drift is unmeasured.
+
+| Measure | Muster | Compared with | Target |
+|---|---|---|---|
+| `allreduce`, 4 KiB of doubles | 25 ms (24-27) | Floor's round 20 | No slower: **missed** |
+| The same, 32 KiB | 56 ms (56-58) | Floor 48 | No slower: **missed** |
+| Release after arrivals spread over a second | 27 ms (27-30) | | 15 ms: **missed** |
+| The same, log per round | 6.9 MB (6.8-7.0) | 5.6 (5.6-5.9) in a burst | Within twice: met |
+| Round with tasks, 4 KiB of doubles | 71 ms (63-73) | 68 (66-68) with a barrier | Within 1.2 times: met |
+| Round with tasks, 32 KiB of doubles, six runs | 180 ms (146-452) | 176 (147-238) with a barrier | Within 1.2 times: met |
+| `mix` at 300,000 calls a second, p99 | 27 ms (22-27) | Previous release 34 (17-34) | 10 ms: **missed** |
+| The same, p99.9 | 36 ms (36-37) | Previous release 53 (31-56) | 25 ms: **missed** |
+| `mix` at 200,000, p99 | 8.4 ms (7.7-8.6) | | 10 ms at 500,000: **missed** |
+| Peak `mix`, 48 connections, 8 load cores, millions a second | 1.32 (1.23-1.38) | 1.29 (1.26-1.31) on 8-core nodes | 1.6-fold gain: **missed** |
+| Small calls beside rounds of 256 KiB, p99 | 44 ms (37-48), no election | 1.6 MB, one run on a busy machine: 275 | 25 ms: **missed** |
+| Calls a second on one counter, in thousands | 516 (508-553) | Previous release 523 (516-563) | |
+| Worst wait when a primary is killed | 184 ms (137-187) | Previous release 288 (153-318) | 150 ms: **missed** |
+| Worst wait when it goes silent | 524 ms (490-584) | Previous release 648 (637-784) | 500 ms: **missed** |
+| In a rolling restart, two runs | 62 and 126 ms | | 100 ms: **missed** once |
+| While nodes join and leave, one run | 144 ms | | 100 ms: **missed** |
+| Cores for 3,000 waiting Python workers, one run | Nodes 0.34, workers 0.34 | | 0.13 and 0.22: **missed** |
+
+Worst waits are under `mix --rate 150000 --parked 6000`. The counter row is from an earlier build.

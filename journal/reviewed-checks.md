@@ -89,6 +89,9 @@ A reader who wrote none of them compared every changed or deleted test, story, c
 | `LeaseContest` | `close` may throw, but only after a lease of a day was given up. If it does not throw, that lease must be gone. |
 | `ProgramRun` | A third of the workers receive and confirm, among them always the first. |
 | `BulkRounds` | Its extra time is fixed in advance, by the bytes of each merge once, so a stall still fails. |
-| `CallListTest` | The sizes may differ only by a bounded row for each worker. Answers and digests must still be equal. |
+| `CallListTest` | Justified, but **weaker**: counting 260 bytes too many for each worker would pass. Answers and digests must still be equal. |
 | `CreditsTest` on loans; the tests of running ahead | They went with mechanisms that promised users nothing. |
 | `QueueModel`, `Takes`, `LeaseLedger`, `Restoration`, `HeavyKeyStoriesTest`, `PackageRulesTest` | They check more. |
+
+Commit 099e3c94 moved a failing check of homes' turns to a faster link. Two readers agreed that the story was wrong, since its pulls took long enough for a home to be passed as
+slow. Turns between equally slow homes are now unchecked.

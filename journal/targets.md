@@ -1,24 +1,25 @@
 # The targets of 0.5.0
 
-These are three alternating runs of d6b87fd2 and of 63ffb240 with the peers, on a machine that ran nothing else. Its host withheld CPU in the first two
-pairs: 223 and 91 s from the old side, and 64 and 38 from the new. The third pair was quiet. Floors are from an earlier sitting.
+The [manual](../docs/performance.md) has the figures of three alternating runs of e2256a94 and 63ffb240, with the peers, on a quiet machine.
 
-| Target | Now | 63ffb240 | Peer | Verdict |
-|---|---|---|---|---|
-| F1, first forest, s | 11.0, 9.6, 9.0 | 30.8, 26.3, 21.4 | Ray 10.9, 8.9, 7.6; Dask 26.1, 23.0, 20.4 | Within 1.3 times the second: met |
-| F1, second forest | 9.6, 9.1, 7.6 | | The same | Level with Ray, within noise |
-| F2, first; second | 8.4, 7.7, 7.5; 6.5, 5.8, 5.3 | | Ray 8.7, 7.7, 5.9 | Missed: 1.1 times as fast in the quiet pair |
-| F3, warm nodes | 7.7 (it compiled), 4.2, 4.2 | | XGBoost 13.7, 10.2, 9.6 | Met |
-| F4, s | 2.0, 2.5, 2.7, with 250 MB of log | | | Missed in time |
-| R1, ms | 78, 133, 77 | 228, 100, 72 | Floor 21 | Missed, and no gain |
-| R2 | 265, 207, 175 | 587, 253, 152 | Floor 48 | Missed, and 15% slower in the quiet pair |
-| R3 | 969, 798, 930 | 2,150, 1,809, 1,480 | Floor 338 | Missed |
+| Target | Figure | Verdict | Tried |
+|---|---|---|---|
+| F1 | 1.06 times Ray's time when warm; fresh nodes take 1.08 times that | Missed; met for fresh nodes | [Fresh nodes](fresh-nodes.md), [running ahead](running-ahead.md) |
+| F2 | 1.25 times as fast as Ray when warm, and 1.1 when fresh | Missed | The same |
+| F3 | 4.5 s, where XGBoost took 10.2 in another sitting | Met | |
+| F4 | 1.99, 2.00 and 2.07 s, with 87 MB in the busiest log; CPU was not measured | At the limit | |
+| F5 | 1.26 times the dense sums at the busiest node, in one run | Met against dense sums | [Waves](waves.md) |
+| F6; F7 | 3.9 to 4.6 s; 5.2 s against TCP's 4.8, on a busy machine | Met | |
+| R1; R2; R3 | 64; 129; 641 ms | Missed | [Rows](rows.md), [crowds](crowds.md), [pledges](pledges.md) |
+| R4; R5; R8; R9; R10 | 3.3 s; 2.8 times the floor's CPU; 1.0 to 1.2 times as fast as 0.4.0; 41 ms; 87 to 138 ms, in few runs | Missed | Those, and [large rounds](large-rounds.md) |
+| R6; R7 | Longs 0.8 and TLS 1.4 times R1; 1.46 times, in single runs at 4 KiB | Met there | |
+| A1; A2 | 1.21 times at most; 0.8 to 1.2 s | Met | [Slow nodes](slow-nodes.md) |
+| A3 | 17.6 ms, against 0.4.0's 11.3 | Missed, and **worse** | Less inlining, the cache and `GCTimeRatio` are untested suspects. |
+| A4 | 230 ms for a kill, before 9a21d5c9 was taken back | Missed | [Failover](failover.md) |
+| B1 to B8 | | Not measured | |
 
-The other figures are single runs or from a busy machine, and stand in the files on [waves](waves.md), [piles](piles-and-pulls.md),
-[links](turns-on-link-and-log.md), [large rounds](large-rounds.md), [small rounds](pace-of-a-small-round.md) and [slow nodes](slow-nodes.md).
-
-The product's Java without `compat` has 114,500 lines, where the aim is under 99,800. Twelve of the seventeen classes that the data path was to replace are
-gone. `FleetProgress`, `FleetShare`, `CombiningBackoff`, `LongCalls` and `Inflow` remain.
+The product's Java without `compat` has about 116,000 lines, where [the aim](size.md) is under 99,800. Of the seventeen classes that the data path was to replace,
+`CombiningBackoff`, `LongCalls` and `Inflow` remain.
 
 ## Open failures
 
@@ -37,3 +38,6 @@ Of 2,800 more on later builds, three failed, none with a wrong answer.
 | 810000506 at 542a2e27 | Two copies of a folder each reached one partner, and one partner was then rebooted. It is open, and has a story that is expected to fail. |
 | 820000451 at 6fd5df41 | The new workload of bulk rounds could not fit its 9 MB through a log of about 35 KB a second in three minutes. It now gets time in proportion to its bytes. |
 | 820000996 at 6fd5df41 | Tasks were still finishing, at 77 s a level, behind a queue of 584 bytes. Two in five staged writes were discarded. Why was not traced, and the seed's limit stands. |
+
+`WaveRoomTest` fails from 9a21d5c9 on, so that commit was taken back. It probably only shifted the story's timing. Two waves each held one slot's room while their other
+slot's staging went unanswered for over 2 s. Asking again sooner did not mend it, and the cause is still there.
