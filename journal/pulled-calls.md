@@ -38,7 +38,7 @@ each got or merged 12 MB killed none, and nor did one reader of 24 such values.
 
 `Loans` and the narrowing of the home's window are gone, which leaves 19 pools of `Credits` where there were 20. Six are the Redis port's.
 
-Removing `HeapMemory` was a wrong guess. After 13 clean floods, a node died in `BuffersIT` beside the whole suite, so it is back with four `Inflow`s. That node's log
+Removing `HeapMemory` was a wrong guess. After 13 clean floods, a node died in `BuffersIT` beside the whole suite, so it is back, though pulled calls do not ask it. That node's log
 was not kept, and want of heap is inferred from the margins above.
 
 | Kept | Reason |
