@@ -16,7 +16,11 @@ The [manual](../docs/performance.md) has the figures of three alternating runs o
 | A1; A2 | 1.21 times at most; 0.8 to 1.2 s | Met | [Slow nodes](slow-nodes.md) |
 | A3 | 17.6 ms, against 0.4.0's 11.3 | Missed, and **worse** | Less inlining, the cache and `GCTimeRatio` are untested suspects. |
 | A4 | 230 ms for a kill, before 9a21d5c9 was taken back | Missed | [Failover](failover.md) |
-| B1 to B8 | | Not measured | |
+| B1 | 3.0 s a level | Not judged | [Fleets](fleets.md) |
+| B2; B3; B4 | 1.56; 2.4; 1.56 times the floor | Missed | The same |
+| B5; B7 | 1.6 to 12 times; 69 and 459 ms, on busy hosts | Missed | The same |
+| B6 | 2.8 times the median | Met | |
+| B8 | | Not measured | |
 
 The product's Java without `compat` has about 116,000 lines, where [the aim](size.md) is under 99,800. Of the seventeen classes that the data path was to replace,
 `CombiningBackoff`, `LongCalls` and `Inflow` remain.
