@@ -1,0 +1,26 @@
+# Small calls and the ahead-of-time cache
+
+At 300,000 calls a second, `mix` had a p99 of 17.6 ms against release 0.4.0's 11.3. **Most of that loss comes from the [cache](fresh-nodes.md) that `muster tune` makes.**
+
+These runs of da6a2399 took turns on a quiet machine, with the [manual's method](../docs/performance.md#method) and `--seconds 6`. CPU is for all three nodes.
+The host withheld much CPU from the batch with the starred runs.
+
+| Nodes | p99, ms | Median, ms | Compiler, ms of CPU a second | Largest node, resident GiB |
+|---|---|---|---|---|
+| Release 0.4.0 | 102*, 13.6, 9.6 | 11.2*, 4.4, 4.2 | 52-144 | 2.4-2.5 |
+| With the cache | 33.1*, 16.6, 18.1 | 7.8*, 5.1, 5.2 | 196-238 | 1.4-1.5 |
+| The same with the JVM's usual inlining | 19.3, 31.0, 27.6 | 4.8, 5.2, 6.0 | 139-472 | 1.5 |
+| The same with the usual `GCTimeRatio` instead | 21.2, 26.1, 17.9 | 5.8, 6.7, 5.6 | 193-280 | 2.7-2.8 |
+| **Without the cache** | 12.8, 12.7, 12.0 | 4.9, 5.3, 4.9 | 79 at most | 1.5 |
+| Without it, and with both usual settings | 20.7*, 11.2, 11.1 | 5.3*, 4.6, 4.6 | 89 at most | 2.6-2.8 |
+
+So `GCTimeRatio=1` was wrongly suspected, and it nearly halves a node's memory. Less inlining probably costs about 1 ms, though the last row changes both settings.
+Followers' threads take about 1,000 ms a second against 0.4.0's 685, partly for snapshots that have left the node thread.
+
+With the cache, the compiler is still at work during the measurement, on cores that are nearly full. Why is not known. Two changes have yet to be tried, and each needs
+`-XX:+UnlockDiagnosticVMOptions`.
+
+| Flags | The guess |
+|---|---|
+| `Tier0ProfileDelayFactor=1`, `Tier2ProfileDelayFactor=1` | The defaults, 100 and 250, hold back methods that were lukewarm in tuning. |
+| `-AOTReplayTraining`, for nodes with more than two cores | They would keep the quick start without the profiles, whose gain was shown only for forests on shared cores. |
