@@ -14,7 +14,7 @@ The [manual](../docs/performance.md) has the figures of three alternating runs o
 | R4; R5; R8; R9; R10 | 3.3 s; 2.8 times the floor's CPU; 1.0 to 1.2 times as fast as 0.4.0; 41 ms; 87 to 138 ms, in few runs | Missed | Those, and [large rounds](large-rounds.md) |
 | R6; R7 | Longs 0.8 and TLS 1.4 times R1; 1.46 times, in single runs at 4 KiB | Met there | |
 | A1; A2 | 1.21 times at most; 0.8 to 1.2 s | Met | [Slow nodes](slow-nodes.md) |
-| A3 | 17.6 ms, against 0.4.0's 11.3 | Missed, and **worse** | Less inlining, the cache and `GCTimeRatio` are untested suspects. |
+| A3 | 17.6 ms, against 0.4.0's 11.3 | Missed, and **worse** | The cache of `muster tune` causes most of it. |
 | A4 | 230 ms for a kill, before 9a21d5c9 was taken back | Missed | [Failover](failover.md) |
 | B1 | 3.0 s a level | Not judged | [Fleets](fleets.md) |
 | B2; B3; B4 | 1.56; 2.4; 1.56 times the floor | Missed | The same |
@@ -45,3 +45,5 @@ Of 2,800 more on later builds, three failed, none with a wrong answer.
 
 `WaveRoomTest` fails from 9a21d5c9 on, so that commit was taken back. It probably only shifted the story's timing. Two waves each held one slot's room while their other
 slot's staging went unanswered for over 2 s. Asking again sooner did not mend it, and the cause is still there.
+
+Of 153,643 fresh seeds at da6a2399, 57 failed, none by a wrong answer. They showed two hangs, which are [known issues](../docs/known-issues.md). Seed 900034165, a salvage without a copy, is not traced.
