@@ -64,6 +64,10 @@ So a round whose workers all end together seems to be about 7% slower, where the
   pieces for two seconds. It now counts as a call that frees room, and a refusal discards. Batches outside waves had a like fault, and told their workers `FULL` at once.
 - The read that decides whether a refused claim should wait took a record, so a full node refused that too, and workers got `FULL` at once.
 - Only the driver saw the answers of `apply-staged`, so other homes' workers could not have noticed that those entries were later lost. The driver now tells the homes before it tells the set.
+- Waves seemed to hold room for two seconds while they waited for more. The wrong guess was that `stage` was being put off. In fact one group
+  committed nothing. Its followers' offers had fallen as they filled, so they took an entry for one made without their offer, and refused it for
+  `MissedEntries`' two seconds. A follower now honours the highest ceiling that it offered in the last 300 to 600 ms. Room was kept on all of
+  the 19 seeds looked at before, and on none of 60 after. On seed 58 nothing is discarded, so the story does not reach its case there.
 
 ## Planted bugs
 

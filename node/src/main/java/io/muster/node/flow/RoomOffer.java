@@ -30,8 +30,18 @@ public final class RoomOffer {
     private long wantedUntil;
     private long heldUntil;
 
+    // The highest ceilings that were offered in this period of HELD_MILLIS, and in the one before.
+    private long highestCeiling;
+    private long highestCeilingBefore;
+    private long periodEndsAt;
+
     public Room room() {
         return room;
+    }
+
+    /** The highest ceiling that the primary may have taken from this replica's offers, which fall as its node fills. */
+    public long promisedCeiling() {
+        return Math.max(highestCeiling, highestCeilingBefore);
     }
 
     public RoomReport report() {
@@ -76,5 +86,11 @@ public final class RoomOffer {
             heldUntil = now + HELD_MILLIS;
         }
         room = limits.withCeiling(charged + share + grant);
+        if (now >= periodEndsAt) {
+            highestCeilingBefore = highestCeiling;
+            highestCeiling = 0;
+            periodEndsAt = now + HELD_MILLIS;
+        }
+        highestCeiling = Math.max(highestCeiling, room.ceiling());
     }
 }

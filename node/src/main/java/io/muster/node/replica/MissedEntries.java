@@ -162,7 +162,7 @@ final class MissedEntries {
 
     /**
      * @param bytes of these entries and those that are yet to be applied
-     * @param beyondOffer how far their ceilings pass this replica's
+     * @param beyondOffer how far their ceilings pass what this replica has lately offered
      * @param addsData false if they were made for a disk that is low
      */
     private record Growth(long bytes, long beyondOffer, boolean addsData) {
@@ -178,7 +178,7 @@ final class MissedEntries {
                     addsData |= !room.diskLow();
                 }
             }
-            return new Growth(bytes, Math.max(0, ceiling - group.offer.room().ceiling()), addsData);
+            return new Growth(bytes, Math.max(0, ceiling - group.offer.promisedCeiling()), addsData);
         }
 
         /** Calls add up to twice their own size, and beyond that what their ceilings allow. */

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 
 /**
  * The stage for scripted faults: A, B and C hold one group, and A leads. Every story ends with the history and the
- * replicas checked. Run one with -Dtrace to see what happens.
+ * replicas checked. Run one with -Dtrace to see what happens, or with -Dstory.seed=N for other timings.
  */
 abstract class Story {
     static final int GROUP = 0;
@@ -47,7 +47,7 @@ abstract class Story {
     final Machine c;
 
     Story() {
-        this(1);
+        this(Long.getLong("story.seed", 1));
     }
 
     Story(long seed) {
