@@ -11,6 +11,7 @@ from muster._wire import frames
 from muster._wire.primitives import Reader, varint
 
 OLD, NEW, OTHER = Era(0, 2, b"aaaa"), Era(0, 3, b"bbbb"), Era(4, 2, b"cccc")
+UNSEEN = Era(0, 2, b"dddd")
 
 
 def test_results_wait_in_order_for_one_question_while_other_groups_pass():
@@ -18,7 +19,8 @@ def test_results_wait_in_order_for_one_question_while_other_groups_pass():
     watch = EraWatch(SeenEras(), questions.append)
 
     def receive(request_id, era, index):
-        watch.on_reached(Reader(varint(1) + varint(era.group) + varint(era.group + 4) + era.encode() + varint(index)))
+        source = varint(era.group) + varint(era.group + 4) + era.encode() + UNSEEN.encode() + varint(99)
+        watch.on_reached(Reader(varint(1) + source + varint(index)))
         if watch.must_hold(request_id):
             watch.hold(request_id, lambda _: delivered.append(index))
         else:
@@ -36,6 +38,15 @@ def test_results_wait_in_order_for_one_question_while_other_groups_pass():
     assert questions == [Question(0, (OLD, NEW), 10)]
 
 
+@pytest.mark.parametrize(("previous", "end", "asks"), [(OLD, 10, False), (OLD, 9, True), (UNSEEN, 10, True)])
+@pytest.mark.parametrize("order", [1, -1])
+def test_an_era_that_follows_all_that_was_seen_needs_no_question(previous, end, asks, order):
+    seen = SeenEras()
+    first, second = [(EraRange(0, 4, OLD), 10), (EraRange(0, 4, NEW, previous, end), 12)][::order]
+    assert seen.note(*first) is None
+    assert seen.note(*second) == (Question(0, (OLD, NEW), 10) if asks else None)
+
+
 def test_a_label_that_stands_for_nothing_ends_the_connection(monkeypatch):
     client, node = scripted(monkeypatch)
     client.counter("trees").get()
@@ -48,7 +59,7 @@ def answers_of_a_sound_history(dice):
     groups = [(EraRange(0, 8, OLD), 2)]
     answers, ends = [], [{} for _ in range(8)]
     for _ in range(40):
-        (start, end, era), index = groups.pop(dice.randrange(len(groups)))
+        (start, end, era, *_), index = groups.pop(dice.randrange(len(groups)))
         if dice.random() < 0.3:
             era = Era(start, era.term + 1, dice.randbytes(4))
         answers.append((EraRange(start, end, era), index))

@@ -26,11 +26,17 @@ class Era(NamedTuple):
 
 
 class EraRange(NamedTuple):
-    """The slots that a group owned when it gave an answer, and its era."""
+    """The slots that a group owned when it gave an answer, its era, and the era before with its last index."""
 
     start: int
     end: int
     era: Era
+    previous: Era = Era(0, 0, bytes(4))
+    previous_end: int = 0
+
+    @staticmethod
+    def read(reader: Reader) -> EraRange:
+        return EraRange(reader.varint(), reader.varint(), Era.read(reader), Era.read(reader), reader.varint())
 
     def is_before(self, other: EraRange) -> bool:
         """For two that share a slot. A split narrows a range in the middle of an era."""
@@ -87,7 +93,8 @@ class SeenEras:
             # An answer can be overtaken by one from the next primary, so either may be the earlier.
             earlier, later = (fresh, kept) if source.is_before(kept.range) else (kept, fresh)
             eras = earlier.range.era, later.range.era
-            if eras[0] != eras[1] and earlier.index > self._ends.get(eras, -1):
+            told = later.range.previous_end if eras[0] == later.range.previous else -1
+            if eras[0] != eras[1] and earlier.index > max(told, self._ends.get(eras, -1)):
                 return Question(max(start, first), eras, earlier.index)
         self._add(fresh, sorted(met, key=lambda piece: piece[0]))
         return None
@@ -100,7 +107,7 @@ class SeenEras:
 
     def _add(self, fresh: _Seen, met: list[tuple[int, int, _Seen]]) -> None:
         """Gives it the slots of its range in which nothing later has been seen."""
-        first, past, _ = fresh.range
+        first, past = fresh.range.start, fresh.range.end
         parts: list[tuple[int, int, _Seen]] = []
         free_from = first
         for start, end, kept in met:
@@ -141,7 +148,7 @@ class EraWatch:
         while reader.has_more():
             label = reader.varint()
             if label & 1 and label < 2 * _LABELS:
-                self._by_label[label >> 1] = EraRange(reader.varint(), reader.varint(), Era.read(reader))
+                self._by_label[label >> 1] = EraRange.read(reader)
             source, index = self._by_label.get(label >> 1), reader.varint()
             if source is None:
                 raise MalformedError("no era has that label")

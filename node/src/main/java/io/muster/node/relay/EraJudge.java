@@ -18,7 +18,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 
 /**
- * Answers a relay's questions about eras. After a failover every client asks the same, so the group is read once for each
+ * Answers a relay's questions about eras. After two quick failovers all clients ask the same, so the group is read once for each
  * new era, and the rest are answered from that.
  */
 final class EraJudge {

@@ -85,10 +85,7 @@ final class GroupEras implements Replies.InRanges {
 
     private @Nullable EraRange range() {
         if (range == null || range.end() != group.end()) {
-            range = table.rows().isEmpty() || !group.hasState()
-                    ? null
-                    : new EraRange(
-                            group.id(), group.end(), table.rows().getLast().era());
+            range = table.rows().isEmpty() || !group.hasState() ? null : table.latestIn(group.id(), group.end());
         }
         return range;
     }

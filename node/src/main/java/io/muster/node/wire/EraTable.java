@@ -7,6 +7,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
 import io.muster.protocol.eras.Era;
+import io.muster.protocol.eras.EraRange;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -70,6 +71,16 @@ public record EraTable(List<Row> rows) {
         return new EraTable(rows.stream()
                 .map(row -> row.end == ENDLESS ? new Row(row.era, index) : row)
                 .toList());
+    }
+
+    /** The table must not be empty. */
+    public EraRange latestIn(int start, int end) {
+        Era latest = rows.getLast().era;
+        if (rows.size() == 1) {
+            return new EraRange(start, end, latest);
+        }
+        Row previous = rows.get(rows.size() - 2);
+        return new EraRange(start, end, latest, previous.era, previous.end);
     }
 
     public boolean has(Era era) {

@@ -88,7 +88,11 @@ public final class SeenEras {
         }
         boolean isLate = fresh.range.isBefore(kept.range);
         Seen earlier = isLate ? fresh : kept;
-        var eras = new EraQuestion.Pair(earlier.range.era(), (isLate ? kept : fresh).range.era());
+        EraRange later = (isLate ? kept : fresh).range;
+        if (earlier.range.era().equals(later.previous()) && earlier.index <= later.previousEnd()) {
+            return null;
+        }
+        var eras = new EraQuestion.Pair(earlier.range.era(), later.era());
         return earlier.index <= ends.getOrDefault(eras, -1L) ? null : new EraQuestion(slot, eras, earlier.index);
     }
 

@@ -24,6 +24,19 @@ class SeenErasTest {
     }
 
     @Test
+    void unlessItSaysThatItFollowsThatVeryEraAndIndex() {
+        seen.note(new EraRange(0, 100, FIRST), 9);
+        var question = new EraQuestion(0, new Pair(FIRST, SECOND), 9);
+
+        assertThat(seen.note(new EraRange(0, 100, SECOND, FIRST, 8), 12)).isEqualTo(question);
+        assertThat(seen.note(new EraRange(0, 100, SECOND, new Era(0, 7, 12), 9), 12))
+                .isEqualTo(question);
+        assertThat(seen.note(new EraRange(0, 100, SECOND, FIRST, 9), 12)).isNull();
+        assertThat(seen.note(new EraRange(0, 100, FIRST), 9)).isNull();
+        assertThat(seen.note(new EraRange(0, 100, FIRST), 10)).isEqualTo(new EraQuestion(0, question.eras(), 10));
+    }
+
+    @Test
     void anAnswerThatCameWhileTheQuestionWasUnderWayIsAskedAboutAgain() {
         seen.note(new EraRange(0, 100, FIRST), 9);
         seen.note(new EraRange(0, 100, SECOND), 12);

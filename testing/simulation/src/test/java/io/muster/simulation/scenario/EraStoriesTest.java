@@ -215,11 +215,23 @@ class EraStoriesTest extends Story {
     }
 
     @Test
-    void aFailoverCostsTheGroupAReadForEachRelayAndNotForEachClient() {
+    void aFailoverCostsNoQuestion() {
+        Muster worker = client(null);
+        valueOf(worker.counter(TREES).addAndGetAsync(1));
+        primary().crash();
+
+        assertThat(valueOf(worker.counter(TREES).addAndGetAsync(1))).isEqualTo(2);
+        assertThat(counted(PathEvent.ERA_QUESTIONS)).isZero();
+    }
+
+    @Test
+    void twoCostTheGroupAReadForEachRelayAndNotForEachClient() {
         List<Muster> fleet = Stream.generate(() -> client(null)).limit(300).toList();
         Function<Muster, CompletableFuture<Long>> add =
                 worker -> worker.counter(TREES).addAndGetAsync(1);
         fleet.stream().map(add).toList().forEach(this::valueOf);
+        restart(primary());
+        untilHealthy();
         primary().crash();
         fleet.stream().limit(200).map(add).toList().forEach(this::valueOf);
         fleet.stream().skip(200).map(add).forEach(this::valueOf);
