@@ -67,7 +67,7 @@ So a round whose workers all end together seems to be about 7% slower, where the
 - Waves seemed to hold room for two seconds while they waited for more. The wrong guess was that `stage` was being put off. In fact one group
   committed nothing. Its followers' offers had fallen as they filled, so they took an entry for one made without their offer, and refused it for
   `MissedEntries`' two seconds. A follower now honours the highest ceiling that it offered in the last 300 to 600 ms. Room was kept on all of
-  the 19 seeds looked at before, and on none of 60 after. On seed 58 nothing is discarded, so the story does not reach its case there.
+  the 19 seeds looked at before, and 59 of 60 pass after. On seed 58 nothing is discarded, so the story fails before it checks the room.
 
 ## Planted bugs
 
