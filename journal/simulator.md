@@ -268,3 +268,55 @@ Of 60,219 seeds on 277d9835, these four failed.
 ## The campaign from seed 402,000,000
 
 All 43,439 seeds passed on ea6b5bec, and the run was then stopped. No build has passed 100,000, and the two open bugs above are still in this one.
+
+## The campaigns from seed 730,000,000
+
+Of 4,000 fresh seeds, four failed. One is [fixed](repairing-sets.md#a-wrong-guess). The others replay at 353282d7.
+
+| Seed | Cause |
+|---|---|
+| 730000536 | It was slow, not stuck. The log was paced to about 40 KB a second, and a crowd's merges of 196 KB were refused, handed back and sent again while their copies were being logged. |
+| 730002427 | The allreduce was not at fault. A worker repeated a checkpoint that it had given up, each time with a higher serial number. It then resumed, and its own late copy superseded it. |
+| 730000563 | The checker was wrong. It ordered the calls of two namespaces' namesakes in one list. |
+
+Of 2,800 more on later builds, three failed, none with a wrong answer.
+
+| Seed, and where it replays | Cause |
+|---|---|
+| 810000506 at 542a2e27 | Two copies of a folder each reached one partner, and one partner was then rebooted. It is open, and has a story that is expected to fail. |
+| 820000451 at 6fd5df41 | The new workload of bulk rounds could not fit its 9 MB through a log of about 35 KB a second in three minutes. It now gets time in proportion to its bytes. |
+| 820000996 at 6fd5df41 | Tasks were still finishing, at 77 s a level, behind a queue of 584 bytes. Two in five staged writes were discarded. Why was not traced, and the seed's limit stands. |
+
+## The campaign from seed 900,000,000
+
+Of 194,143 fresh seeds on da6a2399, 74 failed, so no build has yet passed 100,000. No history held a wrong answer.
+
+| Code | First seed | Seeds | Failed |
+|---|---|---|---|
+| da6a2399 | 900,000,000 | 81,536 | 32 |
+| da6a2399 | 901,000,000 | 55,879 | 24 |
+| da6a2399 | 902,000,000 | 56,728 | 18 |
+| da6a2399 with the rules for cordons and copies below | 903,000,000 | 24,534 | 7 |
+
+A seed took 0.72 s of its thread's CPU in one long-lived JVM with twelve threads, a fixed heap of 12 GiB, huge pages and compact headers. Earlier runs had cost about 1.9 s.
+The profile was flat, with 13% in the audit's snapshots and 5% in the collector, so the simulator was not changed.
+
+| Seeds | Cause |
+|---|---|
+| 21, such as 900001149 and 900005555 | **Cordons.** A primary that must leave hands its group to a voter that stays. If all of those are cordoned, the heir hands it straight back, for 3,000 terms in three minutes. We read the last state of 16, and put five here by their symptom. |
+| 23, such as 901000472 and 900011230 | **Two copies of a folder.** A restarted partner knows only the copy that lost, refuses the other, and needs its word. With two such partners a group has no primary, and `status` gives no useful advice. We read six, and the others also pass with the rules. |
+| 900034278, 900052747, 900067158, 900071962, 901008235, 901011377, 902014571 | Copies of a folder too, in shapes that the rule does not mend. |
+| 900073377, 901010970, 901012582, 901038398, 901038533, 901052352, 902000213, 902034142 | Probably the check's. A checkpoint has a generated id, and ends `EXPIRED` if it outlasts the time for which records are kept. That was 2 s in the five that we looked at. The check takes this unknown outcome for a lasting refusal. Six of the last campaign's seven look the same. |
+| 900024680, 900050737, 901007651, 901016554, 902031642, and 820000996 at 6fd5df41 | Tasks crawl behind a log with a queue of 0.5 to 4.3 KB and syncs of 7 to 19 ms. Staged writes outlast their 2 s of patience, and the questions and repeats that follow use the same log. Why so many are discarded is not traced. |
+| 902054332 | The check's. Entry 327 seemed to be relied on while on one disk. The second was a copy of a folder, made after the entry was logged, which went on at entry 372. The audit credits only the machine that logged an entry. |
+| 900034165 | A group split while its third voter was paused, and both other disks were harmed. After `trust-disk`, the third was refilled with the parent alone. Salvage then had no copy of the child, not even an old one, and `status` had not named it. Two lost disks are outside the promises. |
+| 900078093, 901019634, 902042285 | A sole voter's folder was damaged and copied. The check wants advice to salvage, and `status` advises `trust-disk`. We read the first two. |
+| 900031280 | **Not traced.** Three workers saw their last set end, and never finished the reads that follow, in an idle and healthy cluster. |
+| 900035038 | **Not traced.** Two disks were old during a move, and three groups stayed without a primary. |
+| 901051102, 902042654, 902054895, 903023105 | **Not traced.** In the first, two processes of one node both stayed. In the others, calls did not finish in a healthy cluster. |
+
+**The rule for cordons** is that a primary does not give way while a voter is due to be dropped. Two scripted stories passed without it, so only the seeds show what it mends.
+
+**The rule for copies** is not in the release, since it changes whom a node accepts and had no independent test. A node with no trusted replica accepts a copy whose disk is proven,
+and overlooks a run that it never saw serve, unless that run has a higher number. Such a run may have replaced a sleeping process, and served out of this node's sight.
+Our story for that exception did not catch its removal. Beside the rule, `status` counts a recovering replica as lost while any peer refuses its folder, and so names the disks to trust.

@@ -27,21 +27,7 @@ The product's Java without `compat` has about 116,000 lines, where [the aim](siz
 
 ## Open failures
 
-Of 4,000 fresh seeds, four failed. One is [fixed](repairing-sets.md#a-wrong-guess). The others replay at 353282d7.
-
-| Seed | Cause |
-|---|---|
-| 730000536 | It was slow, not stuck. The log was paced to about 40 KB a second, and a crowd's merges of 196 KB were refused, handed back and sent again while their copies were being logged. |
-| 730002427 | The allreduce was not at fault. A worker repeated a checkpoint that it had given up, each time with a higher serial number. It then resumed, and its own late copy superseded it. |
-| 730000563 | The checker was wrong. It ordered the calls of two namespaces' namesakes in one list. |
-
-Of 2,800 more on later builds, three failed, none with a wrong answer.
-
-| Seed, and where it replays | Cause |
-|---|---|
-| 810000506 at 542a2e27 | Two copies of a folder each reached one partner, and one partner was then rebooted. It is open, and has a story that is expected to fail. |
-| 820000451 at 6fd5df41 | The new workload of bulk rounds could not fit its 9 MB through a log of about 35 KB a second in three minutes. It now gets time in proportion to its bytes. |
-| 820000996 at 6fd5df41 | Tasks were still finishing, at 77 s a level, behind a queue of 584 bytes. Two in five staged writes were discarded. Why was not traced, and the seed's limit stands. |
+The [simulator's journal](simulator.md#the-campaign-from-seed-900000000) lists the seeds that fail, with their causes.
 
 `WaveRoomTest` fails from 9a21d5c9 on, so that commit was taken back. It probably only shifted the story's timing. Two waves each held one slot's room while their other
 slot's staging went unanswered for over 2 s. Asking again sooner did not mend it, and the cause is still there.
