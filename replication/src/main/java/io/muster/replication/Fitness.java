@@ -6,7 +6,7 @@ import java.util.function.IntPredicate;
 public enum Fitness {
     /** It is stopping or catching up, or its disk is stalled. */
     UNFIT,
-    /** It could be elected, but faulty links would keep its larger entries from a quorum. */
+    /** It could be elected, but it is set aside, or faulty links would keep its larger entries from a quorum. */
     HAMPERED,
     /** Its disk has lately been slow. Callers would wait for that disk while it was elected. */
     SLOW,
@@ -23,6 +23,6 @@ public enum Fitness {
                 return true;
             }
         }
-        return host.givesWay();
+        return false;
     }
 }

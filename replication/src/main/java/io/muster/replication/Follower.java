@@ -110,7 +110,7 @@ final class Follower {
         if (!host.isFitToLead() || host.isCatchingUp() || host.isRefused()) {
             return Fitness.UNFIT;
         }
-        if (Fitness.isHampered(state, host::isLinkProven)) {
+        if (host.givesWay() || Fitness.isHampered(state, host::isLinkProven)) {
             return Fitness.HAMPERED;
         }
         return host.isDiskSlow() || host.isImpaired() ? Fitness.SLOW : Fitness.FIT;

@@ -194,7 +194,7 @@ public final class Leader {
         }
         if (state.host.isFitToLead() && !state.host.isRefused()) {
             fitAt = now;
-            if (state.host.givesWay()
+            if (givesWay()
                     && hasPromptHeir()
                     && log.membership().voters().stream().noneMatch(state.host::isLinkFaulty)) {
                 handOverToAny(log.membership().voters());
@@ -219,10 +219,17 @@ public final class Leader {
      */
     boolean mustGiveWay() {
         long now = state.host.now();
-        if (!Fitness.isHampered(state, this::couldVote) || !couldOthersDoBetter()) {
+        if (!(givesWay() || Fitness.isHampered(state, this::couldVote)) || !couldOthersDoBetter()) {
             unhamperedAt = now;
         }
         return now - unhamperedAt >= state.timing.electionMillis(); // By then they have said if they are hampered too.
+    }
+
+    /** Not while a voter is due to be dropped: if that one were the heir, it would hand the group straight back. */
+    private boolean givesWay() {
+        return state.host.givesWay()
+                && !log.membership().isSwap()
+                && log.membership().voters().size() <= state.host.plannedVoterCount();
     }
 
     /** A voter that is silent here may still be within the heir's reach, which its fitness shows. */

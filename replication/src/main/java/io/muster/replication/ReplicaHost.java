@@ -39,6 +39,11 @@ public interface ReplicaHost {
         return false;
     }
 
+    /** How many voters the group is to have once it has moved, or the largest int if that is not known. */
+    default int plannedVoterCount() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Writes the entry in place of any at this index or later. Writes become durable in order. */
     void append(long index, Entry entry);
 

@@ -1,5 +1,6 @@
 package io.muster.node.replica;
 
+import io.muster.placement.map.GroupPlacement;
 import io.muster.node.env.Lane;
 import io.muster.node.flow.RoomOffer;
 import io.muster.node.identity.GroupRecord;
@@ -203,6 +204,12 @@ final class GroupHost implements ReplicaHost {
     @Override
     public List<Integer> plannedNodes() {
         return view.map().get().nodesOf(id);
+    }
+
+    @Override
+    public int plannedVoterCount() {
+        GroupPlacement placement = view.map().get().group(id);
+        return placement == null ? Integer.MAX_VALUE : placement.target().size();
     }
 
     /** Zones weigh more, since a machine's nodes are in one zone too. */
