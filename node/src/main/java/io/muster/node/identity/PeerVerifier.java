@@ -1,5 +1,6 @@
 package io.muster.node.identity;
 
+import java.util.stream.Stream;
 import io.muster.node.env.NodeClock;
 import io.muster.node.identity.Handshake.Claim;
 import io.muster.node.identity.Handshake.InUse;
@@ -82,7 +83,7 @@ final class PeerVerifier {
         if (upgrades.refuses(claim, address, known, own)) {
             return;
         }
-        boolean isCurrent = isCurrent(peer, claim, isOwnFolderOld ? watermarks.ofRunThatServed(peer.id) : known);
+        boolean isCurrent = isCurrent(peer, claim, isOwnFolderOld ? watermarks.ofRunThatServed(peer.id) : binding(peer, claim, known));
         if (!isCurrent) {
             contacts.send(
                     peer,
@@ -181,6 +182,20 @@ final class PeerVerifier {
         return watermarksOf(peer).stream()
                 .mapToLong(watermark -> watermark.epoch().number())
                 .reduce(firstEpochOf(peer), Math::max);
+    }
+
+    /**
+     * Of two copies that start from one folder, at most one comes to be trusted. A node that met the other makes that one
+     * start over, but only if it has a trusted replica to vote with. If it has none, it needs the claimant's word, and
+     * overlooks a run that it never saw serve. A run with a higher number always binds: it may have taken the claimant's
+     * place while that slept, and served out of this node's sight.
+     */
+    private List<Watermark> binding(KnownPeer peer, Claim claim, List<Watermark> known) {
+        if (!claim.rank().isEstablished() || replicas.isAnyTrusted()) {
+            return known;
+        }
+        Stream<Watermark> later = known.stream().filter(watermark -> watermark.epoch().number() > claim.trustedIn());
+        return Stream.concat(watermarks.ofRunThatServed(peer.id).stream(), later).toList();
     }
 
     /** With no watermark, as just after an upgrade, an empty folder must not pass for a voter's own. */

@@ -124,6 +124,11 @@ public final class FolderTrust {
         return evidence.isRefusedByPartner() || (evidence.isRefused() && !isAnyTrusted.getAsBoolean());
     }
 
+    /** While any peer refuses the folder, a replica cannot recover unaided, even if others on the disk are trusted. */
+    boolean isAsGoodAsLost(boolean isRecovering) {
+        return isRecovering ? evidence.isRefused() : isRefused();
+    }
+
     /**
      * Old copies could agree among themselves, so peers that know better first get a chance to say so. A sole voter does
      * not count on that: its disk may be a snapshot from before the cluster grew.

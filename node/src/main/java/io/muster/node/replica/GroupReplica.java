@@ -208,7 +208,7 @@ public final class GroupReplica implements ReplicaView {
                 leader == null ? List.of() : leader.lagging(),
                 replica.isRecovering(),
                 replica.waitingFor(),
-                replica.hardState().lost() || trust.isRefused(),
+                replica.hardState().lost() || trust.isAsGoodAsLost(replica.isRecovering()),
                 trust.isCopy(),
                 size.restoring(),
                 audit.differs(),

@@ -1,5 +1,6 @@
 package io.muster.simulation.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.cluster.SimulatedNetwork.between;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
@@ -24,7 +25,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Folders that are moved, copied, put back or prepared again. Each copy is on a machine of its own, with its own marks. */
 class IdentityStoriesTest extends Story {
@@ -270,15 +270,21 @@ class IdentityStoriesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("the refused copy needs the rebooted peer's vote to start over, and that peer needs its word")
     void aRebootedPeerThatKnowsOnlyTheOtherCopyCatchesUp() {
-        rebootThePeerOfACopyThatHasGone();
+        rebootThePeerOfACopyThatHasGone(0);
+        untilHealthy();
+    }
+
+    @Test
+    @ExpectedToFail("the refused copy needs the rebooted peer's vote to start over, and that peer needs its word")
+    void aRebootedPeerThatKnowsALaterRunOfTheOtherCopyCatchesUp() {
+        rebootThePeerOfACopyThatHasGone(1);
         untilHealthy();
     }
 
     @Test
     void aRebootedPeerThatKnowsOnlyTheOtherCopyCanBeVouchedFor() {
-        rebootThePeerOfACopyThatHasGone();
+        rebootThePeerOfACopyThatHasGone(1);
         assertReturns(send(GET), 1);
         c.crash();
         world.runFor(2 * SECOND);
@@ -288,13 +294,39 @@ class IdentityStoriesTest extends Story {
         assertReturns(send(GET), 1);
     }
 
-    private void rebootThePeerOfACopyThatHasGone() {
+    /** The sleeper is still trusted in its own eyes, and C's mark would let the two of them serve. */
+    @Test
+    void aRestartedPeerRefusesASleeperWhoseCopyItNeverSawServe() {
+        SimulatedClient itsClient = clientOnlyOf(a);
+        assertReturns(itsClient.call(ADD), 1);
+        Cut apart = network.drop(between(b, c));
+        Runnable resume = a.pause();
+        Machine copy = cluster.copyToNewMachine(a);
+        copy.start();
+        assertThat(world.runUntil(
+                        () -> copy.replica(GROUP).filter(replica -> !replica.recovering()).isPresent(), MINUTE))
+                .isTrue();
+        c.crash();
+        assertReturns(clientOnlyOf(b).call(ADD), 2);
+
+        Stream.of(b, copy).forEach(Machine::crash);
+        apart.heal();
+        resume.run();
+        c.start();
+        assertNoAnswerFor(20 * SECOND, itsClient.call(GET));
+    }
+
+    private void rebootThePeerOfACopyThatHasGone(int restartsOfCopy) {
         add(1);
         c.crash();
         Machine copy = cluster.copyToNewMachine(c);
         Cut sides = network.drop(between(a, copy).or(between(b, c)));
         Stream.of(c, copy).forEach(Machine::start);
         world.runFor(3 * SECOND);
+        for (int i = 0; i < restartsOfCopy; i++) {
+            restart(copy);
+            world.runFor(3 * SECOND);
+        }
         copy.abandon();
         b.cutPower();
         b.start();
