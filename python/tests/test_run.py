@@ -2,6 +2,7 @@ import concurrent.futures
 import os
 import random
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -20,6 +21,8 @@ from conftest import eventually, output_of, python
 import muster
 import muster.worker
 from muster._run import executor, fleet, serving
+from muster._run.board import Board, patiently
+from muster._run.data import LARGE_BYTES, Store
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
@@ -266,3 +269,15 @@ def test_a_launch_that_raises_is_repeated_and_at_last_fails_the_futures(name, mo
 def test_plain_workers_import_nothing_of_runs():
     program = "import sys, muster; print({'cloudpickle', 'muster._run', 'concurrent'} & set(sys.modules))"
     assert output_of(python("-c", program)) == "set()\n"
+
+
+def test_a_runs_own_calls_wait_for_a_cluster_that_is_away_until_their_client_is_closed():
+    with socket.socket() as deaf, concurrent.futures.ThreadPoolExecutor() as pool:
+        deaf.bind(("127.0.0.1", 0))
+        with muster.Client(f"127.0.0.1:{deaf.getsockname()[1]}", deadline=0.01) as client:
+            calls = [
+                pool.submit(patiently, Board(client).finished(1).put, "key"),
+                pool.submit(Store(client).dump, bytes(LARGE_BYTES)),
+            ]
+            assert not concurrent.futures.wait(calls, timeout=0.5).done
+        assert [call.exception().status for call in calls] == [muster.Status.NOT_SENT] * 2

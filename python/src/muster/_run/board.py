@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import time
 from typing import Any, Callable, NamedTuple, TypeVar
 
@@ -33,6 +34,7 @@ class Outcome(NamedTuple):
 class Board:
     def __init__(self, client: Client) -> None:
         self.client = client
+        client = self._patient = without_deadline(client)
         #: How many drivers have opened the run. Only the latest is served.
         self.drivers = client.counter("run/drivers")
         self.calls = client.queue("run/calls")
@@ -43,11 +45,16 @@ class Board:
         self.launches = client.map("run/launches")
 
     def finished(self, driver: int) -> Queue[Blocking]:
-        return self.client.queue(f"run/finished/{driver}")
+        return self._patient.queue(f"run/finished/{driver}")
 
     def places(self, workers: int) -> Semaphore[Blocking]:
         """A launched worker holds one, so late and repeated launches do not add to the fleet."""
-        return self.client.semaphore(f"run/places/{workers}")
+        return self._patient.semaphore(f"run/places/{workers}")
+
+
+def without_deadline(client: Client) -> Client:
+    """At a deadline, a call that was never sent ends as on a closed client, so `patiently` could not repeat it."""
+    return client.with_deadline(math.inf)
 
 
 def patiently(repeatable: Callable[..., T], *arguments: Any) -> T:

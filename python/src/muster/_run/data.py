@@ -14,7 +14,7 @@ from typing import Any, Callable
 import cloudpickle
 
 from .._client import Client
-from .board import patiently
+from .board import patiently, without_deadline
 
 #: Shorter data travels inside its call or result.
 LARGE_BYTES = 256 << 10
@@ -52,10 +52,10 @@ class Store:
     """A pickle is a list of its stream and its buffers. Each is bytes, or else `[name, size, url]`."""
 
     def __init__(self, client: Client, url: str | None = None) -> None:
-        self._client = client
+        self._client = without_deadline(client)
         self._url = url
         #: For each name, its size, its URL and whether all of it has been written.
-        self._index = client.map("run/data")
+        self._index = self._client.map("run/data")
         self._cache: dict[str, memoryview] = {}
         self._cache_lock = threading.Lock()
 

@@ -18,7 +18,7 @@ from .board import Board, patiently
 Event = dict[str, str]
 
 _THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS")
-#: The exit status of a worker that could not join its run, as opposed to one that a call has ended.
+#: The exit status of a worker that could not work in its run, as opposed to one that a call has ended.
 CANNOT_JOIN = 78
 _MOST_FAILURES_IN_A_ROW = 8
 _SECONDS_TO_COME = 30
@@ -41,7 +41,7 @@ class LocalFleet:
     def tend(self, _unfinished: int) -> None:
         for index, process in enumerate(self.processes):
             if process.poll() == CANNOT_JOIN:
-                raise BrokenExecutor("a worker could not join the run, and has printed why")
+                raise BrokenExecutor("a worker could not join the run or had no room in it, and has printed why")
             if process.returncode is not None:
                 process.communicate()
                 self.processes[index] = self._start()
