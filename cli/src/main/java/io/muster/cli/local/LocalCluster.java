@@ -47,6 +47,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Path directory;
     private volatile ClusterLayout layout;
     private List<String> jvmFlags = List.of();
+    private boolean inheritsSettings = true;
 
     private LocalCluster(Path directory, ClusterLayout layout) {
         this.directory = directory;
@@ -70,28 +71,35 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static LocalCluster create(Path directory, int nodes, int port, List<String> cpus, List<String> nodeFlags)
             throws IOException {
-        return create(directory, nodes, port, cpus, nodeFlags, List.of());
+        return planned(directory, nodes, port, cpus, nodeFlags).foundAndStart();
     }
 
-    static LocalCluster create(
-            Path directory, int nodes, int port, List<String> cpus, List<String> nodeFlags, List<String> jvmFlags)
+    /** Its nodes ignore the settings in the environment, such as ports and credentials, which are meant for a real node. */
+    static LocalCluster createTemporary(Path directory, int nodes, List<String> jvmFlags) throws IOException {
+        LocalCluster cluster = planned(directory, nodes, SparePorts.reserve(), List.of(), List.of());
+        cluster.jvmFlags = jvmFlags;
+        cluster.inheritsSettings = false;
+        return cluster.foundAndStart();
+    }
+
+    private static LocalCluster planned(Path directory, int nodes, int port, List<String> cpus, List<String> nodeFlags)
             throws IOException {
         String id = "local-"
                 + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
         ClusterLayout layout = new ClusterLayout(id, port, nodes, cpus, nodeFlags, List.of());
-        LocalCluster cluster =
-                new LocalCluster(Files.createDirectories(directory).toRealPath(), layout);
-        cluster.jvmFlags = jvmFlags;
-        cluster.found();
+        return new LocalCluster(Files.createDirectories(directory).toRealPath(), layout);
+    }
+
+    private LocalCluster foundAndStart() throws IOException {
+        found();
         try {
-            cluster.startAll();
-            cluster.await(
-                    "start to serve", cluster.nodes(), view -> view.health().isHealthy());
+            startAll();
+            await("start to serve", nodes(), view -> view.health().isHealthy());
         } catch (IOException | RuntimeException e) {
-            cluster.close();
+            close();
             throw e;
         }
-        return cluster;
+        return this;
     }
 
     /** An existing cluster, whose nodes may be up or down. */
@@ -286,7 +294,7 @@ public final class LocalCluster implements AutoCloseable {
                     List<String> others = addresses().stream()
                             .filter(other -> !other.equals(node.address()))
                             .toList();
-                    launched.put(node, node.launch(layout, others, jvmFlags));
+                    launched.put(node, node.launch(layout, others, jvmFlags, inheritsSettings));
                 }
             }
         }

@@ -111,10 +111,10 @@ public final class NodeProcess {
 
     /** Starts the node outside any {@link LocalCluster}, with flags of the caller's, and returns once it listens. */
     public void start(List<String> jvmFlags, List<String> nodeFlags) throws IOException {
-        awaitListening(launch(List.of(), jvmFlags, nodeFlags));
+        awaitListening(launch(List.of(), jvmFlags, nodeFlags, true));
     }
 
-    Process launch(ClusterLayout layout, List<String> join, List<String> jvmFlags) throws IOException {
+    Process launch(ClusterLayout layout, List<String> join, List<String> jvmFlags, boolean inheritsSettings) throws IOException {
         List<String> flags = new ArrayList<>(List.of("--cluster-id=" + layout.clusterId()));
         // A snapshot of the disk would hold the layout too, and any nodes that were added since.
         flags.add(join.isEmpty() ? "--stays-alone" : "--join=" + String.join(",", join));
@@ -124,10 +124,10 @@ public final class NodeProcess {
         return launch(
                 pinning,
                 JvmFlags.forOneOf(layout.nodes(), layout.sizeWhenMade(index), !cpus.isEmpty(), jvmFlags),
-                flags);
+                flags, inheritsSettings);
     }
 
-    private Process launch(List<String> pinning, List<String> jvmFlags, List<String> nodeFlags) throws IOException {
+    private Process launch(List<String> pinning, List<String> jvmFlags, List<String> nodeFlags, boolean inheritsSettings) throws IOException {
         Files.createDirectories(folder);
         List<String> command = new ArrayList<>();
         // In a session of its own, the node outlives the command's terminal and its Ctrl-C.
@@ -144,6 +144,9 @@ public final class NodeProcess {
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(log().toFile()));
+        if (!inheritsSettings) {
+builder.environment().keySet().removeIf(name -> name.startsWith("MUSTER_"));
+}
         builder.environment().put("CLASSPATH", ThisProgram.JAR.toString());
         Process process = builder.start();
         process.getOutputStream().close();

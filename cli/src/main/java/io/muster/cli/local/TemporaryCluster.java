@@ -15,7 +15,7 @@ public final class TemporaryCluster implements AutoCloseable {
     public synchronized LocalCluster start(int nodes, List<String> jvmFlags) throws IOException {
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         folder = Files.createTempDirectory("muster-demo-");
-        return LocalCluster.create(folder, nodes, SparePorts.reserve(), List.of(), List.of(), jvmFlags);
+        return LocalCluster.createTemporary(folder, nodes, jvmFlags);
     }
 
     @Override

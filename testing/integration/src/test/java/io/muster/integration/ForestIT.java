@@ -29,6 +29,7 @@ class ForestIT {
     void theDemoTrainsTheSameModelThroughKillsAndLeavesNothing(@TempDir Path temporary) throws Exception {
         JsonNode result = new Shell(scratch)
                 .with("JDK_JAVA_OPTIONS", "-Djava.io.tmpdir=" + temporary)
+                .with("MUSTER_CONFIG", scratch.resolve("only-for-a-real-node").toString())
                 .run("demo --workers 30 --concurrency 10 --abandon 3 --slow 1 --trees 8 --depth 6 --json")
                 .json();
         assertThat(result.get("identical").asBoolean()).isTrue();

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -60,9 +59,6 @@ final class TuneCommand implements Callable<Integer> {
         }
         try (TemporaryCluster temporary = new TemporaryCluster()) {
             LocalCluster cluster = temporary.start(3, AotCache.flagsToRecordIn(RECORDING));
-            // So that a first failover, too, finds its classes loaded and linked.
-            CompletableFuture.delayedExecutor(750L * seconds, TimeUnit.MILLISECONDS)
-                    .execute(cluster.node(2)::kill);
             keepBusy(cluster);
             cluster.node(0).stop();
             cluster.close();
