@@ -24,3 +24,6 @@ copies. A new worker or driver replays them.
 their time storing results. Each tree's array of 26 classes, mostly zeros, was stored by three calls of its own, and the driver fetched and freed them one by one. Results
 are now compressed and stored whole, batches shrink towards the end (64 calls for 167), and workers import while the rows are sent. Together these gave 4.0 s, and they were
 not timed apart. What remains is mostly the 1.3 s in which each worker imports scikit-learn, which its own threads do not pay.
+
+So a driver whose workers are local now grows such a forest on its own threads, if a count of cells puts it under about ten seconds. The 500 trees then took 3.1 and 7.5 s
+beside scikit-learn's 3.5 and 6.7, on a busy machine. Forking workers from the driver would also save the imports, but is unsafe beside its threads, and was not built.

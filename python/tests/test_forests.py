@@ -16,7 +16,7 @@ from sklearn.utils.estimator_checks import check_estimator
 
 import muster
 from muster._forest import grove, levels
-from muster.sklearn import RandomForestClassifier, RandomForestRegressor
+from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
 
 each_growth = pytest.mark.parametrize("growth", ["trees", "levels"])
 each_kind = pytest.mark.parametrize("kind", [RandomForestClassifier, RandomForestRegressor])
@@ -26,6 +26,11 @@ each_kind = pytest.mark.parametrize("kind", [RandomForestClassifier, RandomFores
 def night(cluster):
     with muster.Run(uuid.uuid4().hex, workers=3, cluster=cluster.nodes) as night:
         yield night
+
+
+@pytest.fixture(autouse=True)
+def small_forests_go_to_workers(monkeypatch):
+    monkeypatch.setattr(_training, "_MOST_CELLS_FOR_THREAD", 0)
 
 
 def table(kind, rows=3000, seed=0):
@@ -66,6 +71,21 @@ def test_workers_grow_this_processs_model_which_is_as_good_as_scikit_learns(nigh
     assert model.feature_importances_ == pytest.approx(theirs.feature_importances_, abs=0.05)
     assert min(tree.tree_.n_node_samples.min() for tree in model.estimators_) == 3
     assert night.client.map("run/forests").size() == 0
+
+
+@each_kind
+@pytest.mark.parametrize("gap", [numpy.nan, 0])
+def test_the_driver_of_local_workers_grows_a_small_forest_itself_as_they_would(night, kind, gap, monkeypatch):
+    X, y = table(kind)
+    X = X.fillna(gap)
+    calls = night.client.map("run/states")
+    counts, models = [calls.size()], []
+    for _ in range(2):
+        models.append(nodes_of(kind(7, random_state=5, run=night).fit(X, y)))
+        counts.append(calls.size())
+        monkeypatch.undo()
+    assert counts[0] < counts[1] == counts[2]
+    assert models[0] == models[1]
 
 
 def test_levels_try_further_features_where_the_first_are_constant():

@@ -6,11 +6,13 @@ import importlib
 import pickle
 import zlib
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, Callable, NamedTuple, TypeVar
 
 import cloudpickle
 
+from .._run.fleet import LocalFleet
 from .._run.run import Run
 
 T = TypeVar("T")
@@ -22,6 +24,17 @@ class Crew(NamedTuple):
     @property
     def size(self) -> int:
         return 1 if self.run is None else max(1, self.run.workers)
+
+    @property
+    def local_cores(self) -> int:
+        """How many of this machine's cores its workers use."""
+        fleet = None if self.run is None else self.run._fleet
+        return min(len(fleet.processes), fleet.cores) if isinstance(fleet, LocalFleet) else 0
+
+    def map_on_threads(self, function: Callable[[Any, Any], T], common: object, items: Iterable[Any]) -> Iterator[T]:
+        """Like `map`, on those cores but in this process, for brief work that releases the interpreter's lock."""
+        with ThreadPoolExecutor(self.local_cores, "muster-forest") as threads:
+            yield from threads.map(partial(function, common), items)
 
     def map(self, function: Callable[[Any, Any], T], common: object, items: Iterable[Any]) -> Iterator[T]:
         """Calls `function(common, item)` for each item, and sends `common` only once."""

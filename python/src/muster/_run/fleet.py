@@ -29,9 +29,9 @@ class LocalFleet:
     """Processes of this machine, which end when their driver does."""
 
     def __init__(self, workers: int, event: Event) -> None:
-        cores = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+        self.cores = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
         self._environment = {
-            **dict.fromkeys(_THREAD_VARIABLES, str(max(1, cores // max(1, workers)))),
+            **dict.fromkeys(_THREAD_VARIABLES, str(max(1, self.cores // max(1, workers)))),
             **os.environ,
             **{f"MUSTER_{key.upper()}": value for key, value in event.items()},
             "PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)),

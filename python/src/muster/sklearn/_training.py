@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 from collections.abc import Iterator
 from functools import partial
+from itertools import chain
 from typing import TYPE_CHECKING, Any, Callable
 
 import numpy
@@ -22,6 +23,8 @@ if TYPE_CHECKING:
 _MOST_CELLS_FOR_TREES = 64 << 20
 #: Trees that look at fewer cells in each level are grown several to a call.
 _CELLS_PER_CALL = 2_000_000
+#: What a core looks at in about ten seconds. Workers would spend a fifth of that on their imports and on sending trees.
+_MOST_CELLS_FOR_THREAD = 200_000_000
 
 
 class Training:
@@ -57,10 +60,19 @@ class Training:
     def _whole(self) -> Iterator[Any]:
         assert self._held is not None
         seeds = self._recipe.seeds
-        self._crew.begin_importing(_trees.__name__, len(seeds))
-        batches = self._batches(seeds)
-        for trees in self._crew.map(_trees.grow_whole, (self._recipe, self._held, Lots.of(self._held)), batches):
-            yield from trees
+        if self._cells_looked_at() <= _MOST_CELLS_FOR_THREAD * self._crew.local_cores:
+            job = self._recipe, self._held, Lots.of(self._held)
+            grown = self._crew.map_on_threads(_trees.grow_whole, job, ([seed] for seed in seeds))
+        else:
+            self._crew.begin_importing(_trees.__name__, len(seeds))
+            job = self._recipe, self._held, Lots.of(self._held)
+            grown = self._crew.map(_trees.grow_whole, job, self._batches(seeds))
+        return chain.from_iterable(grown)
+
+    def _cells_looked_at(self) -> float:
+        """For the whole forest, if its trees are balanced."""
+        recipe, rows = self._recipe, self._summary.row_count
+        return len(recipe.seeds) * rows * recipe.max_features * min(recipe.max_depth or math.inf, math.log2(rows + 1))
 
     def _batches(self, seeds: tuple[int, ...]) -> Iterator[tuple[int, ...]]:
         """They shrink towards the end, so that calls are few and yet the workers finish together."""
