@@ -40,3 +40,23 @@ A planted bug, in which the driver says that a wave is written before it applies
 - Claiming beside a wave's gathering would save a commit. But if the wave were freed, its worker would hold a task that it had never heard of.
 - Overlapping by default would remove the wait between counts and half the logged sums, but a task could then miss its worker's earlier writes.
 - 192 tasks of level 11 on 48 workers take about eleven waves where four would do, and each packs all the sums at every home and again at the primary.
+
+## Eight variants on a quiet machine
+
+These are seconds until the last level ends, as medians of three. Four clusters ran side by side on 8 cores each, which slows them all, so compare rows only within a half. None was kept.
+
+| | `letters`, fresh | Warm | A million rows, fresh | Warm |
+|---|---|---|---|---|
+| Unchanged | 6.0 | 5.0 | 9.4 | 8.2 |
+| Waves only for attempts of 1 MiB or more | 5.5 | 4.6 | 9.0 | 8.1 |
+| `--relay-threads 0` | 6.0 | 4.7 | 9.2 | 7.8 |
+| Workers' `malloc` keeps 64 MB | 5.8 | 4.8 | 8.9 | 8.1 |
+| *Second half:* no waves | 5.4 | 4.7 | 8.9 | 8.8 |
+| C2's thresholds about ten times as high | 4.9 | 4.9 | 8.7 | 8.7 |
+| A fixed young space of 384 MiB | 5.7 | 4.8 | 9.1 | 8.5 |
+| 2 GiB of heap touched at the start | 5.9 | 4.2 | 9.3 | 6.7 |
+
+The last row's warm figures are probably no gain: its slow start left it running after its neighbours had ended.
+
+The second row is the next thing to build. A count of `letters` at levels 1 to 4 took 115 to 129 ms without waves, and 155 to 176 with them. A set should skip waves if its tasks
+times an attempt's bytes come to under about 8 MiB. The simulator and the fault suite must then be made to reach waves still.
