@@ -114,7 +114,8 @@ public final class NodeProcess {
         awaitListening(launch(List.of(), jvmFlags, nodeFlags, true));
     }
 
-    Process launch(ClusterLayout layout, List<String> join, List<String> jvmFlags, boolean inheritsSettings) throws IOException {
+    Process launch(ClusterLayout layout, List<String> join, List<String> jvmFlags, boolean inheritsSettings)
+            throws IOException {
         List<String> flags = new ArrayList<>(List.of("--cluster-id=" + layout.clusterId()));
         // A snapshot of the disk would hold the layout too, and any nodes that were added since.
         flags.add(join.isEmpty() ? "--stays-alone" : "--join=" + String.join(",", join));
@@ -124,10 +125,13 @@ public final class NodeProcess {
         return launch(
                 pinning,
                 JvmFlags.forOneOf(layout.nodes(), layout.sizeWhenMade(index), !cpus.isEmpty(), jvmFlags),
-                flags, inheritsSettings);
+                flags,
+                inheritsSettings);
     }
 
-    private Process launch(List<String> pinning, List<String> jvmFlags, List<String> nodeFlags, boolean inheritsSettings) throws IOException {
+    private Process launch(
+            List<String> pinning, List<String> jvmFlags, List<String> nodeFlags, boolean inheritsSettings)
+            throws IOException {
         Files.createDirectories(folder);
         List<String> command = new ArrayList<>();
         // In a session of its own, the node outlives the command's terminal and its Ctrl-C.
@@ -145,8 +149,8 @@ public final class NodeProcess {
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(log().toFile()));
         if (!inheritsSettings) {
-builder.environment().keySet().removeIf(name -> name.startsWith("MUSTER_"));
-}
+            builder.environment().keySet().removeIf(name -> name.startsWith("MUSTER_"));
+        }
         builder.environment().put("CLASSPATH", ThisProgram.JAR.toString());
         Process process = builder.start();
         process.getOutputStream().close();

@@ -1,6 +1,5 @@
 package io.muster.node.identity;
 
-import java.util.stream.Stream;
 import io.muster.node.env.NodeClock;
 import io.muster.node.identity.Handshake.Claim;
 import io.muster.node.identity.Handshake.InUse;
@@ -13,6 +12,7 @@ import io.muster.state.core.Slots;
 import io.muster.storage.Store;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Judges processes that claim to be a peer. One is accepted only if its folder answers for every watermark of that peer,
@@ -83,7 +83,8 @@ final class PeerVerifier {
         if (upgrades.refuses(claim, address, known, own)) {
             return;
         }
-        boolean isCurrent = isCurrent(peer, claim, isOwnFolderOld ? watermarks.ofRunThatServed(peer.id) : binding(peer, claim, known));
+        boolean isCurrent = isCurrent(
+                peer, claim, isOwnFolderOld ? watermarks.ofRunThatServed(peer.id) : binding(peer, claim, known));
         if (!isCurrent) {
             contacts.send(
                     peer,
@@ -194,8 +195,10 @@ final class PeerVerifier {
         if (!claim.rank().isEstablished() || replicas.isAnyTrusted()) {
             return known;
         }
-        Stream<Watermark> later = known.stream().filter(watermark -> watermark.epoch().number() > claim.trustedIn());
-        return Stream.concat(watermarks.ofRunThatServed(peer.id).stream(), later).toList();
+        Stream<Watermark> later =
+                known.stream().filter(watermark -> watermark.epoch().number() > claim.trustedIn());
+        return Stream.concat(watermarks.ofRunThatServed(peer.id).stream(), later)
+                .toList();
     }
 
     /** With no watermark, as just after an upgrade, an empty folder must not pass for a voter's own. */

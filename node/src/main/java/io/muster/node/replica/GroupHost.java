@@ -1,9 +1,9 @@
 package io.muster.node.replica;
 
-import io.muster.placement.map.GroupPlacement;
 import io.muster.node.env.Lane;
 import io.muster.node.flow.RoomOffer;
 import io.muster.node.identity.GroupRecord;
+import io.muster.placement.map.GroupPlacement;
 import io.muster.placement.map.Member;
 import io.muster.protocol.ByteWriter;
 import io.muster.replication.Entry;

@@ -1,6 +1,5 @@
 package io.muster.simulation.scenario;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.cluster.SimulatedNetwork.between;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Folders that are moved, copied, put back or prepared again. Each copy is on a machine of its own, with its own marks. */
 class IdentityStoriesTest extends Story {
@@ -304,7 +304,10 @@ class IdentityStoriesTest extends Story {
         Machine copy = cluster.copyToNewMachine(a);
         copy.start();
         assertThat(world.runUntil(
-                        () -> copy.replica(GROUP).filter(replica -> !replica.recovering()).isPresent(), MINUTE))
+                        () -> copy.replica(GROUP)
+                                .filter(replica -> !replica.recovering())
+                                .isPresent(),
+                        MINUTE))
                 .isTrue();
         c.crash();
         assertReturns(clientOnlyOf(b).call(ADD), 2);
