@@ -51,6 +51,23 @@ def fails_with(kind, status):
     assert caught.value.status is status
 
 
+def fill_quota(night):
+    """Puts a run over a quota of 8 MiB in every group, until the returned value is deleted."""
+    ballast = night.client.value("ballast")
+    ballast.set(bytes(12 << 20))
+    night.client.namespaces.set_quota(night.namespace, 8 << 20)
+
+    def is_refused(number):
+        try:
+            night.client.value(f"probe-{number}-{uuid.uuid4()}").set(0)
+        except muster.DidNotHappenError as error:
+            return error.status is muster.Status.FULL
+        return False
+
+    eventually(lambda: all(map(is_refused, range(100))))
+    return ballast
+
+
 def free_ports(count):
     """The first of `count` in a row, below those that the system gives to outgoing connections."""
     # Each process of a parallel run has its own, since a port is free while its node is down.

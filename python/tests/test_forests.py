@@ -2,12 +2,14 @@ import pickle
 import signal
 import subprocess
 import sys
+import threading
 import uuid
+from concurrent.futures import BrokenExecutor, ThreadPoolExecutor, wait
 
 import numpy
 import pandas
 import pytest
-from conftest import output_of, python
+from conftest import eventually, fill_quota, output_of, python
 from sklearn import ensemble
 from sklearn.model_selection import GridSearchCV
 from sklearn.pipeline import make_pipeline
@@ -16,7 +18,7 @@ from sklearn.utils.estimator_checks import check_estimator
 
 import muster
 from muster._forest import grove, levels
-from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training
+from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training, _trees
 
 each_growth = pytest.mark.parametrize("growth", ["trees", "levels"])
 each_kind = pytest.mark.parametrize("kind", [RandomForestClassifier, RandomForestRegressor])
@@ -194,3 +196,39 @@ def test_a_forest_carries_on_after_a_worker_the_driver_and_a_node_are_killed(doo
     assert python("-c", DRIVER, nodes, "dies").wait(timeout=240) == -signal.SIGKILL
     doomed_cluster.signal(doomed_cluster.nodes[0])
     assert output_of(python("-c", DRIVER, nodes, "ends")) == "[5] True\n"
+
+
+def test_cancelling_stops_a_forest_on_the_drivers_threads(cluster, monkeypatch):
+    monkeypatch.undo()
+    begun, may_end, grown = threading.Event(), threading.Event(), []
+
+    def grow_slowly(_job, seeds):
+        grown.extend(seeds)
+        begun.set()
+        may_end.wait(60)
+
+    monkeypatch.setattr(_trees, "grow_whole", grow_slowly)
+    with muster.Run(uuid.uuid4().hex, workers=2, cluster=cluster.nodes) as night, ThreadPoolExecutor() as pool:
+        fitting = pool.submit(RandomForestClassifier(50, run=night).fit, *table(RandomForestClassifier))
+        assert begun.wait(60)
+        night.cancel()
+        try:
+            assert isinstance(fitting.exception(30), BrokenExecutor)
+        finally:
+            may_end.set()
+    for thread in threading.enumerate():
+        if thread.name.startswith("muster-forest"):
+            thread.join()
+    assert len(grown) <= 2
+
+
+def test_a_forest_by_levels_waits_for_room(cluster):
+    X, y = table(RandomForestClassifier)
+    with muster.Run(uuid.uuid4().hex, workers=2, cluster=cluster.nodes) as night, ThreadPoolExecutor() as pool:
+        fitting = pool.submit(RandomForestClassifier(4, random_state=5, growth="levels", run=night).fit, X, y)
+        eventually(lambda: night.client.map("run/states").size() > 3)
+        ballast = fill_quota(night)
+        assert not wait([fitting], timeout=4).done
+        ballast.delete()
+        expected = RandomForestClassifier(4, random_state=5, growth="levels").fit(X, y)
+        assert nodes_of(fitting.result()) == nodes_of(expected)

@@ -16,11 +16,11 @@ import cloudpickle
 import joblib
 import numpy
 import pytest
-from conftest import eventually, output_of, python
+from conftest import eventually, fails_with, fill_quota, output_of, python
 
 import muster
 import muster.worker
-from muster._run import executor, fleet, serving
+from muster._run import board, executor, fleet, serving
 from muster._run.board import Board, patiently
 from muster._run.data import LARGE_BYTES, Store
 
@@ -113,6 +113,46 @@ def test_results_past_the_bound_are_freed_once_delivered(night, monkeypatch):
     monkeypatch.setattr(executor, "_KEPT_BYTES", 1 << 20)
     assert list(night.executor.map(bytes, [400_000] * 6)) == [bytes(400_000)] * 6
     assert night.client.map("run/states").size() == night.client.map("run/data").size() == 2
+
+
+def test_the_driver_and_the_workers_wait_for_room(night, caplog):
+    def large_when_full():
+        client = muster.worker.client()
+        while client.value("filling").get():
+            time.sleep(0.01)
+        return bytes(LARGE_BYTES)
+
+    night.client.value("filling").set(True)
+    under_way = night.executor.submit(large_when_full)
+    eventually(under_way.running)
+    ballast = fill_quota(night)
+    night.client.value("filling").delete()
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        submitted = pool.submit(lambda: night.executor.submit(len, night.share(bytes(LARGE_BYTES))).result())
+        assert not concurrent.futures.wait([under_way, submitted], timeout=2).done
+        ballast.delete()
+    assert (under_way.result(), submitted.result()) == (bytes(LARGE_BYTES), LARGE_BYTES)
+    assert "waiting for room" in caplog.text
+
+
+def test_a_run_gives_up_on_room_that_does_not_come_or_could_not_help(night, monkeypatch):
+    ballast = fill_quota(night)
+    with monkeypatch.context() as patched:
+        patched.setattr(board, "_SECONDS_FOR_ROOM", 0.2)
+        with pytest.raises(muster.DidNotHappenError, match=r"FULL.*quota.*waited 0.2 s"):
+            night.executor.submit(int)
+    ballast.delete()
+    with fails_with(muster.DidNotHappenError, muster.Status.FULL):
+        night.share(bytes(9 << 20))
+    assert "can never fit" in str(night.executor.submit(bytes, 9 << 20).exception())
+    assert night.executor.submit(int).result() == 0
+
+
+def test_delivered_results_make_way_under_a_quota(night):
+    for size in range(400_000, 400_040):
+        if size == 400_020:
+            night.client.namespaces.set_quota(night.namespace, 2 << 20)
+        assert night.executor.submit(bytes, size).result() == bytes(size)
 
 
 def test_joblib_sends_each_array_once_and_sees_later_changes(night):

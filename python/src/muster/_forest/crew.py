@@ -6,7 +6,7 @@ import importlib
 import pickle
 import zlib
 from collections.abc import Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 from typing import Any, Callable, NamedTuple, TypeVar
 
@@ -16,6 +16,8 @@ from .._run.fleet import LocalFleet
 from .._run.run import Run
 
 T = TypeVar("T")
+
+_LOOK_EVERY_SECONDS = 0.1
 
 
 class Crew(NamedTuple):
@@ -33,8 +35,18 @@ class Crew(NamedTuple):
 
     def map_on_threads(self, function: Callable[[Any, Any], T], common: object, items: Iterable[Any]) -> Iterator[T]:
         """Like `map`, on those cores but in this process, for brief work that releases the interpreter's lock."""
-        with ThreadPoolExecutor(self.local_cores, "muster-forest") as threads:
-            yield from threads.map(partial(function, common), items)
+        assert self.run is not None
+        require_open = self.run.executor._require_open
+        require_open()
+        threads = ThreadPoolExecutor(self.local_cores, "muster-forest")
+        try:
+            for future in [threads.submit(function, common, item) for item in items]:
+                while not wait([future], _LOOK_EVERY_SECONDS).done:
+                    require_open()
+                require_open()
+                yield future.result()
+        finally:  # A thread cannot be interrupted, so each ends after its current item.
+            threads.shutdown(wait=False, cancel_futures=True)
 
     def map(self, function: Callable[[Any, Any], T], common: object, items: Iterable[Any]) -> Iterator[T]:
         """Calls `function(common, item)` for each item, and sends `common` only once."""

@@ -11,6 +11,7 @@ from .. import worker
 from .._client import Client
 from .._handle import Blocking
 from .._objects import Map
+from .._run.board import patiently
 from .._run.data import Store
 from .._task import Task
 from .._tasks import Tasks
@@ -118,8 +119,8 @@ def work_on_pass(plan: Plan, number: int) -> None:
                 task.map(plan.decisions(client, number).name).set(str(tree), sapling.decide(totals))
         plan.totals(task, number, task.index).delete()
 
-    plan.counting(client, number).run(count)
-    plan.splitting(client, number).run(split)
+    patiently(plan.counting(client, number).run, count)
+    patiently(plan.splitting(client, number).run, split)
     if grove.cache_info().currsize and (kept := grove()):
         _latest[:] = [kept]
 

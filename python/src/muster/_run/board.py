@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import logging
 import math
 import time
 from typing import Any, Callable, NamedTuple, TypeVar
 
 from .._client import Client
-from .._errors import OutcomeUnknownError, Status
+from .._errors import DidNotHappenError, MusterError, Status
 from .._handle import Blocking
 from .._objects import Queue, Semaphore
 
@@ -15,6 +16,11 @@ T = TypeVar("T")
 
 #: A call's state is how many attempts at it have begun, and then its `Outcome`. It has none once nobody wants it.
 NOT_BEGUN = 0
+
+#: Longer than the cluster keeps the results of a client that has vanished.
+_SECONDS_FOR_ROOM = 180.0
+_FIRST_PAUSE_SECONDS = 0.1
+_LONGEST_PAUSE_SECONDS = 2.0
 
 
 class Call(NamedTuple):
@@ -58,11 +64,38 @@ def without_deadline(client: Client) -> Client:
 
 
 def patiently(repeatable: Callable[..., T], *arguments: Any) -> T:
-    """Makes a call that does no harm if it runs twice, for as long as the cluster is away."""
+    """Makes a call that does no harm if it runs twice, for as long as the cluster is away, or minutes if it is full."""
+    first_refused_at = math.inf
     while True:
         try:
             return repeatable(*arguments)
-        except OutcomeUnknownError as error:
-            if error.status not in (Status.NO_ANSWER, Status.EXPIRED):
+        except MusterError as error:
+            if error.status is Status.FULL:
+                first_refused_at = _wait_for_room(error, first_refused_at)
+            elif error.status in (Status.NO_ANSWER, Status.EXPIRED):
+                time.sleep(_FIRST_PAUSE_SECONDS)
+            else:
                 raise
-            time.sleep(0.1)
+
+
+def _wait_for_room(refusal: MusterError, first_refused_at: float) -> float:
+    now = time.monotonic()
+    if now - first_refused_at > _SECONDS_FOR_ROOM:
+        message = f"{refusal.message}, and the run has waited {_SECONDS_FOR_ROOM:g} s for room"
+        raise type(refusal)(Status.FULL, message) from None
+    if math.isinf(first_refused_at):
+        logging.getLogger("muster").warning("The run is waiting for room: %s", refusal.message)
+    time.sleep(min(max(_FIRST_PAUSE_SECONDS, (now - first_refused_at) / 4), _LONGEST_PAUSE_SECONDS))
+    return min(now, first_refused_at)
+
+
+def quota_of(client: Client) -> float:
+    """In bytes. It is infinite if the namespace has none, or if the client has only a run token, which may not ask."""
+    name = client._session.driver().engine.settings.namespace_name
+    try:
+        found = patiently(without_deadline(client).namespaces.limits)
+    except DidNotHappenError as error:
+        if error.status is not Status.DENIED:
+            raise
+        found = []
+    return next((limits.quota for limits in found if limits.namespace.name == name), None) or math.inf

@@ -14,13 +14,15 @@ from typing import Any, Callable
 import cloudpickle
 
 from .._client import Client
-from .board import patiently, without_deadline
+from .._errors import DidNotHappenError, Status
+from .board import patiently, quota_of, without_deadline
 
 #: Shorter data travels inside its call or result.
 LARGE_BYTES = 256 << 10
 _PART_BYTES = 2 << 20
 _PARTS_AT_ONCE = 4
 _CACHED_BYTES = 1 << 30
+SMALLEST_QUOTA_BYTES = 1 << 20
 
 _reading: ContextVar[Store] = ContextVar("the store whose pickle is being loaded")
 
@@ -73,7 +75,9 @@ class Store:
         pickler = _Pickler(stream, protocol=5, buffer_callback=keeps_inside)
         pickler.stand_in = stand_in
         pickler.dump(value)
-        return [self._write(data, owner) for data in (stream.getbuffer(), *buffers)]
+        parts = [stream.getbuffer(), *buffers]
+        self._require_within_quota(sum(data.nbytes for data in parts))
+        return [self._write(data, owner) for data in parts]
 
     def load(self, pickled: list[Any], shared: bool = False) -> Any:
         read = self._read_cached if shared else self._read
@@ -93,6 +97,13 @@ class Store:
         while entries := self._index.page(None, 1000)[0]:
             for name, (size, url, _) in entries.items():
                 self._delete(name, size, url)
+
+    def _require_within_quota(self, size: int) -> None:
+        if not self._url and size > SMALLEST_QUOTA_BYTES and size > (quota := quota_of(self._client)):
+            raise DidNotHappenError(
+                Status.FULL,
+                f"{size} bytes can never fit in the namespace's quota of {quota}: raise that, or give the run storage=",
+            )
 
     def _write(self, data: memoryview, owner: str) -> bytes | list[Any]:
         size = data.nbytes
@@ -138,7 +149,7 @@ class Store:
             return data
 
     def _delete(self, name: str, size: int, url: str | None) -> None:
-        patiently(self._index.set, name, [size, url, False])
+        patiently(self._mark_as_broken, name, size, url)
         if url:
             files, path = _locate(f"{url}/{name}")
             if files.exists(path):
@@ -147,6 +158,14 @@ class Store:
             for start in range(0, size, _PART_BYTES):
                 patiently(self._part(name, start).delete)
         patiently(self._index.remove, name)
+
+    def _mark_as_broken(self, name: str, size: int, url: str | None) -> None:
+        try:
+            self._index.set(name, [size, url, False])
+        except DidNotHappenError as error:
+            if error.status is not Status.FULL:
+                raise
+            self._index.remove(name)  # What makes room must not wait for room.
 
     def _for_parts(self, name: str, size: int, action: Callable[[Any, slice], Any]) -> list[Any]:
         def on_part(start: int) -> Any:

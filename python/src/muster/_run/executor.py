@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import concurrent.futures
 import hashlib
+import math
 import pickle
 import threading
+import time
 from collections import Counter, deque
 from concurrent.futures import BrokenExecutor, Future
 from contextlib import suppress
@@ -13,14 +15,16 @@ from functools import partial
 from typing import Any, Callable, TypeVar
 
 from .._errors import MusterError, Status
-from .board import NOT_BEGUN, Board, Call, Outcome, patiently
-from .data import Store, size_of
+from .board import NOT_BEGUN, Board, Call, Outcome, patiently, quota_of
+from .data import SMALLEST_QUOTA_BYTES, Store, size_of
 
 T = TypeVar("T")
 
 #: So much of the latest results stays in the cluster, for a driver that is started again.
 _KEPT_BYTES = 64 << 20
+_KEPT_SHARE_OF_QUOTA = 1 / 8
 _BYTES_PER_OUTCOME = 200
+_LOOK_EVERY_SECONDS = 1
 
 
 class WorkerTraceback(Exception):
@@ -56,6 +60,8 @@ class Executor(concurrent.futures.Executor):
         self._ended = False
         self._kept: deque[tuple[str, list[Any], int]] = deque()
         self._kept_bytes = 0
+        self._quota = math.inf
+        self._quota_read_at = -math.inf
         threading.Thread(target=self._collect, name="muster-results", daemon=True).start()
 
     def submit(self, function: Callable[..., T], /, *arguments: Any, **keywords: Any) -> Future[T]:
@@ -74,8 +80,7 @@ class Executor(concurrent.futures.Executor):
     def _submit_pickled(self, function: str, pickled: list[Any]) -> Future[Any]:
         key = self._numbered(hashlib.sha256(pickle.dumps(pickled)).hexdigest()[:32])
         with self._lock:
-            if self._refusal is not None:
-                raise self._refusal
+            self._require_open()
             future = self._pending[key] = _RemoteFuture(self, key)
         try:
             earlier = patiently(self._board.states.put_if_absent, key, NOT_BEGUN)
@@ -89,6 +94,10 @@ class Executor(concurrent.futures.Executor):
             self._pending.pop(key, None)
             raise
         return future
+
+    def _require_open(self) -> None:
+        if self._refusal is not None:
+            raise self._refusal
 
     def _numbered(self, digest: str) -> str:
         """Tells this driver's equal pieces of work apart, as the next driver will."""
@@ -119,6 +128,7 @@ class Executor(concurrent.futures.Executor):
         try:
             while not self._ended:
                 self._collect_one()
+                self._free_oldest()
         except BaseException as error:
             broken = BrokenExecutor(f"the run's results cannot be collected: {error}")
             broken.__cause__ = error
@@ -126,7 +136,7 @@ class Executor(concurrent.futures.Executor):
 
     def _collect_one(self) -> None:
         try:
-            keys = [self._board.finished(self._driver).take(limit=1)]
+            keys = [self._board.finished(self._driver).take(limit=_LOOK_EVERY_SECONDS)]
         except MusterError as error:
             if error.status not in (Status.NO_ANSWER, Status.EXPIRED, Status.DELETED):
                 raise
@@ -158,7 +168,14 @@ class Executor(concurrent.futures.Executor):
         size = size_of(pickled) + _BYTES_PER_OUTCOME
         self._kept.append((key, [part for part in pickled if not isinstance(part, bytes)], size))
         self._kept_bytes += size
-        while self._kept_bytes > _KEPT_BYTES:
+        self._free_oldest()
+
+    def _free_oldest(self) -> None:
+        """Or the run would wait for the room that its own results take."""
+        may_matter = self._kept_bytes > SMALLEST_QUOTA_BYTES * _KEPT_SHARE_OF_QUOTA
+        if may_matter and time.monotonic() > self._quota_read_at + _LOOK_EVERY_SECONDS:
+            self._quota, self._quota_read_at = quota_of(self._board.client), time.monotonic()
+        while self._kept_bytes > min(_KEPT_BYTES, self._quota * _KEPT_SHARE_OF_QUOTA):
             oldest, stored, size = self._kept.popleft()
             self._kept_bytes -= size
             patiently(self._board.states.remove, oldest)

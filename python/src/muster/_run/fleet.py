@@ -67,7 +67,7 @@ class LaunchedFleet:
         self._board = board
         self._launch = launch
         self._places = board.places(workers)
-        self._places.init(workers)
+        patiently(self._places.init, workers)
         self._coming: dict[str, float] = {}
         self._errors: dict[str, Exception] = {}
         self._failures = 0

@@ -14,7 +14,7 @@ from typing import Any, Callable
 from .._client import Client
 from .._errors import DidNotHappenError, Status
 from .._namespaces import Namespace
-from .board import Board
+from .board import Board, patiently
 from .data import Shared, Store
 from .executor import Executor
 from .fleet import Event, LaunchedFleet, LocalFleet
@@ -59,7 +59,7 @@ class Run:
         url = None if storage is None else _folder_in(os.fspath(storage), self.namespace)
         self._board = Board(self.client)
         self._store = Store(self.client, url)
-        self._driver = self._board.drivers.add()
+        self._driver = patiently(self._board.drivers.add)
         self._clear_queues(self._driver - 1)
         #: What a worker needs to join the run. On a secured cluster it holds a secret.
         self.event = _event_for(self.client, self.namespace, url)
