@@ -9,22 +9,18 @@ import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.state.api.SlowRound;
 import io.muster.state.compat.Format4Semaphore;
 import io.muster.state.compat.LegacyEntryBudget;
 import io.muster.state.compat.ObjectChanges;
-import io.muster.state.compat.OldCalls;
 import io.muster.state.compat.evidence.OldNumbers;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Replies;
 import io.muster.state.namespace.Alarm;
-import io.muster.state.namespace.EndedRounds;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.namespace.Waiter;
@@ -36,8 +32,6 @@ import io.muster.state.records.Envelope;
 import io.muster.state.records.MemberResults;
 import io.muster.state.records.ResultPool;
 import io.muster.state.table.CopyOnWrite;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -61,17 +55,15 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     private static final int LARGE_RESULT_BYTES = 64 << 10;
     private static final int LARGE_OBJECT_BYTES = 32 << 10;
     private static final long NOT_PARKED = -1;
-    private static final int RELEASED_TOGETHER = 64;
 
     final LegacyEntryBudget budget = new LegacyEntryBudget();
     final RoomAccount account;
-    final EndedRounds endedRounds = new EndedRounds();
+    final RoundEnds rounds;
 
     private final GroupClocks clocks;
     private final CopyOnWrite snapshots;
     private final ByteReader arguments = new ByteReader(NO_BYTES);
-    private final CallRecord scratch = new CallRecord();
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final WaitEnder waitEnder;
 
     // Storing a pointer in an old object is costly under G1, so these are stored only when they differ, and the
     // ending is told from flags.
@@ -105,14 +97,13 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     private boolean timerChanged;
     private long timerTime;
     private boolean changedOutsideCalls;
-    private @Nullable EndedRound endedRound;
-
-    private record EndedRound(long number, long millis, Latecomers latecomers, boolean recurs) {}
 
     ObjectHost(GroupClocks clocks, CopyOnWrite snapshots) {
         this.clocks = clocks;
         this.snapshots = snapshots;
         account = new RoomAccount(clocks);
+        rounds = new RoundEnds(clocks);
+        waitEnder = new WaitEnder(clocks, snapshots, account);
     }
 
     public Ending ending() {
@@ -527,9 +518,7 @@ public final class ObjectHost implements Invocation, ObjectChanges {
         Waits waits = object().waits;
         Waiter waiter = waits == null ? null : waits.find(number);
         if (waiter != null) {
-            space().room.remove(waiter);
-            record(waiter, recorded);
-            tell(waiter, answer);
+            waitEnder.end(space(), key, waiter, answer, recorded, replies);
         }
     }
 
@@ -537,24 +526,8 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     public void wakeAll(byte[] wakeResult) {
         requireMayChange();
         Waits waits = object().waits;
-        if (waits == null) {
-            return;
-        }
-        byte[] answer = withinLimit(wakeResult);
-        boolean areMany = waits.waiterCount() > RELEASED_TOGETHER;
-        List<Waiter> waiters = space().room.removeWaiters(waits);
-        // The log has decided, so the relays can be at work while the records are brought up to date.
-        waiters.forEach(waiter -> tell(waiter, answer));
-        if (areMany) {
-            replies.hurry();
-        }
-        for (int from = 0; from < waiters.size(); from += RELEASED_TOGETHER) {
-            List<Waiter> some = waiters.subList(from, Math.min(from + RELEASED_TOGETHER, waiters.size()));
-            prefetcher.fetchClientsOf(some);
-            for (Waiter waiter : some) {
-                space().room.silence(waiter);
-                record(waiter, answer);
-            }
+        if (waits != null) {
+            waitEnder.endAll(space(), key, waits, withinLimit(wakeResult), replies);
         }
     }
 
@@ -568,35 +541,12 @@ public final class ObjectHost implements Invocation, ObjectChanges {
 
     @Override
     public void roundEnded(long round, Latecomers latecomers) {
-        long cycle = space().roundTimes().endCycle(key, object().waits, clocks);
-        long millis = cycle < 0 ? latecomers.millisSinceFirst(now()) : cycle;
-        endedRound = millis < 0 ? null : new EndedRound(round, millis, latecomers, true);
+        rounds.noteRound(round, space().roundTimes().endCycle(key, object().waits, clocks), latecomers);
     }
 
     @Override
     public void onlyRoundEnded(long millis, Latecomers latecomers) {
-        endedRound = new EndedRound(0, millis, latecomers, false);
-    }
-
-    private void report(EndedRound ended, CallView call) {
-        String name = call.name().toString();
-        Latecomers late = ended.latecomers;
-        String caller = call.kind() == CallHeader.GENERATED || call.kind() == CallHeader.UNRECORDED
-                ? ""
-                : call.client().toString();
-        space().roundTimes().add(ended.recurs ? name : null, ended.millis, clocks.clusterTime);
-        endedRounds.add(new SlowRound(
-                space().generation,
-                call.type().toString(),
-                name,
-                ended.number,
-                ended.millis,
-                late.last(caller),
-                late.lateMillis(),
-                late.millisSinceLast(now()),
-                0,
-                clocks.clusterTime,
-                Map.of()));
+        rounds.noteOnlyRound(millis, latecomers);
     }
 
     private void enter(NamespaceState in, long targetKey, StoredObject target, Replies to) {
@@ -622,10 +572,10 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     }
 
     private void invokeAndReport(StoredObject target, String name, CallView call) {
-        endedRound = null;
+        rounds.beforeCall();
         invoke(target, name);
-        if (endedRound != null) {
-            report(endedRound, call);
+        if (rounds.hasEndedRound()) {
+            rounds.report(space(), call);
         }
     }
 
@@ -673,23 +623,6 @@ public final class ObjectHost implements Invocation, ObjectChanges {
             // There is no caller to tell, and stopping would stop every replica, again on each replay.
             countFault();
             timerChanged = false;
-        }
-    }
-
-    private void tell(Waiter waiter, byte[] answer) {
-        boolean isPlain = answer[0] == Status.OK.code() || rules().hasTurns();
-        waiter.answer(answer, isPlain ? replies : OldCalls.repliesOf(waiter, rules(), replies));
-    }
-
-    private void record(Waiter waiter, byte[] answer) {
-        clocks.oldNumbers.noteEndOfWait(OldNumbers.idOf(space().generation, key), clocks.now);
-        CallCrowd crowd = waiter.crowd();
-        if (crowd != null) {
-            space().clients.released(crowd, answer, scratch);
-        } else if (waiter.client != null) {
-            space().clients.released(waiter.client, waiter.sequence, answer, scratch);
-        } else {
-            Staging.onAnswer(space(), snapshots, waiter, answer, rules());
         }
     }
 

@@ -83,7 +83,7 @@ public final class StateMachine implements GroupState {
                 floors,
                 staging,
                 sampler,
-                host.endedRounds,
+                host.rounds.slowest,
                 new WholeReads(namespaces, extension));
     }
 
