@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -18,11 +17,7 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
             "stop the nodes, run `muster salvage` on their folders and restore its file into a new cluster";
 
     StuckGroup explain(int group, List<Integer> voters, Map<Integer, ReplicaReport> replicas) {
-        Set<Integer> awaited = new TreeSet<>();
-        voters.stream().filter(voter -> !answers.containsKey(voter)).forEach(awaited::add);
-        awaited.addAll(absentMajority(group));
-        replicas.values().forEach(replica -> awaited.addAll(replica.waitingFor()));
-        List<Integer> waitingFor = List.copyOf(awaited);
+        List<Integer> waitingFor = awaitedBy(group, voters, replicas);
         List<Integer> lost = lostAmong(voters, replicas);
         List<Integer> absent = absentAmong(voters);
         List<Integer> toBringBack = waitingFor.stream()
@@ -31,24 +26,13 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
         // Recovery also waits for a voter whose removal has not been committed.
         List<Integer> witnesses =
                 Stream.concat(voters.stream(), waitingFor.stream()).distinct().toList();
-        List<Integer> unproven = voters.stream()
-                .filter(voter -> Optional.ofNullable(replicas.get(voter))
-                        .filter(replica -> replica.recovering() && !replica.lost())
-                        .isPresent())
-                .toList();
+        List<Integer> unproven = unprovenAmong(voters, replicas);
         List<Integer> copied = replicas.entrySet().stream()
                 .filter(replica -> unproven.contains(replica.getKey())
                         && replica.getValue().copied())
                 .map(Map.Entry::getKey)
                 .toList();
-        // One that has not heard of a third voter still counts as the survivor of two.
-        List<Integer> survivors = voters.stream()
-                .filter(voter -> Optional.ofNullable(replicas.get(voter))
-                        .filter(replica -> !replica.lost()
-                                && lost.size() == 1
-                                && Set.copyOf(replica.voters()).equals(Set.of(voter, lost.getFirst())))
-                        .isPresent())
-                .toList();
+        List<Integer> survivors = lost.size() == 1 ? solePartnersOf(lost.getFirst(), voters, replicas) : List.of();
         int tooMany = voters.size() == 2 ? 2 : Math.ceilDiv(voters.size(), 2);
         int missing = absent.size() + lost.size();
         List<Integer> disksToTrust = List.of();
@@ -111,6 +95,35 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                     + " and the network between them.";
         }
         return new StuckGroup(group, toBringBack, disksToTrust, advice);
+    }
+
+    private List<Integer> awaitedBy(int group, List<Integer> voters, Map<Integer, ReplicaReport> replicas) {
+        Set<Integer> awaited = new TreeSet<>();
+        voters.stream().filter(voter -> !answers.containsKey(voter)).forEach(awaited::add);
+        awaited.addAll(absentMajority(group));
+        replicas.values().forEach(replica -> awaited.addAll(replica.waitingFor()));
+        return List.copyOf(awaited);
+    }
+
+    private static List<Integer> unprovenAmong(List<Integer> voters, Map<Integer, ReplicaReport> replicas) {
+        return voters.stream()
+                .filter(voter -> {
+                    ReplicaReport replica = replicas.get(voter);
+                    return replica != null && replica.recovering() && !replica.lost();
+                })
+                .toList();
+    }
+
+    /** One that has not heard of a third voter still counts as the survivor of two. */
+    private static List<Integer> solePartnersOf(int lost, List<Integer> voters, Map<Integer, ReplicaReport> replicas) {
+        return voters.stream()
+                .filter(voter -> {
+                    ReplicaReport replica = replicas.get(voter);
+                    return replica != null
+                            && !replica.lost()
+                            && Set.copyOf(replica.voters()).equals(Set.of(voter, lost));
+                })
+                .toList();
     }
 
     private static List<Integer> learnersOutside(List<Integer> voters, Map<Integer, ReplicaReport> replicas) {

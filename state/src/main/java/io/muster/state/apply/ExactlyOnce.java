@@ -101,35 +101,7 @@ final class ExactlyOnce {
             Replies replies) {
         CallView call = envelope.call();
         Clients clients = space.clients;
-        if (call.isWithdrawal()
-                && old.include(call)
-                && old.withdraw(space, known.waiterOf(client, envelope), envelope, replies)) {
-            return;
-        }
-        Waiter resumed = host.rules().heedsLimitsOfCopies() ? resumedWaiter(client, envelope) : null;
-        if (resumed != null) {
-            host.extendLimit(space, resumed, call);
-        }
-        Waiter overdue = host.rules().heedsLimitsOfCopies() ? overdueWaiter(client, envelope) : null;
-        if (known.answerLogged(client, envelope, replies)) {
-            if (old.include(call)) {
-                old.onRepeated(client, envelope);
-            }
-            if (overdue != null) {
-                host.ring(space, overdue, replies);
-            }
-            return;
-        }
-        if (call.isWithdrawal() && call.kind() != CallHeader.GENERATED && !call.hasAttempt()) {
-            envelope.answer(NO_RECORD, replies); // Its home has no room for the call, and only asked for its record.
-            return;
-        }
-        if (isStampedFarAhead(call)) {
-            envelope.answer(Status.EXPIRED.result(Refusals.describe(call) + " is stamped over a day ahead"), replies);
-            return;
-        }
-        if (host.hasSpentLegacyBudget()) {
-            envelope.answer(Status.LATER.result("the calls before this one took much memory"), replies);
+        if (answersWithoutRunning(space, client, envelope, replies)) {
             return;
         }
         if (client != null) {
@@ -138,15 +110,7 @@ final class ExactlyOnce {
         boolean ran = runs(space, client, envelope, callee, full, replies);
         int callers = host.callersTaken();
         if (!ran) {
-            byte[] refusal = refusalForWantOfRoom(space, call);
-            if (!host.account.wasPutOff()) {
-                clients.onShortOfRoom();
-            }
-            boolean hopeless = Status.of(refusal[0]) == Status.NO_ROOM && couldNeverJoinItsRound(space, envelope);
-            host.account.cancel();
-            if (hopeless) {
-                dispatcher.reportRefusal(space, call, envelope.objectKey(), full, NEVER_FITS, replies);
-            }
+            byte[] refusal = turnAway(space, envelope, full, replies);
             if (Status.of(refusal[0]) != Status.FULL) {
                 envelope.answer(refusal, replies);
                 if (client != null) {
@@ -155,7 +119,6 @@ final class ExactlyOnce {
                 }
                 return;
             }
-            dispatcher.reportRefusal(space, call, envelope.objectKey(), full || space.overQuota, refusal, replies);
             host.complete(refusal);
         } else if (call.kind() != CallHeader.GENERATED && host.hasLostLease()) {
             host.account.cancel(); // Its client gets another lease, and makes the call again.
@@ -174,6 +137,61 @@ final class ExactlyOnce {
             finish(space, client == null ? create(clients, call) : client, envelope, replies);
         }
         host.releaseResult();
+    }
+
+    /** Answers a repeat, or a call that may not run now, and says whether it has. */
+    private boolean answersWithoutRunning(
+            NamespaceState space, @Nullable Client client, Envelope envelope, Replies replies) {
+        CallView call = envelope.call();
+        if (call.isWithdrawal()
+                && old.include(call)
+                && old.withdraw(space, known.waiterOf(client, envelope), envelope, replies)) {
+            return true;
+        }
+        Waiter resumed = host.rules().heedsLimitsOfCopies() ? resumedWaiter(client, envelope) : null;
+        if (resumed != null) {
+            host.extendLimit(space, resumed, call);
+        }
+        Waiter overdue = host.rules().heedsLimitsOfCopies() ? overdueWaiter(client, envelope) : null;
+        if (known.answerLogged(client, envelope, replies)) {
+            if (old.include(call)) {
+                old.onRepeated(client, envelope);
+            }
+            if (overdue != null) {
+                host.ring(space, overdue, replies);
+            }
+            return true;
+        }
+        if (call.isWithdrawal() && call.kind() != CallHeader.GENERATED && !call.hasAttempt()) {
+            envelope.answer(NO_RECORD, replies); // Its home has no room for the call, and only asked for its record.
+            return true;
+        }
+        if (isStampedFarAhead(call)) {
+            envelope.answer(Status.EXPIRED.result(Refusals.describe(call) + " is stamped over a day ahead"), replies);
+            return true;
+        }
+        if (host.hasSpentLegacyBudget()) {
+            envelope.answer(Status.LATER.result("the calls before this one took much memory"), replies);
+            return true;
+        }
+        return false;
+    }
+
+    /** Gives up a call that found no room, tells its object if that is for good, and returns its answer. */
+    private byte[] turnAway(NamespaceState space, Envelope envelope, boolean full, Replies replies) {
+        CallView call = envelope.call();
+        byte[] refusal = refusalForWantOfRoom(space, call);
+        if (!host.account.wasPutOff()) {
+            space.clients.onShortOfRoom();
+        }
+        boolean hopeless = Status.of(refusal[0]) == Status.NO_ROOM && couldNeverJoinItsRound(space, envelope);
+        host.account.cancel();
+        if (hopeless) {
+            dispatcher.reportRefusal(space, call, envelope.objectKey(), full, NEVER_FITS, replies);
+        } else if (Status.of(refusal[0]) == Status.FULL) {
+            dispatcher.reportRefusal(space, call, envelope.objectKey(), full || space.overQuota, refusal, replies);
+        }
+        return refusal;
     }
 
     /** For the system's own calls, which are safe to repeat. */
