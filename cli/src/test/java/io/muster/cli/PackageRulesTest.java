@@ -24,8 +24,6 @@ class PackageRulesTest {
     /** Users import these from the client's own package, so they cannot move below the engine that makes them. */
     private static final Pattern CLIENTS_VALUES = Pattern.compile("io\\.muster\\.client\\.(\\w+Exception|Namespace)");
 
-    private static final List<String> STILL_TANGLED = List.of("server/redis");
-
     @Test
     void noPackagesDependOnEachOther() throws IOException {
         Map<String, Set<String>> uses = new TreeMap<>();
@@ -84,11 +82,7 @@ class PackageRulesTest {
     }
 
     static Stream<Path> packages() throws IOException {
-        return sources().stream()
-                .map(Path::getParent)
-                .distinct()
-                .filter(folder -> !folder.startsWith("../testing"))
-                .filter(folder -> STILL_TANGLED.stream().noneMatch(folder::endsWith));
+        return sources().stream().map(Path::getParent).distinct().filter(folder -> !folder.startsWith("../testing"));
     }
 
     private static List<Path> sources() throws IOException {

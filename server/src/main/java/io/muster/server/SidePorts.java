@@ -5,6 +5,7 @@ import io.muster.server.monitor.HttpPort;
 import io.muster.server.net.Address;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.Transport;
+import io.muster.server.redis.RedisConnection;
 import io.muster.server.redis.RedisPort;
 import io.muster.server.security.Port;
 import io.muster.server.security.Security;
@@ -56,7 +57,8 @@ final class SidePorts {
         listen(respPort, new Acceptor(thread, channel -> {
             RelayHost relay = relays.get(nextRelay);
             nextRelay = (nextRelay + 1) % relays.size();
-            admit(channel, Port.REDIS, relay.thread(), () -> redis.adopt(channel, relay), descriptors.clients());
+            Runnable addHandlers = () -> RedisConnection.adopt(redis, channel, relay);
+            admit(channel, Port.REDIS, relay.thread(), addHandlers, descriptors.clients());
         }));
         listen(
                 httpPort,

@@ -17,6 +17,7 @@ import io.muster.protocol.Values;
 import io.muster.server.net.Address;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
+import io.muster.server.redis.RedisConnection;
 import io.muster.server.redis.RedisPort;
 import io.muster.server.redis.UnwrittenTakes;
 import io.muster.state.records.Envelope;
@@ -61,7 +62,7 @@ class RedisConnectionTest {
         CompletableFuture<Channel> accepted = new CompletableFuture<>();
         Address address = Endpoint.freeAddress();
         new Acceptor(node.host.thread(), socket -> {
-                    port.adopt(socket, node.host);
+                    RedisConnection.adopt(port, socket, node.host);
                     node.host.thread().loop().register(socket);
                     accepted.complete(socket);
                 })

@@ -17,6 +17,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -27,7 +28,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Joins a socket to its {@link RedisSession}, and bounds the memory between them. Owned by a relay's thread. */
-final class RedisConnection extends ChannelInboundHandlerAdapter implements RedisCaller.Owner {
+public final class RedisConnection extends ChannelInboundHandlerAdapter implements RedisCaller.Owner {
     static final int UNCOUNTED_BYTES = 16 << 10;
     static final String NO_MEMORY = "OOM this node's Redis connections hold too much; the outcome is unknown";
 
@@ -78,7 +79,14 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
     private long reservedReplyBytes;
     private long transferredBytes;
 
-    RedisConnection(RedisPort port, Channel channel, CommandDecoder decoder, RelayHost relay) {
+    /** Call it on the relay's thread. */
+    public static void adopt(RedisPort port, Channel channel, RelayHost relay) {
+        CommandDecoder decoder = new CommandDecoder();
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        channel.pipeline().addLast(decoder, new RedisConnection(port, channel, decoder, relay));
+    }
+
+    private RedisConnection(RedisPort port, Channel channel, CommandDecoder decoder, RelayHost relay) {
         this.port = port;
         this.channel = channel;
         this.decoder = decoder;

@@ -2,9 +2,6 @@ package io.muster.server.redis;
 
 import io.muster.node.flow.Credits;
 import io.muster.node.relay.Role;
-import io.muster.server.client.RelayHost;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelOption;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -47,12 +44,5 @@ public record RedisPort(
                 new AtomicLong(),
                 new AtomicInteger(),
                 takes);
-    }
-
-    /** Call it on the relay's thread. */
-    public void adopt(Channel channel, RelayHost relay) {
-        CommandDecoder decoder = new CommandDecoder();
-        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        channel.pipeline().addLast(decoder, new RedisConnection(this, channel, decoder, relay));
     }
 }
