@@ -70,7 +70,7 @@ class PressureWatchTest {
                 false,
                 List.of(),
                 "",
-                UpgradeStatus.NONE);
+                new UpgradeStatus("", ""));
         return NodeStatus.decode(status.encode()).pressure().warnings();
     }
 }

@@ -78,10 +78,6 @@ final class Addresses {
                 && known.stream().allMatch(address -> foreign.contains(address) || unreached.contains(address));
     }
 
-    List<String> given() {
-        return given;
-    }
-
     boolean learnsNodes() {
         return homes != Homes.ONLY_GIVEN;
     }

@@ -28,10 +28,6 @@ public final class Forest {
         return (double) right / data.heldOut().size();
     }
 
-    public int nodes() {
-        return trees.stream().mapToInt(tree -> tree.nodes().size()).sum();
-    }
-
     private Object[] encode() {
         return trees.stream().flatMap(tree -> tree.encode().stream()).toArray();
     }

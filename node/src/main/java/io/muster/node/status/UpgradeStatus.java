@@ -7,7 +7,6 @@ package io.muster.node.status;
  * @param notice what an operator should know of an upgrade that was committed in this run, or empty
  */
 public record UpgradeStatus(String problem, String notice) {
-    public static final UpgradeStatus NONE = new UpgradeStatus("", "");
 
     public static final String REFUSED = "is refused: ";
 

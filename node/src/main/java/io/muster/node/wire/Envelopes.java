@@ -120,14 +120,6 @@ public final class Envelopes {
         end(out, begun);
     }
 
-    /** A run of one call, whose reply no relay waits for. */
-    public static byte[] unawaited(int node, SystemCall call) {
-        ByteWriter out =
-                call.write(new ByteWriter().i32(0).i32(origin(node, 0)).i64(0).i64(0));
-        end(out, 0);
-        return out.toArray();
-    }
-
     /** A {@link CombinedView} follows. Pass the result to {@link #end(ByteWriter, int)}. */
     public static int beginCombined(ByteWriter out) {
         return out.i32(0).i32(COMBINED).i64(0).i64(0).size() - HEADER_BYTES;

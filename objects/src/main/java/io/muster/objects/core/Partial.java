@@ -34,10 +34,6 @@ public interface Partial {
     /** Copies the bytes that it still points to. */
     void retain(Pages pages);
 
-    default void retain() {
-        retain(Pages.FRESH);
-    }
-
     /** Gives back its pages. It must not be used again. */
     default void release() {}
 

@@ -369,7 +369,7 @@ public class CombinerTest {
             byte[] sent = write(last);
             assertThat(partials.get(0).absorb(random.nextBoolean() ? last : COMBINER.read(sent, 0, sent.length)))
                     .isTrue();
-            partials.get(0).retain();
+            partials.get(0).retain(Pages.FRESH);
             Arrays.fill(sent, (byte) -1);
         }
         return partials;

@@ -186,10 +186,6 @@ public final class Setup {
         return this;
     }
 
-    public Setup usualStateBytes() {
-        return stateBytes(USUAL_STATE_BYTES);
-    }
-
     long forgetAfterMillis() {
         return node.forgetAfterMillis();
     }
