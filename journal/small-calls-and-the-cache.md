@@ -17,10 +17,19 @@ The host withheld much CPU from the batch with the starred runs.
 So `GCTimeRatio=1` was wrongly suspected, and it nearly halves a node's memory. Less inlining probably costs about 1 ms, though the last row changes both settings.
 Followers' threads take about 1,000 ms a second against 0.4.0's 685, partly for snapshots that have left the node thread.
 
-With the cache, the compiler is still at work during the measurement, on cores that are nearly full. Why is not known. Two changes have yet to be tried, and each needs
-`-XX:+UnlockDiagnosticVMOptions`.
+With the cache, the compiler is still at work during the measurement, on cores that are nearly full. Why is not known.
 
-| Flags | The guess |
-|---|---|
-| `Tier0ProfileDelayFactor=1`, `Tier2ProfileDelayFactor=1` | The defaults, 100 and 250, hold back methods that were lukewarm in tuning. |
-| `-AOTReplayTraining`, for nodes with more than two cores | They would keep the quick start without the profiles, whose gain was shown only for forests on shared cores. |
+## Classes without profiles
+
+In a later sitting, 7caae260 ran three times in each form, always in this order. The host was busy during the first run of each.
+
+| Nodes | `mix`: p99, ms | `spread`, thousands a second | Round of 4 KiB, ms |
+|---|---|---|---|
+| Release 0.4.0 | 51.9, 19.3, 20.1 | 310, 446, 419 | |
+| With the cache | 38.2, 18.2, 18.5 | 440, 478, 495 | 69, 61, 60 |
+| **With `-AOTReplayTraining`, so classes alone** | 44.2, 11.4, 13.2 | 409, 458, 440 | 66, 63, 59 |
+| With `Tier0ProfileDelayFactor` and `Tier2ProfileDelayFactor` at 1 | 34.0, 19.0, 14.9 | 466, 469, 496 | 60, 61, 58 |
+| Classes alone, and the usual inlining | 19.1, 16.0, 10.9 | 458, 418, 465 | 70, 72, 72 |
+
+We had guessed that the delay factors hold back methods that were lukewarm in tuning, but they changed nothing clearly. Leaving out the profiles takes a third off
+the p99 of the quiet runs, and costs `spread` about 7%. So only local nodes that share few cores use the profiles, since that is where they were shown to shorten a first forest.

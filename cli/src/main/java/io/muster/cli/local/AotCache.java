@@ -24,20 +24,32 @@ public final class AotCache {
     /** The JVM refuses to start with one of these beside the cache. */
     private static final Pattern RIVAL_FLAGS = Pattern.compile("-Xshare|Archive|ClassList|AOT(Mode|Cache|Conf)");
 
+    /** The profiles shorten a first forest on shared cores, but lengthen small calls' p99. See journal/small-calls-and-the-cache.md. */
+    private static final List<String> CLASSES_ALONE =
+            List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTReplayTraining");
+
     private AotCache() {}
 
     /**
      * It must have its jar's time, so that one which an earlier release left in the folder is never used. A damaged one would
      * crash a JVM that did not check it.
      */
-    static List<String> flagsBeside(List<String> others) throws IOException {
+    static List<String> flagsBeside(List<String> others, boolean withProfiles) throws IOException {
         Stream<String> inherited = Stream.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
                 .map(System::getenv)
                 .filter(Objects::nonNull);
         boolean suits = Files.exists(FILE)
                 && Files.getLastModifiedTime(FILE).equals(Files.getLastModifiedTime(ThisProgram.JAR))
                 && Stream.concat(others.stream(), inherited).noneMatch(RIVAL_FLAGS.asPredicate());
-        return suits ? List.of("-XX:AOTCache=" + FILE, "-XX:+VerifySharedSpaces", "-Xlog:aot*=off") : List.of();
+        if (!suits) {
+            return List.of();
+        }
+        List<String> flags =
+                new ArrayList<>(List.of("-XX:AOTCache=" + FILE, "-XX:+VerifySharedSpaces", "-Xlog:aot*=off"));
+        if (!withProfiles) {
+            flags.addAll(CLASSES_ALONE);
+        }
+        return flags;
     }
 
     /** Has a node write what it has run to this file when it exits. It ends within ten minutes, even if its starter is killed. */

@@ -55,12 +55,13 @@ public final class JvmFlags {
         double heapPercent = Math.min(100, 100.0 * heapMib / memoryMib);
         flags.add(String.format(Locale.ROOT, "-XX:MaxRAMPercentage=%f", heapPercent));
         flags.add(String.format(Locale.ROOT, "-XX:InitialRAMPercentage=%f", heapPercent / 4));
+        int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / nodes, 1, MAX_CORES);
+        boolean sharesFewCores = !pinnedToCpus && cores <= FEW_CORES;
         if (!pinnedToCpus) {
-            int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / nodes, 1, MAX_CORES);
             flags.add("-XX:ActiveProcessorCount=" + cores);
-            if (cores <= FEW_CORES) {
-                flags.add(OPTIMIZE_LATER);
-            }
+        }
+        if (sharesFewCores) {
+            flags.add(OPTIMIZE_LATER);
         }
         if (more.isEmpty() && Files.exists(CLASS_ARCHIVE)) {
             flags.add("-XX:SharedArchiveFile=" + CLASS_ARCHIVE);
@@ -70,7 +71,7 @@ public final class JvmFlags {
             flags.addAll(List.of(extra.split("\\s+")));
         }
         flags.addAll(more);
-        flags.addAll(0, AotCache.flagsBeside(flags));
+        flags.addAll(0, AotCache.flagsBeside(flags, sharesFewCores));
         return flags;
     }
 }
