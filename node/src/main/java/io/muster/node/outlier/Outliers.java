@@ -19,6 +19,7 @@ import io.muster.placement.gossip.Neighbours;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
 import io.muster.placement.map.Member.Aside;
+import io.muster.placement.map.PlacesAside;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.Timing;
 import java.util.List;
@@ -69,6 +70,7 @@ public final class Outliers {
     private final RoundTrips paddedTrips = new RoundTrips();
     private final UploadPace intake = new UploadPace();
     private final OwnScore score = new OwnScore();
+    private final Lag lag = new Lag();
     private final Map<Integer, Testimony> heard = new TreeMap<>();
     private ClusterMap map;
     private List<Integer> neighbours;
@@ -233,7 +235,12 @@ public final class Outliers {
         isWitness |= now >= warmAt || !heard.isEmpty();
         Map<Integer, Score> padded = testify(nanos, takesClients ? spread.clients() : -1);
         if (now >= warmAt) {
+            boolean wasSlow = score.verdict().isSlow();
             score.judge(heard.values(), padded.values(), (int) (100 * stalledNanos / length), bytes, pace, now);
+            lag.endPeriod(score.lagMillis(), map.asideOf(self).isSlow());
+            if (score.verdict().isSlow() && !wasSlow) {
+                LOG.info("This node's round trips take about {} ms longer than others'", score.lagMillis());
+            }
             tellDirectory(score.verdict());
             LOG.debug("Moved {} bytes a second, stalled for {} ns, and heard {}", bytes, stalledNanos, heard);
             noteTroubles(now);
@@ -276,15 +283,21 @@ public final class Outliers {
         return padded;
     }
 
+    private boolean wouldChange(Member listed, Aside verdict) {
+        return listed.aside().isSlow()
+                ? !verdict.isSlow() || lag.hasMovedFrom(listed.lagMillis())
+                : verdict.isSlow() && new PlacesAside(map).admit(self, lag.millis());
+    }
+
     private void tellDirectory(Aside verdict) {
         Member listed = map.member(self);
-        if (!isAsking && listed != null && map.allowsOwnVerdict(listed, verdict)) {
+        if (!isAsking && listed != null && listed.judgesItself() && wouldChange(listed, verdict)) {
             isAsking = true;
             systemCalls.call(
                     SystemTypes.CLUSTER,
                     SystemTypes.objectOf(SystemTypes.CLUSTER),
                     Directory.STAND_ASIDE,
-                    List.of(self, listed.changedAt(), verdict.name()),
+                    List.of(self, listed.changedAt(), verdict.name(), lag.millis()),
                     true,
                     _ -> isAsking = false);
         }

@@ -9,16 +9,27 @@ final class OwnScore {
     /** So many bad periods, less the good ones among them, make a node slow. One pause, however long, is one period. */
     static final int BAD_PERIODS = 3;
 
+    private static final int STALLING_PERCENT = 20;
     private static final long FIRST_HOLD_MILLIS = 5_000;
     private static final long LONGEST_HOLD_MILLIS = 600_000;
 
     private double badPeriods;
+    private int lagMillis;
+
+    /** About the most that it has lately moved in a second without being late. */
+    private long promptBytes;
+
     private Aside verdict = Aside.NO;
     private long holdMillis = FIRST_HOLD_MILLIS;
     private long lastBadAt = -LONGEST_HOLD_MILLIS;
 
     Aside verdict() {
         return verdict;
+    }
+
+    /** How much later than others it was in the last period, or 0 if that was not a bad one. */
+    int lagMillis() {
+        return lagMillis;
     }
 
     /**
@@ -34,12 +45,14 @@ final class OwnScore {
             long bytes,
             long uploadPace,
             long now) {
-        boolean isBad = heard.size() > 1
-                && !Testimony.mostSay(heard, each -> couldDoNoBetter(each, bytes, uploadPace))
-                && (isLate(heard, stalledPercent) || isThin(heard, sent, bytes));
+        boolean lags = heard.size() > 1 && (isLate(heard, stalledPercent) || isThin(heard, sent, bytes));
+        long load = lags && isDelayedAtItsUsualLoad(heard, stalledPercent, bytes) ? 0 : bytes;
+        boolean isBad = lags && !Testimony.mostSay(heard, each -> couldDoNoBetter(each, load, uploadPace));
+        promptBytes = lags ? promptBytes : Math.max(bytes, promptBytes - promptBytes / 64);
+        lagMillis = isBad ? worstLagMillis(heard, sent) : 0;
         badPeriods = Math.clamp(badPeriods + (isBad ? weightOf(heard) : -1), 0, BAD_PERIODS);
         if (verdict == Aside.NO && badPeriods >= BAD_PERIODS) {
-            verdict = stalledPercent >= 20 ? Aside.SLOW_PROCESS : Aside.SLOW_NETWORK;
+            verdict = stalledPercent >= STALLING_PERCENT ? Aside.SLOW_PROCESS : Aside.SLOW_NETWORK;
             // A thin link may look sound whenever it has no work.
             boolean relapsed = now - lastBadAt < holdMillis + LONGEST_HOLD_MILLIS / 10;
             holdMillis = relapsed ? Math.min(3 * holdMillis, LONGEST_HOLD_MILLIS) : FIRST_HOLD_MILLIS;
@@ -56,15 +69,23 @@ final class OwnScore {
         return bytes > neighbour.peakBytes() * 5 / 4 || uploadPace > neighbour.uploadPace() * 2 / 3;
     }
 
+    /**
+     * Even the busiest node has no excuse if every trip is late while its thread keeps up, at a load that it used to bear. The
+     * margin is for the probes and resends that delay itself causes.
+     */
+    private boolean isDelayedAtItsUsualLoad(Collection<Testimony> heard, int stalledPercent, long bytes) {
+        return bare(heard).ofYou().late() >= 90 && stalledPercent < STALLING_PERCENT && bytes <= promptBytes * 3 / 2;
+    }
+
     /** In an overloaded cluster every node is somewhat late now and then, so that takes longer to count. */
     private static double weightOf(Collection<Testimony> heard) {
-        Score pooled = pool(heard.stream().map(Testimony::bare).toList());
+        Score pooled = bare(heard);
         return pooled.ofOthers().late() >= 10 && pooled.ofYou().veryLate() < 50 ? 0.5 : 1;
     }
 
     /** Lost packets make only a few trips late, so those count only as far as the node's own work does not explain them. */
     private boolean isLate(Collection<Testimony> heard, int stalledPercent) {
-        Score pooled = pool(heard.stream().map(Testimony::bare).toList());
+        Score pooled = bare(heard);
         Lateness own = pooled.ofYou();
         Lateness others = pooled.ofOthers();
         int strictness = verdict == Aside.NO ? 1 : 2;
@@ -77,11 +98,25 @@ final class OwnScore {
      * node's own bulk, so they count only if it moves far less than its neighbours can.
      */
     private static boolean isThin(Collection<Testimony> heard, Collection<Score> sent, long bytes) {
-        Score inward = pool(heard.stream().map(Testimony::padded).toList());
-        int outward = sent.isEmpty() ? 0 : pool(sent).ofYou().veryLate();
-        return Math.max(inward.ofYou().veryLate(), outward)
-                        >= 60 + 3 * inward.ofOthers().veryLate()
+        Score padded = padded(heard, sent);
+        return padded.ofYou().veryLate() >= 60 + 3 * padded.ofOthers().veryLate()
                 && Testimony.mostSay(heard, each -> bytes < each.peakBytes() / 2);
+    }
+
+    private static int worstLagMillis(Collection<Testimony> heard, Collection<Score> sent) {
+        return Math.max(bare(heard).lagMillis(), padded(heard, sent).lagMillis());
+    }
+
+    private static Score bare(Collection<Testimony> heard) {
+        return pool(heard.stream().map(Testimony::bare).toList());
+    }
+
+    /** Of the padded pulses in whichever direction is worse. */
+    private static Score padded(Collection<Testimony> heard, Collection<Score> sent) {
+        Score inward = pool(heard.stream().map(Testimony::padded).toList());
+        return sent.isEmpty()
+                ? inward
+                : new Score(inward.ofYou().orWorse(pool(sent).ofYou()), inward.ofOthers());
     }
 
     private static Score pool(Collection<Score> scores) {

@@ -21,7 +21,11 @@ record Testimony(Score bare, Score padded, long peakBytes, long uploadPace, long
 
     /** How late the receiver was, and how late the sender's other neighbours were. */
     record Score(Lateness ofYou, Lateness ofOthers) {
-        static final Score PROMPT = new Score(new Lateness(0, 0), new Lateness(0, 0));
+        static final Score PROMPT = new Score(new Lateness(0, 0, 0), new Lateness(0, 0, 0));
+
+        int lagMillis() {
+            return ofYou.excessMillis() - ofOthers.excessMillis();
+        }
     }
 
     static boolean mostSay(Collection<Testimony> heard, Predicate<Testimony> claim) {

@@ -15,23 +15,37 @@ class OwnScoreTest {
 
     @Test
     void aLinkThatUploadsFillIsBlamedOnlyIfTheyComeMoreSlowlyThanElsewhere() {
-        Score queued = new Score(new Lateness(100, 60), new Lateness(0, 0));
+        Score queued = new Score(new Lateness(100, 60, 50), new Lateness(0, 0, 0));
         assertThat(after(20, queued, PACE * 9 / 10)).isEqualTo(Aside.NO);
         assertThat(after(3, queued, PACE / 2)).isEqualTo(Aside.SLOW_NETWORK);
     }
 
     @Test
     void amongNodesThatAreAllLateAtTimesAMildOutlierMustLastTwiceAsLong() {
-        Score mild = new Score(new Lateness(60, 30), new Lateness(16, 0));
+        Score mild = new Score(new Lateness(60, 30, 25), new Lateness(16, 0, 3));
         assertThat(after(5, mild, 0)).isEqualTo(Aside.NO);
         assertThat(after(1, mild, 0)).isEqualTo(Aside.SLOW_NETWORK);
     }
 
+    @Test
+    void theBusiestNodeIsBlamedOnlyForSteadyDelayAtALoadThatItUsedToBear() {
+        Score queued = new Score(new Lateness(70, 60, 50), new Lateness(0, 0, 0));
+        Score delayed = new Score(new Lateness(100, 100, 95), new Lateness(0, 0, 0));
+        after(5, Score.PROMPT, 0, 10_000);
+        assertThat(after(5, queued, 0, 10_000)).isEqualTo(Aside.NO);
+        assertThat(after(5, delayed, 0, 20_000)).isEqualTo(Aside.NO);
+        assertThat(after(3, delayed, 0, 10_000)).isEqualTo(Aside.SLOW_NETWORK);
+    }
+
     private Aside after(int periods, Score bare, long ownPace) {
+        return after(periods, bare, ownPace, 1000);
+    }
+
+    private Aside after(int periods, Score bare, long ownPace, long bytes) {
         Testimony testimony = new Testimony(bare, Score.PROMPT, 1000, PACE, 0, 10);
         for (int i = 0; i < periods; i++) {
             now += 600;
-            score.judge(List.of(testimony, testimony), List.of(), 0, 1000, ownPace, now);
+            score.judge(List.of(testimony, testimony), List.of(), 0, bytes, ownPace, now);
         }
         return score.verdict();
     }

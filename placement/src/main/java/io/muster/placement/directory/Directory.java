@@ -164,7 +164,8 @@ public final class Directory implements LiveObject {
         edit.standAside(
                 (int) in.integer("NODE"),
                 in.integer("VERSION"),
-                Member.Aside.valueOf(String.valueOf(in.object("WHY"))));
+                Member.Aside.valueOf(String.valueOf(in.object("WHY"))),
+                (int) in.integer("LAG"));
     }
 
     private static void report(Arguments in, MapEdit edit) {

@@ -26,7 +26,6 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
     /** Replicas of each group, where there are that many nodes. */
     public static final int REPLICAS = 3;
 
-    private static final int MEMBERS_FOR_EACH_ASIDE = 20;
     private static final int FORMAT = 1;
     private static final String ID_SEPARATOR = ":";
     private static final int IDS_SKIPPED_AT_RENEWAL = 1000;
@@ -217,26 +216,6 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
                 .filter(member -> isAside(member.id()))
                 .map(member -> "node " + member.id() + " at " + member.address() + " " + member.aside().description)
                 .toList();
-    }
-
-    /**
-     * Whether a member's own finding changes its standing. A cordon is the operator's alone. Slow nodes stand aside only while
-     * they are few, and one of a group, so that a fault in the judging cannot take much of the cluster.
-     */
-    public boolean allowsOwnVerdict(Member member, Member.Aside verdict) {
-        if (!member.isLive()
-                || member.aside() == Member.Aside.CORDONED
-                || (member.aside() == Member.Aside.NO) == (verdict == Member.Aside.NO)) {
-            return false;
-        }
-        List<Integer> aside =
-                membersAndRemoved.stream().map(Member::id).filter(this::isAside).toList();
-        return verdict == Member.Aside.NO
-                || (aside.size() < Math.max(1, activeMembers().size() / MEMBERS_FOR_EACH_ASIDE)
-                        && groups.stream()
-                                .map(GroupPlacement::nodes)
-                                .filter(nodes -> nodes.contains(member.id()))
-                                .allMatch(nodes -> Collections.disjoint(nodes, aside)));
     }
 
     public @Nullable GroupPlacement group(int id) {

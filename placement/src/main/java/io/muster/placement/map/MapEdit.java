@@ -105,21 +105,29 @@ public final class MapEdit {
                         "without " + member.address() + ", no node would be left to lead group " + group.id());
             }
         }
-        put(member.setAside(Member.Aside.CORDONED, version));
+        put(member.setAside(Member.Aside.CORDONED, 0, version));
     }
 
     public void cancelCordon(Member member) {
         if (member.aside() == Member.Aside.CORDONED) {
-            put(member.setAside(Member.Aside.NO, version));
+            put(member.setAside(Member.Aside.NO, 0, version));
         }
     }
 
-    /** A member has found itself slow, or sound again, while its entry was that of {@code changedAt}. */
-    public void standAside(int node, long changedAt, Member.Aside verdict) {
+    /** A member has found itself slow by so much, or sound again, while its entry was that of {@code changedAt}. */
+    public void standAside(int node, long changedAt, Member.Aside verdict, int lagMillis) {
         Member known = base.member(node);
-        if (known != null && known.changedAt() == changedAt && base.allowsOwnVerdict(known, verdict)) {
-            put(known.setAside(verdict, version));
+        if (known == null || known.changedAt() != changedAt || !known.judgesItself()) {
+            return;
         }
+        if (known.aside() == Member.Aside.NO) {
+            PlacesAside places = new PlacesAside(base);
+            if (!verdict.isSlow() || !places.admit(node, lagMillis)) {
+                return;
+            }
+            places.displacedBy(node).forEach(holder -> put(holder.setAside(Member.Aside.NO, 0, version)));
+        }
+        put(known.setAside(verdict, verdict.isSlow() ? Math.max(0, lagMillis) : 0, version));
     }
 
     public void giveUp(Member member) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param changedAt the version of the map in which this entry last changed
  * @param firstEpoch where the node last started over, or 0: a folder that has not got that far is an old copy
  * @param formerAddresses where it was before its last few moves, the latest first
+ * @param lagMillis by how much its round trips are longer than others', if it stands aside as slow; or 0
  */
 public record Member(
         int id,
@@ -26,7 +27,8 @@ public record Member(
         long changedAt,
         long firstEpoch,
         List<String> formerAddresses,
-        Aside aside) {
+        Aside aside,
+        int lagMillis) {
     public static final int MAX_ID = (1 << 22) - 1;
     private static final int MAX_TEXT_LENGTH = 300;
     private static final int FORMER_ADDRESSES_KEPT = 8;
@@ -51,6 +53,10 @@ public record Member(
 
         Aside(String description) {
             this.description = description;
+        }
+
+        public boolean isSlow() {
+            return this == SLOW_NETWORK || this == SLOW_PROCESS;
         }
     }
 
@@ -79,7 +85,7 @@ public record Member(
 
     /** A node as it describes itself. */
     public static Member of(int id, String address, String resp, String http, String zone, String machine) {
-        return new Member(id, address, resp, http, zone, machine, State.ACTIVE, 0, 0, List.of(), Aside.NO);
+        return new Member(id, address, resp, http, zone, machine, State.ACTIVE, 0, 0, List.of(), Aside.NO, 0);
     }
 
     /** Whether the node is expected to be running. */
@@ -87,19 +93,47 @@ public record Member(
         return state == State.ACTIVE || state == State.DRAINING;
     }
 
+    /** Whether its own findings decide if it stands aside. A cordon is the operator's alone. */
+    public boolean judgesItself() {
+        return isLive() && aside != Aside.CORDONED;
+    }
+
     /** This node's addresses, zone and machine under another standing. */
     Member as(int newId, State newState, long version) {
         return new Member(
-                newId, address, resp, http, zone, machine, newState, version, firstEpoch, formerAddresses, aside);
+                newId,
+                address,
+                resp,
+                http,
+                zone,
+                machine,
+                newState,
+                version,
+                firstEpoch,
+                formerAddresses,
+                aside,
+                lagMillis);
     }
 
-    Member setAside(Aside why, long version) {
-        return new Member(id, address, resp, http, zone, machine, state, version, firstEpoch, formerAddresses, why);
+    Member setAside(Aside why, int newLagMillis, long version) {
+        return new Member(
+                id, address, resp, http, zone, machine, state, version, firstEpoch, formerAddresses, why, newLagMillis);
     }
 
     Member at(String newAddress) {
         return new Member(
-                id, newAddress, resp, http, zone, machine, state, changedAt, firstEpoch, formerAddresses, aside);
+                id,
+                newAddress,
+                resp,
+                http,
+                zone,
+                machine,
+                state,
+                changedAt,
+                firstEpoch,
+                formerAddresses,
+                aside,
+                lagMillis);
     }
 
     /** These details in place of that entry, which passes on what it knows of the node's past. */
@@ -118,7 +152,8 @@ public record Member(
                         .filter(former -> !former.equals(address))
                         .limit(FORMER_ADDRESSES_KEPT)
                         .toList(),
-                entry.aside);
+                entry.aside,
+                entry.lagMillis);
     }
 
     /** Where it was before it last moved, and may have left a folder behind. */
@@ -145,13 +180,14 @@ public record Member(
             out.varint(firstEpoch).text(String.join(" ", formerAddresses));
         }
         if (aside != Aside.NO) {
-            out.text(aside.name());
+            out.text(aside.name()).varint(lagMillis);
         }
     }
 
     public static Member read(ByteReader in) {
         int id = in.natural();
         boolean hasPast = (id & HAS_PAST) != 0;
+        boolean isAside = (id & IS_ASIDE) != 0;
         try {
             return new Member(
                     id & ~(HAS_PAST | IS_ASIDE),
@@ -168,7 +204,8 @@ public record Member(
                                     .filter(each -> !each.isEmpty())
                                     .toList()
                             : List.of(),
-                    (id & IS_ASIDE) == 0 ? Aside.NO : Aside.valueOf(in.text()));
+                    isAside ? Aside.valueOf(in.text()) : Aside.NO,
+                    isAside ? in.natural() : 0);
         } catch (IllegalArgumentException e) {
             throw new MalformedException(String.valueOf(e.getMessage()));
         }

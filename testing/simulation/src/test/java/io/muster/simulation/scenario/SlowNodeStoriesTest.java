@@ -112,6 +112,52 @@ class SlowNodeStoriesTest extends Story {
     }
 
     @Test
+    void aFarSlowerNodeTakesThePlaceOfAMildlySlowOneAndKeepsIt() {
+        delay(0, 25);
+        within(5 * SECOND, () -> isAside(b));
+        delay(100, 25);
+        untilItHasGivenWay(Aside.SLOW_NETWORK);
+        assertThat(isAside(b)).isFalse();
+        assertThat(changesOfPlaceIn(60)).isZero();
+
+        delay(0, 25);
+        within(10 * SECOND, () -> isAside(b) && !isAside(a));
+    }
+
+    @Test
+    void aNodeThatWasOnceVerySlowHoldsItsPlaceOnlyByWhatItIsNow() {
+        delay(0, 150);
+        within(5 * SECOND, () -> isAside(b));
+        delay(0, 25);
+        assertThat(changesOfPlaceIn(30)).isZero();
+        delay(100, 25);
+        untilItHasGivenWay(Aside.SLOW_NETWORK);
+    }
+
+    @Test
+    void nodesThatAreSomewhatSlowerByTurnsDoNotChangePlaces() {
+        delay(0, 60);
+        within(5 * SECOND, () -> isAside(b));
+        for (int turn = 0; turn < 3; turn++) {
+            delay(90, 60);
+            assertThat(changesOfPlaceIn(10)).isZero();
+            delay(60, 90);
+            assertThat(changesOfPlaceIn(10)).isZero();
+        }
+    }
+
+    @Test
+    void aNodeThatIsFarSlowerOnlyWithWorkIsGivenItEverMoreRarely() {
+        network.delay(packet -> MILLISECOND
+                * (packet.from().equals(a)
+                        ? (isAside(a) ? 20 : 180)
+                        : packet.from().equals(b) ? 70 : 0));
+        assertThat(changesOfPlaceIn(150)).isBetween(3, 6);
+        assertThat(changesOfPlaceIn(120)).isZero();
+        assertThat(isAside(a)).isTrue();
+    }
+
+    @Test
     void runningClientsSpreadOntoANewNode() {
         Machine newcomer = cluster.operator().join();
         world.runFor(30 * SECOND);
@@ -126,6 +172,25 @@ class SlowNodeStoriesTest extends Story {
         a.start();
         world.runFor(8 * SECOND);
         assertThat(clientsOn(a)).isBetween(9L, 30L);
+    }
+
+    private void delay(long millisFromA, long millisFromB) {
+        network.delay(packet -> MILLISECOND
+                * (packet.from().equals(a) ? millisFromA : packet.from().equals(b) ? millisFromB : 0));
+    }
+
+    private boolean isAside(Machine machine) {
+        return cluster.newestMap().isAside(machine.id());
+    }
+
+    private int changesOfPlaceIn(int seconds) {
+        int changes = 0;
+        for (int i = 0; i < 10 * seconds; i++) {
+            List<String> before = cluster.newestMap().describeAside();
+            world.runFor(100 * MILLISECOND);
+            changes += cluster.newestMap().describeAside().equals(before) ? 0 : 1;
+        }
+        return changes;
     }
 
     private List<String> warnings() {
