@@ -52,6 +52,12 @@ final class RandomLogs {
         this.release = release;
         random = new Random(seed);
         operations = new RandomOperations(random, release.format);
+        if (release.format >= 5) {
+            workers = new NumberedWorkers(
+                    random,
+                    operations,
+                    () -> withAttempt(header(GENERATED, "", 0)).toArray());
+        }
     }
 
     /** One cluster's history, and then that of a cluster into which it was restored. */
@@ -63,7 +69,9 @@ final class RandomLogs {
     static List<History> recordWaitsAndReruns(Release release, long seed, int entries) {
         RandomLogs logs = new RandomLogs(release, seed);
         logs.operations.keepToWaits();
-        logs.workers = new RandomWorkers(logs.random, logs.operations);
+        if (release.format == 4) {
+            logs.workers = new PositionalWorkers(logs.random, logs.operations);
+        }
         return record(logs, "waits-" + seed, entries);
     }
 
@@ -182,7 +190,7 @@ final class RandomLogs {
                     namespace);
         }
         if (workers != null && draw < 18) {
-            return unrecorded(workers.fenceOrFloor(), 0);
+            return unrecorded(workers.ofNode(), 0);
         }
         if (workers != null && draw < 55) {
             ByteWriter out = new ByteWriter();
@@ -193,7 +201,9 @@ final class RandomLogs {
         Operation operation = operations.next();
         calls.add(new Call(
                 operation,
-                withAttempt(header(operation, namespace)).raw(operation.bytes()).toArray()));
+                withAttempt(header(anyKind(), operation.name(), namespace))
+                        .raw(operation.bytes())
+                        .toArray()));
         return calls.getLast();
     }
 
@@ -211,7 +221,7 @@ final class RandomLogs {
             return header;
         }
         int kind = header.array()[0];
-        boolean hasPlace = (kind == STEP || kind == NAMED) && random.nextBoolean();
+        boolean hasPlace = release.format == 4 && (kind == STEP || kind == NAMED) && random.nextBoolean();
         header.array()[0] |= (byte) (hasPlace ? NONCE | PLACE : NONCE);
         return (hasPlace ? header.i64(random.nextInt(1, 4)) : header).i32(random.nextInt(3) << 20);
     }
@@ -227,14 +237,20 @@ final class RandomLogs {
                         .toArray());
     }
 
-    private ByteWriter header(Operation operation, long namespace) {
-        int kind = switch (random.nextInt(10)) {
+    private int anyKind() {
+        return switch (random.nextInt(10)) {
             case 0 -> STEP;
             case 1 -> release.format == 1 ? NAMED_OF_FORMAT_1 : NAMED;
             case 2, 3 ->
-                List.of(NAMED_OF_FORMAT_1, POSITIONAL_OF_FORMAT_2, POSITIONAL).get(Math.min(release.format, 3) - 1);
+                release.format >= 5
+                        ? GENERATED
+                        : List.of(NAMED_OF_FORMAT_1, POSITIONAL_OF_FORMAT_2, POSITIONAL)
+                                .get(Math.min(release.format, 3) - 1);
             default -> GENERATED;
         };
+    }
+
+    private ByteWriter header(int kind, String object, long namespace) {
         long waitLimit = random.nextInt(3) == 0 ? random.nextInt(3000) : -1;
         ByteWriter out = new ByteWriter().u8(kind).varint(namespace).varint(waitLimit + 1);
         String client = (kind == NAMED ? "numbered" : "worker") + random.nextInt(3);
@@ -258,8 +274,7 @@ final class RandomLogs {
         }
         if (kind == POSITIONAL_OF_FORMAT_2 || kind == POSITIONAL) {
             boolean reads = random.nextInt(5) == 0;
-            out.varint(count(client + "/" + (sequence - sinceFloor) + operation.name()))
-                    .varint(reads ? 1 : 0);
+            out.varint(count(client + "/" + (sequence - sinceFloor) + object)).varint(reads ? 1 : 0);
             return reads ? out.i64(random.nextInt(3)) : out;
         }
         return out;

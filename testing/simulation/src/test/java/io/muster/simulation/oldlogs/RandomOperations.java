@@ -8,6 +8,7 @@ import io.muster.protocol.NdArray;
 import io.muster.protocol.PackedLongs;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
+import io.muster.protocol.ValueWriter.ArrayForm;
 import io.muster.protocol.Values;
 import io.muster.state.core.Slots;
 import java.util.ArrayList;
@@ -57,6 +58,21 @@ final class RandomOperations {
             "counter: get, get, get, add few",
             "value: get, get, await, set few, delete",
             "barrier: await parties, await parties party round, await-round round, status");
+
+    /** Since format 5. */
+    private static final List<String> LEASES = List.of(
+            "queue: put few, put any, receive lease-key, receive lease-key, try-receive lease-key, confirm lease,"
+                    + " renew lease ? millis, release lease, confirm-take ? $0, confirm-take $0, confirm-poll ? $0,"
+                    + " confirm-take given-back, size",
+            "semaphore: init three, acquire lease-key few, acquire lease-key few, renew lease ? millis, release lease");
+
+    /** Since format 5. */
+    private static final List<String> WAVES = List.of(
+            "tasks: grant count few flag few key millis few flag, reserve count few few bit millis many many tasks,"
+                    + " reserve count few few bit millis many many tasks, attend count few leases, await-rivals count tasks,"
+                    + " decide-wave $0 receipts, give-up $0 bit leases, dismiss few, applied $0 ? key, settle $0 few",
+            "tasks: grant-next count few flag few key millis few flag, fail few few key bytes, failures, reopen,"
+                    + " is-won few, status");
 
     private static final List<String> COMMANDS = List.of(
             "GET k",
@@ -111,6 +127,7 @@ final class RandomOperations {
     private long[] quoted = {};
     private int shape;
     private long era;
+    private long leaseKeys;
     private boolean onlyWaits;
 
     RandomOperations(Random random, int format) {
@@ -120,6 +137,9 @@ final class RandomOperations {
 
     void onResult(String name, byte[] result) {
         Object value = result[0] == 0 ? Values.read(new ByteReader(result, 1, result.length - 1)) : null;
+        if (format >= 5 && value instanceof List<?> grantOrOrder && !grantOrOrder.isEmpty()) {
+            value = grantOrOrder.getFirst();
+        }
         if (value instanceof Long || value instanceof long[]) {
             results.computeIfAbsent(name, _ -> new ArrayList<>())
                     .add(value instanceof Long number ? new long[] {number} : (long[]) value);
@@ -144,7 +164,7 @@ final class RandomOperations {
     }
 
     private Operation method() {
-        String[] line = pick(onlyWaits ? WAITS : METHODS).split(": ", -1);
+        String[] line = pick(lines()).split(": ", -1);
         String type = line[0];
         String[] words = (random.nextInt(40) == 0 ? "delete" : pick(List.of(line[1].split(", ", -1)))).split(" ", -1);
         if (words[0].equals("abort") && random.nextInt(6) > 0) {
@@ -163,7 +183,15 @@ final class RandomOperations {
         if (random.nextInt(20) == 0) {
             spoil(arguments);
         }
-        return operation(type, name, words[0], encode(arguments));
+        boolean packs = format >= 5 && !type.equals("tasks") && random.nextInt(8) > 0;
+        return operation(type, name, words[0], encode(arguments, packs ? ArrayForm.PACKED : ArrayForm.WHOLE));
+    }
+
+    private List<String> lines() {
+        if (format >= 5 && random.nextInt(onlyWaits ? 2 : 4) == 0) {
+            return random.nextInt(3) == 0 ? WAVES : LEASES;
+        }
+        return onlyWaits ? WAITS : METHODS;
     }
 
     String nameOf(String type, int number) {
@@ -184,6 +212,10 @@ final class RandomOperations {
     private Object argument(String kind) {
         return switch (kind) {
             case "few" -> (long) random.nextInt(1, 4);
+            case "bit" -> (long) random.nextInt(2);
+            case "lease-key" -> leaseKey(++leaseKeys);
+            case "lease" -> random.nextBoolean() ? leaseKey(leaseKeys - random.nextInt(4)) : (Object) quote(0);
+            case "given-back" -> random.nextBoolean() ? "deleted" : List.of(quote(0), 1L, false);
             case "three" -> 3L;
             case "worker" -> "rerun" + random.nextInt(3);
             case "attempt" -> (long) random.nextInt(40) << 20;
@@ -208,6 +240,10 @@ final class RandomOperations {
             case "receipts" -> new long[0];
             default -> quote(Integer.parseInt(kind.substring(1)));
         };
+    }
+
+    private static byte[] leaseKey(long number) {
+        return new ByteWriter().i64(1).i64(number).toArray();
     }
 
     private long quote(int place) {
@@ -242,6 +278,12 @@ final class RandomOperations {
         int length = pick(List.of(3, 70, 600), ofShape / 2);
         boolean sparse = random.nextInt(4) == 0;
         int[] indices = {random.nextInt(length / 2), length - 1};
+        if (format >= 5 && era % 2 == 1 && (ofShape == 8 || ofShape == 11)) {
+            // Two blocks, and small integers.
+            double[] elements = new double[70_000];
+            elements[random.nextInt(5) * 17_000] = anyDouble();
+            return ofShape == 8 ? elements : NdArray.of(Arrays.copyOf(new short[] {(short) anyLong()}, 70), 70);
+        }
         // No client of format 1 could write an array.
         return switch (format == 1 ? Math.min(ofShape, 8) : ofShape) {
             case 0, 2, 4 ->
@@ -263,10 +305,11 @@ final class RandomOperations {
         };
     }
 
-    /** Three numbers again and again, so that recordings compress well. */
-    private static LongStream runs(int length, LongSupplier draw) {
+    /** Three numbers again and again, so that recordings compress well. Zeros between them vary the packing. */
+    private LongStream runs(int length, LongSupplier draw) {
         long[] few = {draw.getAsLong(), draw.getAsLong(), draw.getAsLong()};
-        return IntStream.range(0, length).mapToLong(i -> few[i % few.length]);
+        int stride = format >= 5 ? pick(List.of(1, 1, 5, 40)) : 1;
+        return IntStream.range(0, length).mapToLong(i -> i % stride > 0 ? 0 : few[i % few.length]);
     }
 
     private Map<String, Object> terms() {
@@ -348,7 +391,7 @@ final class RandomOperations {
     }
 
     private Operation stage(int slot, long turn, Operation write) {
-        ByteWriter out = encode(List.of(1L, turn, "set".getBytes(UTF_8), 1L));
+        ByteWriter out = encode(List.of(1L, turn, "set".getBytes(UTF_8), 1L), ArrayForm.WHOLE);
         ByteReader in = new ByteReader(write.bytes);
         String type = in.text();
         in.text();
@@ -361,11 +404,11 @@ final class RandomOperations {
     }
 
     static Operation range(int slot, String method, Object... arguments) {
-        return operation("$range", Integer.toString(slot), method, encode(Arrays.asList(arguments)));
+        return operation("$range", Integer.toString(slot), method, encode(Arrays.asList(arguments), ArrayForm.WHOLE));
     }
 
     static Operation call(String type, String name, String method, Object... arguments) {
-        return operation(type, name, method, encode(Arrays.asList(arguments)));
+        return operation(type, name, method, encode(Arrays.asList(arguments), ArrayForm.WHOLE));
     }
 
     private static Operation operation(String type, String name, String method, ByteWriter arguments) {
@@ -380,9 +423,9 @@ final class RandomOperations {
                         .toArray());
     }
 
-    private static ByteWriter encode(List<Object> values) {
+    private static ByteWriter encode(List<Object> values, ArrayForm form) {
         ByteWriter out = new ByteWriter();
-        values.forEach(value -> Values.write(out, value));
+        values.forEach(value -> Values.write(out, value, form));
         return out;
     }
 

@@ -10,6 +10,7 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -85,7 +86,11 @@ final class Release extends URLClassLoader {
     /** The body is given a method's name and its arguments. */
     Object implement(String type, BiFunction<String, Object[], Object> body) {
         return Proxy.newProxyInstance(
-                this, new Class<?>[] {type(type)}, (_, method, arguments) -> body.apply(method.getName(), arguments));
+                this,
+                new Class<?>[] {type(type)},
+                (proxy, method, arguments) -> method.isDefault() && format >= 5
+                        ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                        : body.apply(method.getName(), arguments));
     }
 
     @Override
@@ -111,6 +116,10 @@ final class Release extends URLClassLoader {
             @Override
             public void atStart(CodeBuilder code) {
                 code.iload(1).lload(2).lload(4).aload(6);
+                if (format >= 5) {
+                    code.invokevirtual(
+                            ClassDesc.of(type("Payload").getName()), "toArray", MethodTypeDesc.ofDescriptor("()[B"));
+                }
                 code.invokestatic(
                         ClassDesc.of(SimulatedLogs.class.getName()),
                         "onAppend",
