@@ -7,7 +7,7 @@
 **Cause.** `forest` created any bare name that it did not find.
 
 **Fix.** A part refuses a name that has been dropped, as clients do. Nothing tells a late part from the first of the next night, so that
-needs `muster namespace create` first. The tester's script uses the name again without that, and so still fails, at its last step.
+needs `muster namespace create` first. The script that found this uses the name again without that, and so still fails, at its last step.
 
 **Cost.** Using a dropped name again takes one more command, as the changelog says.
 

@@ -3,7 +3,7 @@
 **Found by** the independent test of the clients' newest fixes. No release had it.
 
 **How it showed.** Two workers were run again, and each rerun waited for the other's later lease. One got a lock of one permit 7 s before its user left. That user was the other's
-first run, which was only slow, or a helper that had been handed the lease.
+first run, which was only slow, or another process that had been handed the lease.
 
 **Cause.** [The search for circles of reruns](reruns-deadlock-on-later-leases.md) took any lease of an earlier run for unused.
 

@@ -1,6 +1,6 @@
 # After `local add`, a filled node had too small a heap to start
 
-**Found by** the independent test of other testers' leads.
+**Found by** an independent test of suspicions from earlier tests.
 
 **Cause.** Each start shared the machine's memory among the nodes that the cluster had by then.
 

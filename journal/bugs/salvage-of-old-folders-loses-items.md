@@ -1,6 +1,6 @@
 # `salvage` of 0.2.0's folders lost data, and gave its all-clear
 
-**Found by** the independent test of other testers' leads (`salvage-of-old-folders-loses-items` and
+**Found by** an independent test of suspicions from earlier tests (`salvage-of-old-folders-loses-items` and
 `salvage-of-old-folders-loses-deployed-calls`).
 
 **How it showed.** Of 20 queue items, 0 to 2 were in the salvaged backup, and deployed objects that held 200 came back as 0.

@@ -1,0 +1,163 @@
+# The journal
+
+Each entry covers one design decision: the problem, the options that were tried with their figures, and why one was chosen. An entry
+describes the code as it was then, and [the manual](../README.md#the-manual) says what holds now. [`bugs/`](bugs) has a file for each
+bug whose cause teaches something.
+
+## Targets and figures
+
+- [The targets of 0.5.0](targets.md)
+- [Release 0.5.0 on many machines](fleets.md)
+- [Measurements](measurements.md)
+- [Calls on many machines](scale.md)
+- [The first version](first-version.md)
+
+## Objects and sums
+
+- [How objects lie in memory](object-layout.md)
+- [Arrays that come back as they went in](arrays.md)
+- [Packing arrays on the wire](packing.md)
+- [Sums that stay packed](packed-sums.md)
+- [Floating sums that do not depend on order](floating-sums.md)
+- [Allreduce, and barriers for a changing fleet](allreduce.md)
+- [Whose is a given-up anonymous arrival?](anonymous-parties.md)
+- [Leases that begin with the request](leases.md)
+- [Withdrawing the waits of clients that have gone](withdrawal.md)
+- [Quotas, and dropping many namespaces](namespace-limits.md)
+- [Running users' code without trusting it to be deterministic](own-types.md)
+- [Running deployed code in a process of its own](code-process.md)
+- [The Redis port](redis-port.md)
+
+## Exactly once
+
+- [Exactly once: the record of calls](exactly-once.md)
+- [Who a client is, and when it moves](client-identity.md)
+- [Which cluster a client is in](cluster-id.md)
+- [Reruns that differ, and outcomes that mislead](reruns.md)
+- [Steps and reads in reruns](steps-and-reads.md)
+- [Turns](turns.md)
+- [Chains: fewer round trips in a round](chains.md)
+- [Noticing that a group has gone back](eras.md)
+
+## Tasks and training
+
+- [Tasks that count once](tasks.md)
+- [Tasks commit in waves](waves.md)
+- [Beginning a task while the last is committed](running-ahead.md)
+- [Repairing a failed set](repairing-sets.md)
+- [Python's `Run` and its executor](runs.md)
+- [Forests with scikit-learn's interface](forests.md)
+- [Where a forest's workers wait](forest-waits.md)
+- [LightGBM over Muster](lightgbm.md)
+
+## Small calls and rounds
+
+- [The call path: threads, wake-ups and the order of a turn](call-path.md)
+- [Sockets and threads](sockets-and-threads.md)
+- [Applying calls: cache misses, pointers and runs](applying.md)
+- [Folding merges](folding.md)
+- [Combining where calls meet](combining.md)
+- [Cohorts: what a round should cost a group](cohorts.md)
+- [Lists: a round's calls in the relay and the groups](lists.md)
+- [Rows: what a relay can save of a small round](rows.md)
+- [Crowds: one run, waiter, record and answer for a list](crowds.md)
+- [Pledges, and the end of a round](pledges.md)
+- [The end of a round: limits that were not the cause](end-of-a-round.md)
+- [What sets the pace of a small round](pace-of-a-small-round.md)
+- [Direct connections](direct-connections.md)
+
+## Large values
+
+- [Large calls](large-calls.md)
+- [Rounds of 256 KiB and more](large-rounds.md)
+- [Piles and pulls](piles-and-pulls.md)
+- [Large calls and results move when their receiver asks](pulled-calls.md)
+- [One window for all that clients send in bulk](home-window.md)
+- [Large bytes between a proposal and three disks](bulk-in-the-log.md)
+- [What bulk costs outside the relays](bulk-cpu.md)
+- [Turns on the link and at the log](turns-on-link-and-log.md)
+
+## The JVM
+
+- [The collector and the compiler](collector.md)
+- [Fresh nodes: the compiler and the collector](fresh-nodes.md)
+- [Small calls and the ahead-of-time cache](small-calls-and-the-cache.md)
+
+## Clients
+
+- [The Java client's requests](java-requests.md)
+- [What a round costs the Java client](lean-client.md)
+- [Lending arrays, and the Java client's cost for a round](lending.md)
+- [The Python client](python-client.md)
+- [The Python client's requests as procedures](python-procedures.md)
+- [Exceptions at any line of the Python client](python-interrupts.md)
+- [Finding a node behind a name](names.md)
+
+## Memory and overload
+
+- [Memory](memory.md)
+- [Admitting every call](admission.md)
+- [Overload: waits, bulk and small calls](overload.md)
+- [Slowing senders, so that every load reaches a steady state](throttle.md)
+- [Slow calls, long runs and large states](slow-calls.md)
+- [Calls whose work is out of proportion to their bytes](slow-entries.md)
+
+## Disks and recovery
+
+- [The shared log](log.md)
+- [Images: snapshots without stopping](images.md)
+- [Coming back with an old or empty disk](recovery.md)
+- [Identities that cannot recur](identity.md)
+- [Judging disks by numbers](disks-by-numbers.md)
+- [Files that change under a running node](overwritten-files.md)
+- [One instant across groups, restored into other groups](backup.md)
+- [Salvage in place of a forced recovery](salvage.md)
+- [An upgrade opens the folders whole, or changes nothing](upgrade-trial.md)
+
+## Failures and placement
+
+- [Failover and planned stops](failover.md)
+- [A restart of all under a backlog](restart-under-backlog.md)
+- [Slow nodes](slow-nodes.md)
+- [Ways between nodes: a tree for every size, and probes before any change](ways.md)
+- [Placing groups on nodes](placement.md)
+- [Fitting the placement to memory](fitting-memory.md)
+- [Draining on a stop](drain-on-stop.md)
+- [A pod's zone](pod-zones.md)
+
+## Security and monitoring
+
+- [TLS: whose name, and what it costs](tls.md)
+- [Reloading credentials, and tokens for one run](credentials.md)
+- [A run on the status page](status-page.md)
+
+## How Muster is tested
+
+- [The simulator, and what it found](simulator.md)
+- [The fault suite](fault-suite.md)
+- [Planted bugs](planted-bugs.md)
+- [Which story reaches each counter-example](counter-examples.md)
+- [Known hazards and their tests](hazards.md)
+- [Testing that old log entries do what their release did](old-logs.md)
+- [Safeguards that gave way in silence](safeguards.md)
+- [Cases that the strict rules refuse](refused-cases.md)
+- [Were the tests as strict after the data path changed?](reviewed-checks.md)
+- [Checking every answer without keeping it](checking-every-answer.md)
+
+## What independent checks found
+
+- [Checking reruns and leases strictly](strict-checks.md)
+- [Suspected stalls, tried on real processes](suspected-stalls.md)
+- [Checking named workers after turns came to end with connections](checking-names.md)
+- [Checking rounds and allreduces](checking-rounds.md)
+- [Checking tasks and packed arrays on real processes](checking-tasks.md)
+- [Checking crowds, rows and pledges](checking-crowds.md)
+- [Checking pulled calls, endorsed reads, running ahead and the JVM's cache](checking-bulk.md)
+- [Checking the log, packed totals and small heaps](checking-the-store.md)
+- [Checking where the features of 0.5.0 meet](checking-the-release.md)
+
+## The code and the manual
+
+- [The layout of the code and the manual](layout.md)
+- [The size of the product](size.md)
+- [Where the manual of 0.3.0 disagreed with itself](disagreements.md)
