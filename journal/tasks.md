@@ -69,10 +69,26 @@ as long as it stays lapsed. Only the first of its tasks is blamed.
 The set used to keep three sorted indexes, and sorted maps had been most of its time in a profile. Claims and wins now touch only hash tables, and one scan finds what has
 lapsed or is late, when something may be due.
 
+## Shapes are checked at staging
+
+A merge of the wrong shape was refused only when it was made. On three nodes, from both clients, the waiter and every worker got `ABORTED` with the map, the key and both
+shapes. But the wrong task's other writes were made: in one run a counter that each of four tasks raised stood at 4, with no task done.
+
+Staging already looked up every key to reserve its room, so it now compares the shapes too. A piece remembers those of the keys that its map lacks.
+
+| The merge differs from | What happens | Why |
+|---|---|---|
+| The map, or its own batch | The batch is discarded. Its home aborts the set if none of its tasks is won, and a wave's driver if its try still stands. | A duplicate that has lost may differ from the winner in any way. |
+| Another batch's staged piece | It waits for that to be applied or discarded: for 2 s if its id is the lower, else for 10. | The other may be a duplicate, or a dead home's. Two batches can wait for each other in two slots. |
+| A key that its batch may first set or remove | Nothing is checked. | Steps are staged side by side, so a group cannot know what comes before. |
+
+The last row, a wait that runs out, and a piece's new keys past 4,096 for one map still meet the check when they are made. Keeping shapes at the set was
+rejected on paper: it cannot know that a key has since been removed.
+
 ## What cannot be caught sooner
 
-**A refused write** leaves its batch partly applied. To undo that, a group would have to lock keys from staging to applying, against ordinary calls too, or keep old
-values. A trial at staging would miss two batches that race for a new key, overflows and deployed types. And nothing would be gained: the batch's tasks are never
+**Any other refused write** leaves its batch partly applied. To undo that, a group would have to lock keys from staging to applying, against ordinary calls too, or keep old
+values. A trial at staging would miss overflows and deployed types. And little would be gained: the batch's tasks are never
 counted as done, no later write of theirs is made, and the set stays aborted, so its output is as partial as that of any other aborted set.
 
 **A late write** does not exist until it is made. Java's blocking `run` cannot even see a returned future: for `task -> pool.submit(...)` an overload that takes a

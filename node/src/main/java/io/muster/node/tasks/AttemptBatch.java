@@ -74,7 +74,33 @@ final class AttemptBatch {
             }
             // Only this node knows of the batch, so nobody will ask for its commit.
             new StagedBatch(port, batcher.set, id, stager.receipts(), () -> {}).discard();
-            onRefusal(port, failure);
+            if (stager.mismatch().isEmpty()) {
+                onRefusal(port, failure);
+            } else {
+                abortUnlessBeaten(port, stager.mismatch());
+            }
+        });
+    }
+
+    /** An attempt that has lost may differ in any way from the winner. After an abort, the same question fetches the workers' answer. */
+    private void abortUnlessBeaten(BatcherPort port, String reason) {
+        SetAddress set = batcher.set;
+        set.ask(port, set.operation("await-rivals", batcher.count, tasksOf(members)), this::moveOn, result -> {
+            if (!SetAddress.isOk(result)) {
+                fail(port, result);
+            } else if (!(SetAddress.valueOf(result) instanceof long[] won)) {
+                end(port, members, BatchEnding.ALL_DONE);
+            } else if (won.length > 0) {
+                refused(port, won, new long[0]);
+            } else {
+                set.ask(port, set.operation("abort", reason), this::moveOn, aborted -> {
+                    if (SetAddress.isOk(aborted)) {
+                        abortUnlessBeaten(port, reason);
+                    } else {
+                        fail(port, aborted);
+                    }
+                });
+            }
         });
     }
 
@@ -125,7 +151,8 @@ final class AttemptBatch {
                 },
                 result -> {
                     if (SetAddress.isOk(result)) {
-                        refused(port, decisionIn(result));
+                        List<?> decision = decisionIn(result);
+                        refused(port, (long[]) decision.get(2), (long[]) decision.get(3));
                     } else {
                         onRefusal(port, result);
                     }
@@ -174,9 +201,9 @@ final class AttemptBatch {
     }
 
     /** The others' writes are in totals with the losers', so they must come again. */
-    private void refused(BatcherPort port, List<?> decision) {
-        Map<Boolean, List<WorkerCall>> byDefeat = WorkerCall.byTaskIn((long[]) decision.get(2), members);
-        batcher.sendBack(port, byDefeat.getOrDefault(false, List.of()), (long[]) decision.get(3));
+    private void refused(BatcherPort port, long[] won, long[] taken) {
+        Map<Boolean, List<WorkerCall>> byDefeat = WorkerCall.byTaskIn(won, members);
+        batcher.sendBack(port, byDefeat.getOrDefault(false, List.of()), taken);
         end(port, byDefeat.getOrDefault(true, List.of()), BatchEnding.BEATEN);
     }
 

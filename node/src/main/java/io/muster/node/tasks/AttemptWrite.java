@@ -52,6 +52,7 @@ record AttemptWrite(
 
     private static final Set<String> METHODS_OF_SETS = Set.of("abort", "delete");
     private static final byte[] TASKS = TaskCalls.TYPE.getBytes(UTF_8);
+    private static final byte[] MAP = "map".getBytes(UTF_8);
     private static final byte[] COUNTER = "counter".getBytes(UTF_8);
     private static final byte[] ADD = "add".getBytes(UTF_8);
     private static final byte[] CONTRIBUTE = "contribute".getBytes(UTF_8);
@@ -106,6 +107,15 @@ record AttemptWrite(
             }
         }
         return writes;
+    }
+
+    /** Whether it is a map's write that is no merge, and so may change a key's shape. */
+    boolean mayReplaceKeys() {
+        if (partial != null) {
+            return false;
+        }
+        CallView call = new CallView().wrapOperation(bytes, offset, length);
+        return call.type().is(MAP) && !call.method().toString().startsWith("merge");
     }
 
     /** Whether an attempt has only sums, which are large and nearly all of a kind that can be added up. */

@@ -29,6 +29,7 @@ final class PiledWrites {
     private static final int STRETCH_BYTES = 4 << 20;
 
     private final Map<Stop, Run> runs = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> firstReplacingStepBySlot = new ConcurrentHashMap<>();
     private final AtomicLong bytes = new AtomicLong();
     private final AtomicLong nodeBytes;
     private final PileMemory memory;
@@ -83,6 +84,9 @@ final class PiledWrites {
         long gained = 0;
         for (AttemptWrite write : writes) {
             gained += runAt(new Stop(write.step(), write.slot())).add(write);
+            if (write.mayReplaceKeys()) {
+                firstReplacingStepBySlot.merge(write.slot(), write.step(), Math::min);
+            }
         }
         count(gained);
     }
@@ -100,6 +104,11 @@ final class PiledWrites {
 
     boolean hasTotals() {
         return hasTotals;
+    }
+
+    /** Whether the merges there may meet other values than their maps hold now. */
+    boolean mayReplaceKeysBy(Stop stop) {
+        return firstReplacingStepBySlot.getOrDefault(stop.slot, Integer.MAX_VALUE) <= stop.step;
     }
 
     int stopCount() {

@@ -13,6 +13,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
+import io.muster.state.apply.Staging;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -58,18 +59,18 @@ public final class SlotGatherer {
         }
     }
 
-    /** How the staging went, its receipts, and the numbers of any reservations whose parts did not come. */
+    /** How the staging went, its receipts, the reservations whose parts did not come, and {@link Stager#mismatch}. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Report(Status status, long[] receipts, long[] lost) {
+    record Report(Status status, long[] receipts, long[] lost, String mismatch) {
         Payload encode() {
             ByteWriter out = new ByteWriter().u8(status.code());
             PackedLongs.write(out, receipts);
             PackedLongs.write(out, lost);
-            return out.takePayload();
+            return out.text(mismatch).takePayload();
         }
 
         static Report read(ByteReader in) {
-            return new Report(Status.of((byte) in.u8()), PackedLongs.read(in), PackedLongs.read(in));
+            return new Report(Status.of((byte) in.u8()), PackedLongs.read(in), PackedLongs.read(in), in.text());
         }
     }
 
@@ -184,7 +185,7 @@ public final class SlotGatherer {
             int bytes = sum.length();
             memory.hold(bytes);
             keepRoom(unasked.isEmpty() ? bytes : roomBytes);
-            stager.stage(slot, sum, _ -> StagedPiece.unorderedTurn(port.random()), () -> {
+            stager.stage(Staging.STAGE, slot, sum, _ -> StagedPiece.unorderedTurn(port.random()), () -> {
                 memory.hold(-bytes);
                 byte[] failure = stager.failure();
                 if (failure != null) {
@@ -199,7 +200,7 @@ public final class SlotGatherer {
             long[] lost = missing.stream()
                     .mapToLong(source -> numbers.getOrDefault(source, 0L))
                     .toArray();
-            answer(new Report(status, stager.receipts(), lost).encode());
+            answer(new Report(status, stager.receipts(), lost, stager.mismatch()).encode());
         }
 
         private void keepRoom(long bytes) {

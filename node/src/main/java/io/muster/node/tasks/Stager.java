@@ -1,10 +1,13 @@
 package io.muster.node.tasks;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.muster.node.pile.Adders;
 import io.muster.node.tasks.PiledWrites.Stretch;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
+import io.muster.protocol.Status;
 import io.muster.state.apply.Staging;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -51,24 +54,26 @@ final class Stager {
                 (stretch, ended) -> threads.execute(stretch.mostEncodedBytes(), () -> {
                     Payload encoded = Objects.requireNonNull(writes.encode(stretch));
                     long turn = (long) stretch.stop().step() << STEP_SHIFT | (long) stretch.from() << STRETCH_SHIFT;
-                    port.execute(() -> stage(stretch.stop().slot(), encoded, position -> turn + position, ended));
+                    String method = writes.mayReplaceKeysBy(stretch.stop()) ? Staging.STAGE_ANY_SHAPE : Staging.STAGE;
+                    port.execute(
+                            () -> stage(method, stretch.stop().slot(), encoded, position -> turn + position, ended));
                 }),
                 then);
     }
 
     /** @param turnOf gives each piece its turn, by its position */
-    void stage(int slot, Payload writes, IntToLongFunction turnOf, Runnable then) {
+    void stage(String method, int slot, Payload writes, IntToLongFunction turnOf, Runnable then) {
         List<Payload> pieces = failure == null ? cut(writes.reader()) : List.of();
         CallSweep.over(
                 IntStream.range(0, pieces.size()).boxed().toList(),
                 i -> pieces.get(i).length(),
-                (i, ended) -> stagePiece(slot, turnOf.applyAsLong(i), pieces.set(i, Payload.EMPTY), ended),
+                (i, ended) -> stagePiece(method, slot, turnOf.applyAsLong(i), pieces.set(i, Payload.EMPTY), ended),
                 then);
     }
 
-    private void stagePiece(int slot, long turn, Payload piece, Runnable then) {
+    private void stagePiece(String method, int slot, long turn, Payload piece, Runnable then) {
         ByteWriter call = set.stagingCall(
-                slot, Staging.STAGE, piece.length() + set.name().length(), batch, turn, set.nameBytes(), worker);
+                slot, method, piece.length() + set.name().length(), batch, turn, set.nameBytes(), worker);
         piece.writeTo(call);
         port.call(call, stuck, result -> {
             if (SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof Long ticket) {
@@ -99,6 +104,13 @@ final class Stager {
 
     long[] receipts() {
         return receipts.toLongArray();
+    }
+
+    /** Why a group will take none of these writes, such as a merge of the wrong shape, or nothing. */
+    String mismatch() {
+        return failure != null && failure[0] == Status.BAD_ARGUMENT.code()
+                ? new String(failure, 1, failure.length - 1, UTF_8)
+                : "";
     }
 
     /** The result of a call that failed, after which nothing more is staged. */

@@ -40,6 +40,7 @@ final class WaveDriver {
     private final LongArrayList receipts = new LongArrayList();
     private final LongSet lost = new LongRBTreeSet();
     private @Nullable Setback setback;
+    private String mismatch = "";
 
     /** @param stuck is run if this node may be unable to end the try, so that it lets its lease lapse */
     WaveDriver(BatcherPort port, Pulls pulls, TaskSources sources, SetAddress set, long[] order, Runnable stuck) {
@@ -130,6 +131,7 @@ final class WaveDriver {
         } else {
             receipts.addAll(LongList.of(report.receipts()));
             lost.addAll(LongList.of(report.lost()));
+            mismatch = mismatch.isEmpty() ? report.mismatch() : mismatch;
             setback = lost.isEmpty() ? setbackOf(report.status()) : Setback.LOST_SUMS;
         }
         then.run();
@@ -172,7 +174,7 @@ final class WaveDriver {
 
     @SuppressWarnings("EnumOrdinal")
     private void giveUp(Setback cause) {
-        var giveUp = set.operation("give-up", id, cause.ordinal(), lost.toLongArray());
+        var giveUp = set.operation("give-up", id, cause.ordinal(), lost.toLongArray(), mismatch);
         set.ask(port, giveUp, stuck, result -> {
             if (!SetAddress.isOk(result)) {
                 stuck.run();

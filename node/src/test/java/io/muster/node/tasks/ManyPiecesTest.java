@@ -45,8 +45,9 @@ class ManyPiecesTest {
 
     private Stager stage(byte[] answer) {
         PiledWrites writes = new PiledWrites(new PileMemory(0), new AtomicLong());
+        byte[] put = new ByteWriter().text("queue").text("q").text("put").toArray();
         writes.add(IntStream.range(0, PIECES)
-                .mapToObj(slot -> new AttemptWrite(0, slot, "", new byte[0], 0, 0, 0, null, true))
+                .mapToObj(slot -> new AttemptWrite(0, slot, "", put, 0, put.length, put.length, null, true))
                 .toList());
         List<Stager> staged = new ArrayList<>();
         Stager stager = new Stager(port, SET, 1, 1, () -> {});

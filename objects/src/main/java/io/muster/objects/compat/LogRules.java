@@ -350,6 +350,11 @@ public enum LogRules {
         return isSince(5);
     }
 
+    /** Before, a task's merge of the wrong shape was staged, and refused only when it was made. */
+    public boolean checksStagedShapes() {
+        return isSince(5);
+    }
+
     /** Before, no namespace could be marked as gone back in time. */
     public boolean hasEras() {
         return isSince(5);

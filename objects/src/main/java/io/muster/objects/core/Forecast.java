@@ -2,6 +2,7 @@ package io.muster.objects.core;
 
 import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reckons, without making them, what a run of calls would reserve in one object. It is for calls that can add far more
@@ -13,6 +14,15 @@ public interface Forecast {
 
     /** The length of the longest new value that the calls make, for {@link Invocation#requireRoomToSend}. */
     long longestNewValue();
+
+    /** Why the first merge whose shape does not match would be refused, or null. */
+    default @Nullable String mismatch() {
+        return null;
+    }
+
+    default NewShapes newShapes() {
+        return new NewShapes();
+    }
 
     /** An object that has such calls. It must not change while a forecast is in use. */
     interface Source {

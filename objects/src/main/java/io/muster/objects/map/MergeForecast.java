@@ -4,11 +4,13 @@ import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Forecast;
 import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.NewShapes;
 import io.muster.objects.values.Key;
 import io.muster.objects.vectors.Addend;
 import io.muster.objects.vectors.StoredValues;
 import io.muster.objects.vectors.SumForecast;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Layout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,8 @@ final class MergeForecast implements Forecast {
     private final Entries map;
     private final LogRules rules;
     private final Map<String, SumForecast> reached = new HashMap<>();
+    private final NewShapes newShapes = new NewShapes();
+    private @Nullable String mismatch;
     private long longestNewValue;
 
     MergeForecast(Entries map, LogRules rules) {
@@ -39,7 +43,7 @@ final class MergeForecast implements Forecast {
         }
         ShortMerges brief = readShort(method, in);
         if (brief != null) {
-            return brief.roomIn(map, rules);
+            return brief.roomIn(map, rules, this);
         }
         List<Merges.Part> parts = Merges.read(method, in, rules.sums()).parts();
         long room = Merges.roomForOldValues(parts.size());
@@ -71,6 +75,7 @@ final class MergeForecast implements Forecast {
         SumForecast earlier =
                 addend.layout().length() < SHORTEST_REMEMBERED ? null : reached.putIfAbsent(key.toString(), fresh);
         Object held = map.get(key);
+        noteShape(key, addend.layout(), held);
         Object old = held != null && addend.layout().equals(StoredValues.layoutOf(held)) ? held : null;
         long room = earlier == null ? MergeGrowth.roomFor(key, old, addend.bytesToOpen(old), rules) : 0;
         longestNewValue = Math.max(longestNewValue, room > 0 ? addend.resultBytes() : 0);
@@ -78,6 +83,24 @@ final class MergeForecast implements Forecast {
             return room + addend.roomToStart();
         }
         return room + (earlier == null ? fresh : earlier).roomToMerge(addend, old);
+    }
+
+    void noteShape(Key key, Layout given, @Nullable Object held) {
+        if (mismatch == null && held != null) {
+            mismatch = MergeStep.mismatch(key, given, held);
+        } else if (mismatch == null && !newShapes.isFull()) {
+            mismatch = newShapes.add(key.toString(), given);
+        }
+    }
+
+    @Override
+    public @Nullable String mismatch() {
+        return mismatch;
+    }
+
+    @Override
+    public NewShapes newShapes() {
+        return newShapes;
     }
 
     @Override

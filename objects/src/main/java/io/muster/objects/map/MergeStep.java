@@ -84,7 +84,10 @@ final class MergeStep {
             addend.checkOverflow(null, key, isStaged);
             return addend.roomToStart();
         }
-        checkLayout(old);
+        String mismatch = mismatch(key, addend.layout(), old);
+        if (mismatch != null) {
+            throw new Refusal(Status.BAD_ARGUMENT, mismatch);
+        }
         Accumulator sum = accumulatorOf(old);
         addend.checkOverflow(sum, key, isStaged);
         return addend.roomToMerge(sum);
@@ -122,13 +125,13 @@ final class MergeStep {
         return accumulator;
     }
 
-    private void checkLayout(Object held) {
+    /** Why such a value cannot be merged into the one that is held, or null. */
+    static @Nullable String mismatch(Key key, Layout given, Object held) {
         Layout layout = StoredValues.layoutOf(held);
-        if (!addend.layout().equals(layout)) {
-            String kind = layout == null ? ValueKinds.nameOf(StoredValues.tagOf(held)) : layout.toString();
-            throw new Refusal(
-                    Status.BAD_ARGUMENT,
-                    "cannot merge " + addend.layout() + " into key '" + key + "', which holds " + kind);
+        if (given.equals(layout)) {
+            return null;
         }
+        String kind = layout == null ? ValueKinds.nameOf(StoredValues.tagOf(held)) : layout.toString();
+        return "cannot merge " + given + " into key '" + key + "', which holds " + kind;
     }
 }

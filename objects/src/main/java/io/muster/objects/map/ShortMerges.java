@@ -188,12 +188,17 @@ final class ShortMerges implements Partial {
         return true;
     }
 
-    /** What {@link #tryApply} would reserve. */
-    long roomIn(Entries map, LogRules rules) {
+    /** What {@link #tryApply} would reserve. The forecast is told of each key whose shape may not match. */
+    long roomIn(Entries map, LogRules rules, MergeForecast forecast) {
+        ShortValue held = new ShortValue();
         KeyTree.Cursor cursor = map.cursor();
         long room = 0;
         for (Walk given = new Walk(entries); given.isOnEntry(); given.next()) {
-            if (cursor.seek(given.in.array(), given.keyFrom, given.keyTo) == null) {
+            Object old = cursor.seek(given.in.array(), given.keyFrom, given.keyTo);
+            if (old == null || !held.load(old, merge) || !held.isLike(given.value)) {
+                forecast.noteShape(given.key(), given.value.layout(), old);
+            }
+            if (old == null) {
                 room += rules.footprint(Entries.roomFor(given.key(), null, weightOfNew(given.value)));
             }
             room += merge == Merge.SUM ? given.value.layerBytes() : 0;

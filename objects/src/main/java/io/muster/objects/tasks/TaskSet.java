@@ -110,7 +110,7 @@ public final class TaskSet implements LiveObject {
             case "attend" -> new WaveCalls(set).attend(arguments, call);
             case "await-rivals" -> new WaveCalls(set).awaitRivals(arguments, call);
             case "decide-wave" -> call.complete(CommonResults.of(new WaveCalls(set).decide(arguments, call)));
-            case "give-up" -> call.complete(CommonResults.of(new WaveCalls(set).giveUp(arguments, call.now())));
+            case "give-up" -> call.complete(CommonResults.of(new WaveCalls(set).giveUp(arguments, call)));
             case "dismiss" -> new WaveCalls(set).dismiss(arguments, call);
             case "await", "watch" -> await(arguments, call);
             case "renew", "release", "fail" -> changeLease(arguments, call);

@@ -22,7 +22,8 @@ import java.util.stream.LongStream;
  *       number and {@link Fate} of each that has ended.
  *   <li>{@code await-rivals COUNT TASKS}: those that are won, once none is reserved.
  *   <li>{@code decide-wave TRY RECEIPTS}: whether the try is committed, or else never will be.
- *   <li>{@code give-up TRY SETBACK RESERVATIONS}: ends the try unless it is committed, which the answer says.
+ *   <li>{@code give-up TRY SETBACK RESERVATIONS [ERROR]}: ends the try unless it is committed, which the answer says. With an
+ *       ERROR, a try that still stood aborts the set.
  *   <li>{@code dismiss DESK}: frees its reservations.
  * </ul>
  */
@@ -113,13 +114,17 @@ record WaveCalls(SetState set) {
         return true;
     }
 
-    boolean giveUp(Arguments arguments, long now) {
+    boolean giveUp(Arguments arguments, Invocation call) {
         long id = arguments.integer("TRY");
         Setback setback = oneOf(Setback.values(), "SETBACK", arguments);
         long[] lost = arguments.longs("RESERVATIONS");
+        String error = arguments.hasMore() ? arguments.text("ERROR") : "";
         arguments.end();
         if (set.waves != null && set.waves.isGathering(id)) {
-            set.waves.giveUp(setback, lost, now);
+            set.waves.giveUp(setback, lost, call.now());
+            if (!error.isEmpty()) {
+                set.abort(error, call);
+            }
         }
         return set.commits.isPending(id);
     }

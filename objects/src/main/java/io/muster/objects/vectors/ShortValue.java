@@ -103,6 +103,10 @@ public final class ShortValue {
         readElements(in);
     }
 
+    public Layout layout() {
+        return LAYOUT_BY_FORM[form];
+    }
+
     public void writeTo(ByteWriter out) {
         out.u8(form);
         if (isFloating()) {

@@ -15,7 +15,7 @@ import io.muster.state.core.Slots;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.types.TypeTable;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -29,7 +29,7 @@ final class PieceRoom {
     private final TypeTable types;
     private final NamespaceState space;
     private final LogRules rules;
-    private final Map<List<String>, Forecast> forecasts = new HashMap<>();
+    private final Map<List<String>, Forecast> forecasts = new LinkedHashMap<>();
     private long footprint;
 
     PieceRoom(TypeTable types, NamespaceState space, LogRules rules) {
@@ -48,6 +48,11 @@ final class PieceRoom {
         long room = Math.max(write.room(), StagedWrites.BYTES_PER_WRITE + growthOf(write));
         footprint += Math.max(room, rules.footprint(write.call().length));
         return write.withRoom(room);
+    }
+
+    /** By type and name, in the order of the writes. */
+    Map<List<String>, Forecast> forecasts() {
+        return forecasts;
     }
 
     long footprint() {

@@ -7,6 +7,7 @@ import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.NewShapes;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.values.Footprint;
 import io.muster.protocol.ByteReader;
@@ -46,6 +47,12 @@ public final class StagedWrites implements LiveObject {
 
     /** How many batches have writes in it. */
     int batches = 1;
+
+    /** By map, for {@link PieceShapes}. */
+    final Map<String, NewShapes> newShapes = new TreeMap<>();
+
+    /** Known only if it has new shapes. */
+    long stagedAt;
 
     /** Null for those that have been made. */
     private final List<@Nullable Write> writes = new ArrayList<>();
@@ -161,10 +168,12 @@ public final class StagedWrites implements LiveObject {
             String why = result[0] == Status.WAIT_LIMIT.code()
                     ? "a task's writes cannot wait"
                     : new String(result, 1, result.length - 1, UTF_8);
-            failure = "a task's write to " + call.type() + " '"
-                    + cut(call.name().toString(), 60) + "' was refused: " + why;
-            failure = cut(failure, MAX_FAILURE_CHARS);
+            failure = describeRefusal(call.type().toString(), call.name().toString(), why);
         }
+    }
+
+    static String describeRefusal(String type, String name, String why) {
+        return cut("a task's write to " + type + " '" + cut(name, 60) + "' was refused: " + why, MAX_FAILURE_CHARS);
     }
 
     private static String cut(String text, int most) {
@@ -200,6 +209,7 @@ public final class StagedWrites implements LiveObject {
     @Override
     public void shiftTimes(long millis) {
         running.clear();
+        stagedAt += millis;
     }
 
     @Override
@@ -212,7 +222,7 @@ public final class StagedWrites implements LiveObject {
                 .varint(turn);
         head.bool(overdue).text(failure == null ? "" : failure).varint(running.size());
         new TreeMap<>(running).forEach((waiter, place) -> head.varint(waiter).varint(place));
-        int savedBatches = batches;
+        byte[] tail = saveTail();
         List<@Nullable Write> saved = new ArrayList<>(writes);
         return out -> {
             out.raw(head.toArray()).varint(saved.size());
@@ -222,11 +232,21 @@ public final class StagedWrites implements LiveObject {
                     write.save(out);
                 }
             }
-            if (savedBatches > 1) {
-                out.varint(savedBatches);
-            }
+            out.raw(tail);
             return false;
         };
+    }
+
+    /** What older formats lack is left out where it can be. */
+    private byte[] saveTail() {
+        ByteWriter out = new ByteWriter();
+        if (!newShapes.isEmpty()) {
+            out.varint(batches).signed(stagedAt);
+            newShapes.forEach((map, shapes) -> shapes.save(out.text(map)));
+        } else if (batches > 1) {
+            out.varint(batches);
+        }
+        return out.toArray();
     }
 
     @Override
@@ -246,6 +266,10 @@ public final class StagedWrites implements LiveObject {
             add(in.bool() ? Write.restore(in) : null);
         }
         batches = in.hasMore() ? in.natural() : 1;
+        stagedAt = in.hasMore() ? in.signed() : 0;
+        while (in.hasMore()) {
+            newShapes.put(in.text(), NewShapes.restore(in));
+        }
     }
 
     @Override

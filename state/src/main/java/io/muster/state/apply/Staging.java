@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code stage BATCH TURN SET WORKER}, followed by the writes: a ticket. A late copy gets a new one, which no
- *       commit names, so its writes can never be made.
+ *       commit names, so its writes can never be made. A merge of the wrong shape gives BAD_ARGUMENT.
+ *   <li>{@code stage-any-shape}: the same, for merges whose keys their batch may replace first.
  *   <li>{@code apply-staged BATCH TURN TICKET}: null once the writes have been made, why one was refused, or false if
  *       it has got further, and should be called again at once.
  *   <li>{@code discard-staged BATCH TURN}: null.
@@ -48,10 +49,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Staging {
     public static final String STAGE = "stage";
+    public static final String STAGE_ANY_SHAPE = "stage-any-shape";
     public static final String APPLY = "apply-staged";
     public static final String DISCARD = "discard-staged";
 
     private static final byte[] STAGE_BYTES = STAGE.getBytes(UTF_8);
+    private static final byte[] STAGE_ANY_SHAPE_BYTES = STAGE_ANY_SHAPE.getBytes(UTF_8);
     private static final byte[] APPLY_BYTES = APPLY.getBytes(UTF_8);
     private static final byte[] DISCARD_BYTES = DISCARD.getBytes(UTF_8);
     private static final byte[] DELETE_BYTES = "delete".getBytes(UTF_8);
@@ -87,13 +90,15 @@ public final class Staging {
     }
 
     public static boolean stages(CallView call) {
-        return Slots.isRangeCall(call) && (call.method().is(STAGE_BYTES) || SharedPieces.areStagedBy(call));
+        return Slots.isRangeCall(call)
+                && (call.method().is(STAGE_BYTES)
+                        || call.method().is(STAGE_ANY_SHAPE_BYTES)
+                        || SharedPieces.areStagedBy(call));
     }
 
     public static boolean handles(CallView call) {
         return Slots.isRangeCall(call)
-                && (call.method().is(STAGE_BYTES)
-                        || SharedPieces.areStagedBy(call)
+                && (stages(call)
                         || call.method().is(APPLY_BYTES)
                         || call.method().is(DISCARD_BYTES));
     }
@@ -122,7 +127,11 @@ public final class Staging {
                     staged.batch = batch;
                     staged.turn = turn;
                     others = readLabel(staged, call, arguments);
-                    reserve(space, call, readWrites(space, staged, in), full);
+                    PieceRoom room = readWrites(space, staged, in);
+                    if (host.rules().checksStagedShapes() && call.method().is(STAGE_BYTES)) {
+                        PieceShapes.check(staged, room.forecasts(), space, Slots.ofKey(key), namespaces.clocks.now);
+                    }
+                    reserve(space, call, room, full);
                     add(space, key, new StoredObject(name, staged));
                 }
                 return staged == null ? Status.WRONG_TYPE.result("the name is taken") : tell(others, staged, replies);

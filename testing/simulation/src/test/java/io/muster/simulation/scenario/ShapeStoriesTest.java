@@ -1,0 +1,123 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.client.engine.Operations;
+import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.SimulatedClient;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A merge of the wrong shape aborts its set before any of its task's writes is made. The lengths suit short sums, batches and waves. */
+class ShapeStoriesTest extends WaveStory {
+    private static final String COUNTER = TAG + "written";
+
+    /** Each such vector is a piece of its own. */
+    private static final int LONG_LENGTH = 150_000;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 100, LENGTH})
+    void aTaskThatDiffersFromTheMapWritesNothing(int length) {
+        valueOf(clientOf(a).muster().map(ON_B).mergeAsync("k", wide(1, length + 1)));
+        handOut(1);
+        Answer waiter = raw(clientOf(b), "await", 1);
+
+        assertAborted(List.of(waiter, finish(clientOnlyOf(c), 1, 0, writing(length))));
+        assertNothingWasWritten();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 100, LENGTH, LONG_LENGTH})
+    void twoTasksThatTravelTogetherAndDifferWriteNothing(int length) {
+        assertAborted(finishTwoThatDiffer(length, c, c));
+        assertNothingWasWritten();
+    }
+
+    /** Each home leads one map's group, so each batch is the first in one slot and the second in the other. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 100})
+    void ofTwoBatchesThatRaceForNewKeysOnlyOneWrites(int length) {
+        finishTwoThatDiffer(length, a, b);
+        assertAborted(List.of(raw(clientOf(c), "await", 2)));
+
+        assertThat(read("counter", COUNTER, "get").value()).isEqualTo(1L);
+        assertThat(sum()).isNotNull().isEqualTo(read("map", ON_B, "get", "k").value());
+    }
+
+    @Test
+    void theWritesBeforeTheWrongOneAreNotMadeEither() {
+        valueOf(clientOf(a).muster().callAsync("map", SUM, "set", "k", "text"));
+        Answer run = work(clientOnlyOf(c), 1, task -> {
+            task.queue(ON_B).put(1);
+            task.map(SUM).merge("k", 1);
+        });
+
+        assertAborted(List.of(run));
+        assertThat(read("queue", ON_B, "size").value()).isEqualTo(0L);
+    }
+
+    @Test
+    void anAttemptThatHasLostMayDifferFromTheWinner() {
+        handOut(2);
+        Answer winner = finish(clientOnlyOf(b), 2, 0, writing(3));
+        world.runFor(SECOND);
+        Answer loser = finish(clientOnlyOf(c), 2, 0, writing(4));
+        world.runFor(SECOND);
+
+        assertAllSucceed(List.of(winner, loser, finish(clientOnlyOf(c), 2, 1, writing(3))));
+        assertThat(read("counter", COUNTER, "get").value()).isEqualTo(2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"set", "remove", "delete"})
+    void aTaskMayReplaceAKeyAndThenMergeAnotherShape(String method) {
+        valueOf(clientOf(a).muster().map(SUM).mergeAsync("k", wide(1, 3)));
+        Answer run = work(clientOnlyOf(c), 1, task -> {
+            switch (method) {
+                case "set" -> task.call("map", SUM, method, "k", 0);
+                case "remove" -> task.call("map", SUM, method, "k");
+                default -> task.call("map", SUM, method);
+            }
+            task.map(SUM).merge("k", 7);
+        });
+
+        assertAllSucceed(List.of(run));
+        assertThat(sum()).isEqualTo(7L);
+    }
+
+    private static List<byte[]> writing(int length) {
+        return List.of(
+                Operations.encode("counter", COUNTER, "add", 1),
+                Operations.encode("map", SUM, "merge", "k", wide(1, length)),
+                Operations.encode("map", ON_B, "merge-all", Map.of("k", wide(1, length))));
+    }
+
+    private List<Answer> finishTwoThatDiffer(int length, Machine firstHome, Machine secondHome) {
+        List<SimulatedClient> workers = workers(1, this::clientOnlyOf, firstHome, secondHome);
+        handOut(2);
+        world.runFor(5 * SECOND); // A wave waits for a task in proportion to how long tasks take.
+        return together(() -> List.of(
+                finish(workers.get(0), 2, 0, writing(length)), finish(workers.get(1), 2, 1, writing(length + 1))));
+    }
+
+    private void assertAborted(List<Answer> answers) {
+        for (Answer answer : answers) {
+            assertThat(resultOf(answer).status()).isEqualTo(Status.ABORTED);
+        }
+        Map<?, ?> status = (Map<?, ?>) valueOf(clientOf(a).muster().readAsync("tasks", SET, "status"));
+        assertThat(status.get("aborted")).asString().contains("a task's write to map", "cannot merge", "into key 'k'");
+    }
+
+    private void assertNothingWasWritten() {
+        world.runFor(5 * SECOND);
+        assertThat(read("counter", COUNTER, "get").value()).isEqualTo(0L);
+        assertThat(sum()).isNull();
+        assertThat(pileBytes()).isZero();
+    }
+}
