@@ -4,7 +4,10 @@
 that every counter-example had one, or that the story would notice the bug.
 
 The bugs in **bold** were planted for these tables, and the story named failed on each. The others were planted when their mechanism was
-built, and not again. Their link says which tests caught them. A † marks stories with links of limited rate.
+built, and not again. Their link says which tests caught them.
+
+Every story here runs twice, by `@AlsoOnLimitedLinks` on its class: as written, and with 100 Mbit/s for each machine and for each client's calls. A † marks
+those that set a rate themselves. The bugs were not planted again for the second run.
 
 ## Piles and waves
 
@@ -41,7 +44,7 @@ built, and not again. Their link says which tests caught them. A † marks stori
 | A commit's reply is lost, or a frozen node commits late. | `TaskStoriesTest`: `anAttemptWhoseCommitsReplyIsLost…`, `aFrozenNodeCannotCommit…` | [Won tasks are not checked; a batch that was given up commits](tasks.md) |
 | The driver reads as the last batch commits. | `TaskStoriesTest.aBatchIsAppliedThough…` | [A set is done at the commit](tasks.md) |
 | A task sets a model, and then says that it is ready. | `TaskStoriesTest.aTasksLaterWriteWaits…` | [All turns are applied at once](tasks.md) |
-| Two batches stage vectors of different lengths. | `vectorsOfTwoLengths…` in `TaskStoriesTest` and `WaveStoriesTest` | **A refused write does not abort the set** |
+| Two batches stage vectors of different lengths. | `vectorsOfTwoLengths…` in `TaskStoriesTest` and `WaveStoriesTest`; `ShapeStoriesTest` | **A refused write does not abort the set** (before [staging checked shapes](tasks.md#shapes-are-checked-at-staging)) |
 
 ## What the new stories found
 
@@ -55,8 +58,11 @@ Twelve nodes caught the planted bug. The real one needed totals that each take h
 
 **`FullPilesTest` passed with no limit on piles.** Its relay let in eight merges either way, and eight fitted. It now also sends longer ones.
 
+**Limited links showed no fault.** Of 195 stories in these classes, three failed at 100 Mbit/s, each by allowing less time than its bytes need on
+the wire: 100 ms for an upload of 1.6 MB, for example. They now add that time, which is zero in the first run, and pass.
+
 ## Not reached
 
 - No story asserts that a home that is leaving is never a junction, or that the second copy of a reserved attempt has no place in the window.
 - The simulated network reports no backlog for a single peer, so pulls and replies never yield to one there.
-- Most stories hold or drop packets, and limit no rate. Some of the random seeds limit every machine's link.
+- Replies to clients have no limited rate, and clients' calls do not share their node's link with its peers.

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientSocket implements Link {
     private static final int PACKET_BYTES = 1000;
 
+    /** A fast link carries packets in bursts, which take far fewer events. */
+    private static final int BURST_BYTES = 16 * PACKET_BYTES;
+
     private final Cluster cluster;
     private final World world;
     private final SimulatedProcess client;
@@ -32,6 +35,7 @@ public final class ClientSocket implements Link {
     private @Nullable NodeEnd nodeEnd;
     private boolean closedAtClient;
     private long nanosPerCallByte;
+    private int packetBytes = BURST_BYTES;
     private long sentBytes;
 
     ClientSocket(
@@ -46,6 +50,7 @@ public final class ClientSocket implements Link {
         this.client = client;
         this.machine = machine;
         this.listener = listener;
+        nanosPerCallByte = cluster.network().nanosToCarry(1);
         toNode.send(this::accept);
     }
 
@@ -69,6 +74,7 @@ public final class ClientSocket implements Link {
     /** Slows down what the client sends from now on. */
     public void limitCalls(long bytesPerSecond) {
         nanosPerCallByte = SECOND / bytesPerSecond;
+        packetBytes = PACKET_BYTES;
     }
 
     /** Holds up what the node sends. */
@@ -93,7 +99,7 @@ public final class ClientSocket implements Link {
             world.witness(frame);
             cluster.network().noteClientFrame(frame.length);
             cluster.history().sentFrame(client.toString(), frame);
-            for (int sent = PACKET_BYTES; nanosPerCallByte > 0 && sent < frame.length; sent += PACKET_BYTES) {
+            for (int sent = packetBytes; nanosPerCallByte > 0 && sent < frame.length; sent += packetBytes) {
                 int arrived = sent;
                 toNode.send(() -> receivePacket(frame, arrived));
             }
@@ -133,7 +139,7 @@ public final class ClientSocket implements Link {
     }
 
     private void receivePacket(byte[] frame, int arrived) {
-        toNode.stall(PACKET_BYTES * nanosPerCallByte);
+        toNode.stall(packetBytes * nanosPerCallByte);
         if (nodeEnd != null) {
             nodeEnd.receive(frame, arrived);
         }

@@ -32,6 +32,7 @@ public final class SimulatedNetwork {
     private long bulkNanosPerByte;
     private ToLongFunction<Packet> extraDelay = _ -> 0;
     private final Uplinks uplinks = new Uplinks();
+    private long everyLinksNanosPerByte;
 
     /** The chances that a packet is lost, that it breaks its link, that it comes twice and that it comes late. */
     public record Weather(double loss, double breakage, double repetition, double lateness) {
@@ -89,6 +90,17 @@ public final class SimulatedNetwork {
     /** From now on, each packet takes so much longer, and holds up those behind it in its lane. */
     public void delay(ToLongFunction<Packet> nanos) {
         extraDelay = nanos;
+    }
+
+    /** Limits the machines' {@link Uplinks}, and the calls of each client that connects from now on. */
+    public void limitEveryLink(long bytesPerSecond) {
+        uplinks.limit(bytesPerSecond);
+        everyLinksNanosPerByte = SECOND / bytesPerSecond;
+    }
+
+    /** What {@link #limitEveryLink} adds for so many bytes on one link. */
+    public long nanosToCarry(long bytes) {
+        return bytes * everyLinksNanosPerByte;
     }
 
     public Uplinks uplinks() {

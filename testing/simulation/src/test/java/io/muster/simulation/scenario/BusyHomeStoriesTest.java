@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Twelve nodes judge each other's speed, while one of them holds piles. */
+@AlsoOnLimitedLinks
 class BusyHomeStoriesTest extends WaveStory {
     private static final int NODES = 12;
     private static final int TOTALS = 10;

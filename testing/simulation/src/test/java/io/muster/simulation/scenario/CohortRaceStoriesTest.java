@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Something overtakes the calls that a home makes for its cohort. */
+@AlsoOnLimitedLinks
 class CohortRaceStoriesTest extends RoundStory {
     private static final int WORKERS = 6;
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Named workers on one node merge, meet and read in a chain. Each story begins when a first round has released them. */
+@AlsoOnLimitedLinks
 class CohortStoriesTest extends CombiningStory {
     private static final int WORKERS = 8;
     private static final long[] ONES = LongStream.generate(() -> 1).limit(512).toArray();

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The home has room for about eight piles. */
+@AlsoOnLimitedLinks
 class FullPilesTest extends PileStory {
     private static final int QUEUE = 8 << 10;
     private static final int WORKERS = 30;

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An allreduce whose parties use D and E in turn, which hold no replica. */
+@AlsoOnLimitedLinks
 class HeldRoundStoriesTest extends PileStory {
     private static final int PARTIES = 10;
     private static final String NAME = TAG + "gradient";

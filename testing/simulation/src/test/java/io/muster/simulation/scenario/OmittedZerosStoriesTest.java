@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two workers on each of two homes merge long vectors that are nearly all zeros. */
+@AlsoOnLimitedLinks
 class OmittedZerosStoriesTest extends CombiningStory {
     private static final int BLOCK = 65_536;
 

@@ -7,6 +7,7 @@ import io.muster.protocol.Status;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
+@AlsoOnLimitedLinks
 class PackedSumsStoriesTest extends CombiningStory {
     private static final int LENGTH = 200_000;
 

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** D and E hold no replica. */
+@AlsoOnLimitedLinks
 class PullStoriesTest extends PileStory {
     private final Machine d = cluster.machineOf(3);
     private final Machine e = cluster.machineOf(4);

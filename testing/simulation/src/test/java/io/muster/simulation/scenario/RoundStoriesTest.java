@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults in the middle of a round whose calls travel in totals and lists. Each story begins when a first round has ended. */
+@AlsoOnLimitedLinks
 class RoundStoriesTest extends RoundStory {
     private static final int WORKERS = 12;
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A merge of the wrong shape aborts its set before any of its task's writes is made. The lengths suit short sums, batches and waves. */
+@AlsoOnLimitedLinks
 class ShapeStoriesTest extends WaveStory {
     private static final String COUNTER = TAG + "written";
 

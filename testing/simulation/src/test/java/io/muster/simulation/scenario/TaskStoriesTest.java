@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
+@AlsoOnLimitedLinks
 class TaskStoriesTest extends TaskStory {
     @Test
     void aTaskAndItsDuplicateAtOneNodeCountOnceAndTheOthersInTheirBatchAreNotLost() {

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Three nodes end a set with large totals for the same maps, which their primaries add up. */
+@AlsoOnLimitedLinks
 class WaveFaultsTest extends CombiningStory {
     private static final int TASKS = 6;
     private static final int MAPS = 16;

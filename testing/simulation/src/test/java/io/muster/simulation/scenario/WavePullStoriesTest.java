@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A wave has sums at two homes, for two maps of one group that a split parts. */
+@AlsoOnLimitedLinks
 class WavePullStoriesTest extends WaveStory {
     private static final int ELEMENTS = 100_000;
     private static final int PART_BYTES = ELEMENTS * Long.BYTES;
@@ -72,7 +73,7 @@ class WavePullStoriesTest extends WaveStory {
     void anAnswerToAReservationThatComesTwiceAddsItsBatchOnce() {
         network.setWeather(new Weather(0, 0, 1, 0));
         finishAt(homes.getLast(), 0, 1);
-        world.runFor(100 * MILLISECOND);
+        world.runFor(100 * MILLISECOND + network.nanosToCarry(2 * PART_BYTES));
         assertThat(pileBytes()).isPositive();
         network.setWeather(Weather.FAIR);
         assertNoAnswerFor(6 * SECOND, answers.getFirst()); // Every second copy has now come.

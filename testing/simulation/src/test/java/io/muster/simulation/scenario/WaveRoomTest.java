@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Nodes with 6 MiB for their data, and 4 MiB for piles. */
+@AlsoOnLimitedLinks
 class WaveRoomTest extends WaveStory {
     @Override
     Setup setup() {
@@ -79,6 +80,7 @@ class WaveRoomTest extends WaveStory {
             world.runFor(100 * MILLISECOND);
             assertThat(task > 0 || timesReached(Moment.WRITES_STAGED) == 0).isTrue();
         }
+        world.runFor(network.nanosToCarry(4 << 20)); // The piles have to be pulled.
         assertThat(timesReached(Moment.WRITES_STAGED)).isPositive();
     }
 }

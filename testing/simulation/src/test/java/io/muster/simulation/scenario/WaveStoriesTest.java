@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@AlsoOnLimitedLinks
 class WaveStoriesTest extends WaveStory {
     /** Tasks that have run this long are waited for. */
     private void handOutAndRun(int count) {

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bulk enters its home in order and within a fixed window, and no sender keeps the others out. */
+@AlsoOnLimitedLinks
 class WindowStoriesTest extends TaskStory {
     private static final int WINDOW = 1 << 20;
     private static final int PART = 250_000;
@@ -69,7 +70,8 @@ class WindowStoriesTest extends TaskStory {
 
     private void assertAHealthyClientFillsTheWindowWithin(long limit) {
         Answer healthy = put(clientOnlyOf(c), WINDOW - 10_000);
-        within(limit, healthy::isGiven);
+        // It goes to its home, to the primary, and from there to two followers.
+        within(limit + network.nanosToCarry(4 * WINDOW), healthy::isGiven);
         assertAllSucceed(List.of(healthy));
     }
 
