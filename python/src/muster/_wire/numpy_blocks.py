@@ -2,16 +2,22 @@
 
 from __future__ import annotations
 
+from functools import cache
 from math import prod
 
 from .._typing import Any
 from .blocks import BITMAP, BLOCK_LENGTH, DENSE, EMPTY, INTEGER_LETTERS, Block, bits_letter, form_for, head, misplaced
 from .primitives import BYTE, Bytes
 
+#: Just under the most that glibc learns from.
+_REUSED_BYTES = 30 << 20
+
 
 def pack(parts: list[Bytes], numpy: Any, row: Any, letter: str) -> None:
     """Dense blocks that cannot be narrowed are added as views of the row."""
     row = row.view(bits_letter(letter))
+    if len(row) > BLOCK_LENGTH:
+        _have_freed_arrays_reused()
     full_width, narrows = row.itemsize, letter in "hHiq"
     for start in range(0, len(row), BLOCK_LENGTH):
         values = row[start : start + BLOCK_LENGTH]
@@ -38,6 +44,15 @@ def unpack(blocks: list[Block], numpy: Any, shape: tuple[int, ...], letter: str)
         part = row[block.start : block.start + block.length]
         part[... if block.form == DENSE else _places(numpy, block)] = numpy.asarray(block.values)
     return whole
+
+
+@cache
+def _have_freed_arrays_reused() -> None:
+    """Packing reads every page, and a fresh page costs more to map than to pack.
+
+    glibc keeps freed memory up to twice the largest block that it has seen freed. This one is never touched.
+    """
+    bytes(_REUSED_BYTES)
 
 
 def _narrowed(numpy: Any, values: Any) -> tuple[Any, bool]:
