@@ -67,7 +67,7 @@ public final class AttemptBatchers {
             AttemptBatcher batcher, WorkerCall caller, List<AttemptWrite> writes, @Nullable Runnable free) {
         long expected = (long) writes.size() * PiledWrites.BYTES_PER_STOP;
         boolean fits = heldBytes.getAndAdd(expected) <= maxBytes;
-        boolean joinsWave = fits && AttemptWrite.suitWaves(writes) && batcher.usesWaves();
+        boolean joinsWave = fits && AttemptWrite.suitWaves(writes, batcher.count) && batcher.usesWaves();
         if (joinsWave && free != null) {
             batcher.finishLent(caller, writes, free);
         } else if (fits) {

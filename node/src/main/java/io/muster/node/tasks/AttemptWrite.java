@@ -47,6 +47,11 @@ record AttemptWrite(
     /** Less costs the logs too little to be worth a wave's further steps. */
     private static final int LEAST_WAVE_BYTES = 16 << 10;
 
+    /** A wave pulls each slot from each home, so one with more slots pays only in a large set. See journal/forest-waits.md. */
+    private static final int FEW_SLOTS = 4;
+
+    private static final long LARGE_SET_BYTES = 6 << 20;
+
     /** A wave lists these for the whole fleet. */
     private static final int MOST_UNADDED_WAVE_BYTES = 1 << 10;
 
@@ -119,7 +124,7 @@ record AttemptWrite(
     }
 
     /** Whether an attempt has only sums, which are large and nearly all of a kind that can be added up. */
-    static boolean suitWaves(List<AttemptWrite> writes) {
+    static boolean suitWaves(List<AttemptWrite> writes, int tasksInSet) {
         long added = 0;
         long unadded = 0;
         for (AttemptWrite write : writes) {
@@ -129,7 +134,19 @@ record AttemptWrite(
                 unadded += write.length;
             }
         }
-        return added >= LEAST_WAVE_BYTES && unadded <= MOST_UNADDED_WAVE_BYTES && writes.getLast().step == 0;
+        return added >= LEAST_WAVE_BYTES
+                && unadded <= MOST_UNADDED_WAVE_BYTES
+                && writes.getLast().step == 0
+                && (added * tasksInSet >= LARGE_SET_BYTES || haveFewSlots(writes));
+    }
+
+    private static boolean haveFewSlots(List<AttemptWrite> writes) {
+        return writes.stream()
+                        .mapToInt(AttemptWrite::slot)
+                        .distinct()
+                        .limit(FEW_SLOTS + 1)
+                        .count()
+                <= FEW_SLOTS;
     }
 
     /** Reads what {@link PiledWrites#encode} wrote, as a write of the first step and slot. */

@@ -59,6 +59,21 @@ class WaveCountsTest extends WaveStory {
     }
 
     @ParameterizedTest
+    @CsvSource({"12, 4, true", "12, 8, false", "48, 8, true"})
+    void onlyASmallSetWithManyMapsTakesNoWave(int tasks, int maps, boolean takesWaves) {
+        List<String> names = new ArrayList<>(List.of(SUM, ON_B));
+        IntStream.range(names.size(), maps).forEach(map -> names.add("more-" + map));
+        assertAllSucceed(fleet(12).stream()
+                .map(worker -> worker.follow(worker.muster().tasks(SET, tasks).runAsync(task -> {
+                    names.forEach(map -> task.map(map).merge("k", wide(1, LENGTH)));
+                    return CompletableFuture.completedFuture(task);
+                })))
+                .toList());
+        assertTotals(tasks);
+        assertThat(timesReached(Moment.TASKS_RESERVED) > 0).isEqualTo(takesWaves);
+    }
+
+    @ParameterizedTest
     @CsvSource({"0, 10000, 1", "10, 10000, 4", "10, 2000, 4"})
     void aThousandTasksThatEndOverTenSecondsTakeFewWaves(int kills, int leaseMillis, int mostWaves) {
         var dice = world.newDice();
