@@ -103,7 +103,11 @@ final class MapSnapshot implements LiveObject.Saved {
             oldValues.put(key.copy(), old);
             keptBytes += heapBytesOf(key, old);
         }
-        keepsUnfinished |= unfinished != null && key.compareTo(Objects.requireNonNull(passed)) == 0;
+        if (unfinished != null && !keepsUnfinished && key.compareTo(Objects.requireNonNull(passed)) == 0) {
+            // No sooner, or every large sum would be copied at its first merge after each save.
+            unfinished = StoredValues.snapshot(unfinished);
+            keepsUnfinished = true;
+        }
         if (allKeptBytes() > mostKeptBytes) {
             spoilt = true;
             oldValues.clear();
@@ -216,7 +220,7 @@ final class MapSnapshot implements LiveObject.Saved {
             unfinished = null;
             entriesLeft--;
         } else {
-            unfinished = kind == ENTRY ? StoredValues.snapshot(value) : value;
+            unfinished = value;
         }
     }
 }

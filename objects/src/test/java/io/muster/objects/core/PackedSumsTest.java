@@ -183,4 +183,32 @@ class PackedSumsTest {
         }
         assertThat(garbage).isLessThan(written.length / 20);
     }
+
+    @Test
+    void aSumThatHasBeenSavedIsNotCopiedAtItsNextMerge() {
+        byte[] term = write(partial("merge", "k", random.doubles(BLOCK).toArray()));
+        IntStream.range(0, 3).forEach(i -> map.sendEncoded(Combiner.METHOD, term));
+        assertThat(map.parts()).hasSizeGreaterThan(1);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        map.sendEncoded(Combiner.METHOD, term);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(term.length / 20);
+    }
+
+    @Test
+    void aSumThatChangesAfterAnyPartIsSavedAsItWas() {
+        double[] term = random.doubles(BLOCK + 100).toArray();
+        IntStream.range(0, 3).forEach(i -> map.call("merge", "k", term));
+        for (int quietParts = 0; quietParts < map.parts().size(); quietParts++) {
+            List<byte[]> before = map.parts();
+            int[] left = {quietParts};
+            List<byte[]> saved = FakeHost.partsOf(map.object.save(), () -> {
+                map.call("get", "k");
+                if (left[0]-- <= 0) {
+                    map.call("merge", "k", term);
+                }
+            });
+            assertThat(saved).hasSizeGreaterThan(2).containsExactlyElementsOf(before);
+        }
+    }
 }
