@@ -38,6 +38,7 @@ import io.muster.node.route.ResultCache;
 import io.muster.node.route.Router;
 import io.muster.node.route.SharedResults;
 import io.muster.node.route.SystemCalls;
+import io.muster.node.status.CommitWaits;
 import io.muster.node.status.CredentialStatus;
 import io.muster.node.status.FaultyLinks;
 import io.muster.node.status.Latencies;
@@ -179,6 +180,7 @@ public final class Node {
                 outside.states().upgradedFrom(UpgradedFrom.formatIn(contents.records())),
                 outside.trial(),
                 outside.nodeThread(),
+                new CommitWaits(),
                 this::map);
         groups = new Replicas(
                 view,
@@ -266,8 +268,8 @@ public final class Node {
                 settings.timing(),
                 systemCalls,
                 relays);
-        roundReporter =
-                new RoundReporter(clock, outside.wallClockMillis(), systemCalls, outliers.troubles, outliers.uploads);
+        roundReporter = new RoundReporter(
+                clock, outside.wallClockMillis(), systemCalls, outliers.troubles, outliers.uploads, view.commitWaits());
         inbound = new Inbound(
                 id,
                 clock,

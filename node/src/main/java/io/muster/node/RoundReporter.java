@@ -5,6 +5,7 @@ import io.muster.node.outlier.Troubles;
 import io.muster.node.outlier.Uploads;
 import io.muster.node.replica.GroupReplica;
 import io.muster.node.route.SystemCalls;
+import io.muster.node.status.CommitWaits;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.CallHeader;
@@ -30,6 +31,7 @@ final class RoundReporter {
     private final SystemCalls systemCalls;
     private final Troubles troubles;
     private final Uploads uploads;
+    private final CommitWaits commitWaits;
     /** Those that wait for one look, by which the neighbours have told of their uploads. */
     private final List<SlowRound> fresh = new ArrayList<>();
 
@@ -43,12 +45,14 @@ final class RoundReporter {
             LongSupplier wallClockMillis,
             SystemCalls systemCalls,
             Troubles troubles,
-            Uploads uploads) {
+            Uploads uploads,
+            CommitWaits commitWaits) {
         this.clock = clock;
         this.wallClockMillis = wallClockMillis;
         this.systemCalls = systemCalls;
         this.troubles = troubles;
         this.uploads = uploads;
+        this.commitWaits = commitWaits;
     }
 
     void tick(long now, Collection<GroupReplica> groups, ClusterMap map) {
@@ -72,10 +76,12 @@ final class RoundReporter {
         if (round.namespace() != CallHeader.DEFAULT_NAMESPACE && isAmongSlowest(round)) {
             long unixMillis = wallClockMillis.getAsLong() - (clock.clusterTime() - round.endedAt());
             long beganAt = round.endedAt() - round.millis();
-            unsent.add(round.reported(
-                    unixMillis,
-                    uploads.millisBetween(beganAt, round.endedAt() - round.commitMillis()),
-                    troubles.between(beganAt, round.endedAt(), map)));
+            long lastCameAt = round.endedAt() - round.commitMillis();
+            long committing = commitWaits.longestBetween(beganAt, lastCameAt);
+            long uploading = Math.min(
+                    uploads.millisBetween(beganAt, lastCameAt), Math.max(0, lastCameAt - beganAt - committing));
+            unsent.add(
+                    round.reported(unixMillis, committing, uploading, troubles.between(beganAt, round.endedAt(), map)));
         }
     }
 

@@ -66,13 +66,8 @@ public final class ExplainCommand implements Runnable {
         String last = round.last().stream().map(String::valueOf).collect(Collectors.joining(", "));
         lines.add("  last: %s, %s after half had come"
                 .formatted(last.isEmpty() ? "not named" : last, time(round.lateSeconds())));
-        if (isSet || round.uploadsSeconds() > 0) {
-            lines.add("  workers: %s; uploads: %s%s"
-                    .formatted(
-                            time(round.workersSeconds()),
-                            time(round.uploadsSeconds()),
-                            isSet ? "; commit: " + time(round.commitSeconds()) : ""));
-        }
+        lines.add("  workers: %s; uploads: %s; commit: %s"
+                .formatted(time(round.workersSeconds()), time(round.uploadsSeconds()), time(round.commitSeconds())));
         round.troubles().forEach((node, trouble) -> lines.add("  node " + node + " was " + trouble));
         return lines;
     }

@@ -156,7 +156,11 @@ final class EntryApplier {
     }
 
     private void applyCalls(Entry entry) {
-        Payload run = Commands.Calls.read(entry).run();
+        Commands.Calls calls = Commands.Calls.read(entry);
+        if (group.isPrimary()) {
+            view.commitWaits().note(calls.clusterTime(), view.clock().clusterTime());
+        }
+        Payload run = calls.run();
         clockEntries += run.isEmpty() ? 1 : 0;
         loneCaller.onCall(LoneCaller.originOf(run.reader()), view.now());
         LazyState lazy = group.lazyState();

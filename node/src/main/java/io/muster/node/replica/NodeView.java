@@ -2,6 +2,7 @@ package io.muster.node.replica;
 
 import io.muster.node.env.NodeClock;
 import io.muster.node.env.NodeSettings;
+import io.muster.node.status.CommitWaits;
 import io.muster.placement.map.ClusterMap;
 import io.muster.state.api.GroupState;
 import io.muster.storage.compat.FolderTrial;
@@ -18,6 +19,7 @@ public record NodeView(
         GroupState.Factory states,
         FolderTrial trial,
         Executor nodeThread,
+        CommitWaits commitWaits,
         Supplier<ClusterMap> map) {
     long now() {
         return clock.now();

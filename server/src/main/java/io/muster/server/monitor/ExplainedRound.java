@@ -14,9 +14,9 @@ import java.util.concurrent.CompletableFuture;
  * One of a run's slowest rounds, as the command line and the page show it.
  *
  * @param lateSeconds by how much the very last came after half had
- * @param workersSeconds until that one came, without the uploads
+ * @param workersSeconds what the uploads and the commit leave
  * @param uploadsSeconds while large calls were arriving at the round's primary or its neighbours
- * @param commitSeconds the rest
+ * @param commitSeconds the primary's longest wait for its replicas, and the time after the very last came
  * @param nodes those that were down or slow, which {@code troubles} tells apart
  */
 public record ExplainedRound(

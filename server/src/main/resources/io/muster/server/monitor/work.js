@@ -13,8 +13,7 @@ function slowRound(round) {
   return html("li", {}, html("b", {}, time(round.seconds)), " ", name(round.object), round.type !== "tasks" && `, round ${round.round}`,
     quiet(` at ${new Date(round.ended).toLocaleTimeString()}`),
     round.last.length > 0 && quiet("; last: ", name(round.last.join(", ")), ` by ${time(round.late_seconds)}`),
-    round.uploads_seconds > 0 && quiet(`; uploads: ${time(round.uploads_seconds)}`),
-    round.commit_seconds > 0 && quiet(`; commit: ${time(round.commit_seconds)}`),
+    quiet(`; workers: ${time(round.workers_seconds)}; uploads: ${time(round.uploads_seconds)}; commit: ${time(round.commit_seconds)}`),
     Object.entries(round.troubles).map(([node, trouble]) => `; ${node} was ${trouble}`));
 }
 

@@ -14,8 +14,8 @@ import java.util.TreeMap;
  *
  * @param last the parties or holders that came last, the very last first
  * @param lateMillis by how much that one came after half had
- * @param commitMillis from then to the end
- * @param uploadMillis for how much of the time before that large calls were arriving, as the reporting node saw it
+ * @param commitMillis from then to the end, plus the reporting node's longest wait for a commit before then
+ * @param uploadMillis for how much of the rest large calls were arriving, as the reporting node saw it
  * @param endedAt in cluster time as a group gives it, and in Unix time once a node has reported it
  * @param troubles what was wrong with nodes meanwhile, by their addresses
  */
@@ -38,7 +38,7 @@ public record SlowRound(
 
     private static final int NAME_CHARACTERS = 200;
 
-    public SlowRound reported(long unixMillis, long uploading, Map<String, String> found) {
+    public SlowRound reported(long unixMillis, long committing, long uploading, Map<String, String> found) {
         return new SlowRound(
                 namespace,
                 type,
@@ -49,7 +49,7 @@ public record SlowRound(
                         .map(each -> each instanceof String name ? shortened(name) : each)
                         .toList(),
                 lateMillis,
-                commitMillis,
+                commitMillis + committing,
                 uploading,
                 unixMillis,
                 found);
