@@ -65,6 +65,37 @@ All 12 elections fell in the first 20 s, while the workers started. They belong 
 in one, the primary's own clock showed a pause of 495 ms. The short limit of 300 ms also ran out against four other nodes, with no election.
 So those elections are the machine's doing, and nothing was changed. The 48 nodes' later episodes, of 4 to 8 elections, each fit one node that lost groups and got them back.
 
+## Who gets a place
+
+On [48 machines](fleets.md), mildly slow nodes held both places. The map now lists each holder's lag, which is the mean excess of its round trips over
+others', and a node with twice that lag displaces it. Six processes had one node aside for 28 ms of delay. These are single runs on a busy machine:
+
+| Fault of a second node | Its lag | Round before the change | After it |
+|---|---|---|---|
+| 100 ms of delay | 99 ms | 1.99 | 1.23 |
+| 10 Mbit/s | 363 ms | 4.21 | 1.29 |
+| 5% of packets lost | 13 ms | 2.21 | 2.38: it displaces nobody |
+
+The displaced node has work again, so the ratios cannot reach 1. A mean understates loss. A measure of the tail was not tried, since it would also raise the
+claims of busy hosts, whose pauses look the same.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The challenger's figure | The median of five periods | The last period, which one pause can fill |
+| The holder's figure | A mean over about 10 s, corrected in the map when it is a quarter off | The figure with which it came. Places would go to the worst bursts for good. |
+| Small lags | All count as 20 ms | Ratios alone, by which 8 ms would displace 3 |
+| A node that lags only with work | Its figure falls three times as slowly after each relapse | Tying that to the hold time, which is longest for the mild nodes |
+
+Four planted bugs each failed a story of `SlowNodeStoriesTest`: no displacing, no margin, no corrections, and no growing memory.
+
+The first story showed a second cause. The delayed node had inherited some of the holder's work, so it moved a quarter more bytes than most neighbours, and
+was excused as busy in every other period. That excuse now lapses if every trip is late, the node's thread keeps up, and it used to be prompt at about that load.
+
+## The commit in `explain`
+
+A barrier's round is timed by the log, so a stalled commit used to count as slow workers. It now gets the longest wait of that node's primaries between logging an entry and
+applying it. The last arrival's own commit would fall into the next round, and would miss a stall that held up the merges. The sum of all waits would be the whole of a busy round.
+
 ## Failover
 
 `bench/disrupt` with `mix --rate 150000 --parked 6000`, in turns on a machine that ran nothing else, and without the AOT cache. Worst waits in ms:
