@@ -145,7 +145,7 @@ def test_shards_may_differ_in_format_order_of_columns_and_labels(night, kind, gr
         ("a,b,label\n1,2,x\n1,1e99,x\n", "'b' is infinite or too large in row 2"),
         ("a,b,label\n1,2,\n", "'label' is missing in row 1"),
         ("a,b,label\n1,2\n", "Expected 3 columns"),
-        ("a;b;label\n1;2;x\n", "its columns are .'a;b;label'"),
+        ("a:b:label\n1:2:x\n", "its columns are .'a:b:label'"),
         ("a,b,label\n", "no rows"),
         ("", "Empty"),
     ],

@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 import hashlib
+import io
 import os
+import unicodedata
+import warnings
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -73,6 +76,7 @@ class Files:
         if columns.has_classes:
             labels = _of_one_type([numpy.asarray(survey.labels) for survey in surveys], located)
             self.classes = numpy.unique(numpy.concatenate(labels))
+            _warn_of_lookalikes(self.classes)
             numbers = [self.classes.searchsorted(own) for own in labels]
             summaries = list(map(Summary.renumbered, summaries, numbers))
         self.summary = Summary.together(summaries)
@@ -87,6 +91,15 @@ def _of_one_type(labels: list[Array], urls: list[str]) -> list[Array]:
             if all(own.dtype.kind != "U" for own in typed):
                 return typed
     return [own.astype(str) for own in labels]
+
+
+def _warn_of_lookalikes(classes: Array) -> None:
+    seen: dict[str, str] = {}
+    for label in map(str, classes):
+        first = seen.setdefault(unicodedata.normalize("NFKC", label).casefold().rstrip("."), label)
+        if first != label:
+            warnings.warn(f"the labels {first!a} and {label!a} look alike, but count as two classes", stacklevel=2)
+            return
 
 
 def _survey(terms: tuple[Columns, int, bytes], url: str) -> _Survey:
@@ -111,11 +124,27 @@ def _read(url: str, columns: Columns) -> tuple[tuple[str, ...], Array | None, Ro
                 index = (table.schema.pandas_metadata or {}).get("index_columns", [])
                 table = table.drop_columns([name for name in index if isinstance(name, str)])
             else:
-                types = {columns.label: pyarrow.string()} if columns.has_classes else {}
-                table = pyarrow.csv.read_csv(file, convert_options=pyarrow.csv.ConvertOptions(column_types=types))
+                table = _read_csv(file, columns)
         return _rows_of(table, columns)
     except (ValueError, pyarrow.ArrowException) as error:
         raise ValueError(f"{url}: {error}") from None
+
+
+def _read_csv(file: Any, columns: Columns) -> Any:
+    file = io.BufferedReader(file, 1 << 16)
+    header = file.peek().partition(b"\n")[0]
+    separator = max(",;\t", key=lambda each: header.count(each.encode()))
+    types = {columns.label: pyarrow.string()} if columns.has_classes else {}
+    table = pyarrow.csv.read_csv(
+        file,
+        parse_options=pyarrow.csv.ParseOptions(delimiter=separator),
+        convert_options=pyarrow.csv.ConvertOptions(column_types=types),
+    )
+    # pandas writes its index as a column with no name, which would give away the labels of sorted rows.
+    table = table.select([place for place, name in enumerate(table.column_names) if name])
+    if columns.has_classes and (place := table.schema.get_field_index(columns.label)) >= 0:
+        table = table.set_column(place, columns.label, pyarrow.compute.utf8_trim_whitespace(table[place]))
+    return table
 
 
 def _rows_of(table: Any, columns: Columns) -> tuple[tuple[str, ...], Array | None, Rows]:

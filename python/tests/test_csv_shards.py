@@ -1,0 +1,39 @@
+"""CSV shards as pandas, spreadsheets and people write them."""
+
+import gzip
+
+import pytest
+
+forests = pytest.importorskip("muster.sklearn")
+pandas = pytest.importorskip("pandas")
+
+ROWS = ["width,mass,label", "1.5,30,ash", "2.5,20,ash", "7.5,10,oak", "8.5,40,oak"]
+
+
+def fit(path, rows):
+    text = "\n".join(rows).encode()
+    path.write_bytes(gzip.compress(text) if path.suffix == ".gz" else text)
+    return forests.RandomForestClassifier(1, bootstrap=False, max_features=None).fit([str(path)], "label")
+
+
+@pytest.mark.parametrize("name", ["shard.csv", "shard.csv.gz"])
+@pytest.mark.parametrize(
+    "rows",
+    [
+        pytest.param([row.replace(",", ";") for row in ROWS], id="semicolons"),
+        pytest.param([row.replace(",", "\t") for row in ROWS], id="tabs"),
+        pytest.param([row + "," for row in ROWS], id="trailing commas"),
+        pytest.param([f"{number or ''},{row}" for number, row in enumerate(ROWS)], id="an unnamed index"),
+        pytest.param([*ROWS, "9.5,15, oak "], id="a padded label"),
+    ],
+)
+def test_other_forms_of_a_table_give_the_same_forest(tmp_path, name, rows):
+    model = fit(tmp_path / name, rows)
+    assert model.classes_.tolist() == ["ash", "oak"]
+    assert model.predict(pandas.DataFrame({"width": [4.9, 5.1], "mass": 0})).tolist() == ["ash", "oak"]
+
+
+@pytest.mark.parametrize("label", ["OAK", "oak.", "\uff4f\uff41\uff4b"])
+def test_labels_that_look_alike_stay_apart_with_a_warning(tmp_path, label):
+    with pytest.warns(UserWarning, match="look alike"):
+        assert len(fit(tmp_path / "shard.csv", [*ROWS, f"9.5,15,{label}"]).classes_) == 3
