@@ -90,7 +90,7 @@ record Inbound(
             }
             case SHARED_REPLIES -> {
                 junctions.noteReplies(peer, way);
-                results.receive(peer, in);
+                results.receive(peer, way, in);
             }
             case WHO_LEADS -> {
                 junctions.noteRequest(peer, way);

@@ -5,6 +5,7 @@ import io.muster.node.env.NodeClock;
 import io.muster.node.link.ForwardingHeader;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.Peers;
+import io.muster.node.link.Way;
 import io.muster.node.pile.Pulls;
 import io.muster.node.route.SharedReplies.Delivery;
 import io.muster.node.status.PathCounters;
@@ -47,7 +48,7 @@ public final class ResultCache {
 
     private record Key(int sender, long id) {}
 
-    private record AwaitedResult(List<Consumer<@Nullable ByteReader>> takers, IntSet askers) {}
+    private record AwaitedResult(List<Consumer<@Nullable ByteReader>> takers, IntSet askers, boolean isFromJunction) {}
 
     private record Cached(ByteReader result, long since, IntSet passedTo) {
         /** It keeps the whole packet that it came in. */
@@ -76,7 +77,7 @@ public final class ResultCache {
                 Pulls.Service.SHARED_RESULT, (asker, request, answer) -> serve(asker, new ByteReader(request), answer));
     }
 
-    public void receive(int sender, ByteReader in) {
+    public void receive(int sender, Way way, ByteReader in) {
         SharedReplies replies = SharedReplies.read(in);
         Cached cached = find(sender, replies);
         if (cached != null) {
@@ -87,7 +88,7 @@ public final class ResultCache {
         Delivery delivery = replies.delivery();
         SharedReplies bare = replies.apartFromPacket();
         Key key = new Key(sender, replies.id());
-        obtain(key, delivery.holder(), delivery.length(), result -> {
+        obtain(key, delivery.holder(), !way.equals(Way.DIRECT), delivery.length(), result -> {
             counters.add(PathEvent.SHARED_RESULTS_MISSED, result == null ? 1 : 0);
             own.deliver(bare, result == null ? new ByteReader(MISSED) : result, askersOf(key));
         });
@@ -125,20 +126,26 @@ public final class ResultCache {
         if (key.sender == self) {
             byte[] result = own.onPulled(key.id, asker);
             answer.accept(result == null ? null : Payload.of(result));
-        } else if (!leastUsedFirst.containsKey(key) && !isOnItsWay(key) && awaitedBytes >= maxBytes) {
-            answer.accept(null); // Or two nodes could each wait in the other's line.
+        } else if (!leastUsedFirst.containsKey(key) && !mayKeepAskerWaiting(key)) {
+            answer.accept(null);
         } else {
             obtain(
                     key,
                     key.sender,
+                    false,
                     request.natural(),
                     result -> answer.accept(result == null ? null : Payload.of(result)));
             askersOf(key).add(asker);
         }
     }
 
-    private boolean isOnItsWay(Key key) {
-        return awaited.containsKey(key) && !unasked.containsKey(key);
+    /**
+     * Nodes must not wait for one another in a ring: in each other's lines, or as each other's junctions, which they can be
+     * while ways change. An asker that is declined goes to the result's sender.
+     */
+    private boolean mayKeepAskerWaiting(Key key) {
+        AwaitedResult result = awaited.get(key);
+        return result == null ? awaitedBytes < maxBytes : !unasked.containsKey(key) && !result.isFromJunction;
     }
 
     private IntSet askersOf(Key key) {
@@ -147,7 +154,7 @@ public final class ResultCache {
     }
 
     /** Waits for room. Gives null if the result's sender no longer has it. */
-    private void obtain(Key key, int holder, int length, Consumer<@Nullable ByteReader> then) {
+    private void obtain(Key key, int holder, boolean isJunction, int length, Consumer<@Nullable ByteReader> then) {
         Cached cached = leastUsedFirst.get(key);
         AwaitedResult waiting = awaited.get(key);
         if (cached != null) {
@@ -157,7 +164,7 @@ public final class ResultCache {
         } else if (!peers.tryAdmit(Inflow.PEERS_RESULT, length)) {
             then.accept(null);
         } else {
-            awaited.put(key, new AwaitedResult(new ArrayList<>(List.of(then)), new IntOpenHashSet()));
+            awaited.put(key, new AwaitedResult(new ArrayList<>(List.of(then)), new IntOpenHashSet(), isJunction));
             unasked.put(key, new Delivery(SharedReplies.NOTHING, holder, length));
             pullWhileThereIsRoom();
         }
