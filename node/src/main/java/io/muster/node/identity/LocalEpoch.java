@@ -35,9 +35,19 @@ final class LocalEpoch {
         } else {
             history = before.followedBy(Epoch.after(before.current().number(), random), writesIn(contents.records()));
         }
-        firstEpoch = numberIn(contents.records(), FIRST_EPOCH_KEY);
-        trustedIn = numberIn(contents.records(), TRUSTED_IN_KEY);
+        firstEpoch = pastEpochIn(contents.records(), FIRST_EPOCH_KEY);
+        trustedIn = pastEpochIn(contents.records(), TRUSTED_IN_KEY);
         begin();
+    }
+
+    /** A start-over is several records, so a damaged folder can name an epoch that its history has not reached. */
+    private long pastEpochIn(Map<Integer, byte[]> records, int key) {
+        long number = numberIn(records, key);
+        if (number < epoch().number()) {
+            return number;
+        }
+        store.saveRecord(key, new ByteWriter().varint(0).toArray());
+        return 0;
     }
 
     /** Null for a folder that has had no epoch. */
