@@ -76,7 +76,8 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                     + " has the only replica, and after a reboot or a move cannot tell its disk from an old copy."
                     + " If it was not " + OLD_FOLDER + ", run `muster trust-disk "
                     + addresses(unproven)
-                    + "`. If it was, start its current folder, or the nodes that have joined since.";
+                    + "`. If it was, start its current folder, or the nodes that have joined since. If no folder is current, "
+                    + SALVAGE + ".";
         } else if (copied.size() >= tooMany) {
             disksToTrust = copied;
             advice =
