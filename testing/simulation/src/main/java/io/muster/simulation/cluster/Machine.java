@@ -258,6 +258,7 @@ public final class Machine {
         copies = true;
         founding = original.founding;
         drive.disk().restore(original.drive.disk().copy());
+        audit.onFolderCopied(original, this);
     }
 
     /** Does nothing if the node is up already, or has left the cluster. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.muster.node.replica.GroupReplica;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.Payload;
+import io.muster.replication.Log;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
 import java.util.ArrayList;
@@ -18,6 +19,10 @@ import java.util.stream.Stream;
 final class ReplicaAudit {
     private final World world;
     private final Map<EntryId, List<Copy>> entries = new HashMap<>();
+
+    /** The machines that were given a folder after the entry had been logged in it. */
+    private final Map<EntryId, List<Machine>> heirs = new HashMap<>();
+
     private final Map<StateId, Digest> digests = new HashMap<>();
 
     private final Map<List<Long>, EntryId> firstOfTerm = new HashMap<>();
@@ -38,7 +43,7 @@ final class ReplicaAudit {
     }
 
     void forget() {
-        Stream.of(entries, digests, firstOfTerm, answeredThrough, checkedThrough)
+        Stream.of(entries, heirs, digests, firstOfTerm, answeredThrough, checkedThrough)
                 .forEach(Map::clear);
     }
 
@@ -53,6 +58,28 @@ final class ReplicaAudit {
         }
         copies.add(copy);
         firstOfTerm.putIfAbsent(List.of((long) id.group, id.term), id);
+    }
+
+    void onFolderCopied(Machine original, Machine heir) {
+        entries.forEach((id, copies) -> {
+            if (copies.stream().anyMatch(copy -> copy.machine.equals(original))
+                    || heirs.getOrDefault(id, List.of()).contains(original)) {
+                heirs.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(heir);
+            }
+        });
+    }
+
+    /** An heir counts only while a trusted replica there really has the entry in its log. */
+    private static boolean stillHolds(Machine heir, EntryId id) {
+        RunningNode running = heir.running();
+        return running != null
+                && running.node().replicas().stream()
+                        .anyMatch(held ->
+                                held.id == id.group && !held.replica.isRecovering() && has(held.replica.log(), id));
+    }
+
+    private static boolean has(Log log, EntryId id) {
+        return id.index <= log.base().index() || (id.index <= log.lastIndex() && log.termAt(id.index) == id.term);
     }
 
     private static boolean isSameFolder(Machine earlier, Machine later) {
@@ -94,9 +121,13 @@ final class ReplicaAudit {
         for (int leftOut : swapping.isEmpty() ? List.of(-1) : swapping) {
             List<Integer> voters =
                     primary.voters().stream().filter(node -> node != leftOut).toList();
-            long durable = entries.getOrDefault(id, List.of()).stream()
-                    .filter(copy -> copy.mayBeDurable.getAsBoolean() && voters.contains(copy.machine.id()))
-                    .map(copy -> copy.machine.id())
+            long durable = Stream.concat(
+                            entries.getOrDefault(id, List.of()).stream()
+                                    .filter(copy -> copy.mayBeDurable.getAsBoolean())
+                                    .map(Copy::machine),
+                            heirs.getOrDefault(id, List.of()).stream().filter(heir -> stillHolds(heir, id)))
+                    .map(Machine::id)
+                    .filter(voters::contains)
                     .distinct()
                     .count();
             if (2 * durable <= voters.size()) {

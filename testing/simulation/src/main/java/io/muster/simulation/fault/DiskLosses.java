@@ -309,6 +309,9 @@ final class DiskLosses {
                 .filter(replica -> !replica.recovering() && !replica.lost())
                 .map(ReplicaReport::group)
                 .toList();
+        if (machine.replicas().stream().anyMatch(ReplicaReport::copied)) {
+            return false; // A learner's old folder is in no group's voters yet, and may still be refused.
+        }
         // A folder left behind takes itself for trusted, so it is the primaries that tell whether it has been let in.
         return cluster.members().stream()
                 .flatMap(member -> member.replicas().stream())

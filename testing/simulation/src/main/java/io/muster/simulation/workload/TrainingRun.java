@@ -74,7 +74,8 @@ public final class TrainingRun implements Workload {
     }
 
     private void launch(int worker) {
-        runs.add(new SimulatedWorker(this, cluster.connectAs("worker-" + worker, namespace), worker, dice.split()));
+        runs.add(new SimulatedWorker(
+                this, cluster.connectAs("worker-" + worker, namespace), worker, dice.split(), cluster.time()));
     }
 
     /** The platform may strike just before the call leaves, while it is under way, or just after its answer. */
