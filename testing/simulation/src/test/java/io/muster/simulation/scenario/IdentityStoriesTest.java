@@ -303,6 +303,8 @@ class IdentityStoriesTest extends Story {
         Runnable resume = a.pause();
         Machine copy = cluster.copyToNewMachine(a);
         copy.start();
+        world.runUntil(() -> copy.replicas().stream().anyMatch(replica -> !replica.recovering()), MINUTE);
+        Stream.of(b, c).forEach(voter -> voter.drive().stall(MINUTE)); // So that no group elects a primary yet.
         assertThat(world.runUntil(
                         () -> copy.replica(GROUP)
                                 .filter(replica -> !replica.recovering())
@@ -310,6 +312,7 @@ class IdentityStoriesTest extends Story {
                         MINUTE))
                 .isTrue();
         c.crash();
+        Stream.of(b, c).forEach(voter -> voter.drive().endStall());
         assertReturns(clientOnlyOf(b).call(ADD), 2);
 
         Stream.of(b, copy).forEach(Machine::crash);
