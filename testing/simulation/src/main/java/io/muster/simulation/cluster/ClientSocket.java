@@ -10,6 +10,7 @@ import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.simulation.kernel.World;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class ClientSocket implements Link {
     private final Stream toClient = new Stream();
     private @Nullable NodeEnd nodeEnd;
     private boolean closedAtClient;
+    private List<String> addressesWhenClosed = List.of();
     private long nanosPerCallByte;
     private int packetBytes = BURST_BYTES;
     private long sentBytes;
@@ -64,6 +66,18 @@ public final class ClientSocket implements Link {
 
     boolean isClosed() {
         return closedAtClient;
+    }
+
+    /** The members' addresses at that time, or none while it is open. */
+    List<String> addressesWhenClosed() {
+        return addressesWhenClosed;
+    }
+
+    private void noteClosedAtClient() {
+        if (!closedAtClient) {
+            closedAtClient = true;
+            addressesWhenClosed = cluster.memberAddresses();
+        }
     }
 
     /** Holds up what the client sends. */
@@ -115,14 +129,14 @@ public final class ClientSocket implements Link {
 
     @Override
     public void close() {
-        closedAtClient = true;
+        noteClosedAtClient();
         toNode.send(this::closeAtNode);
     }
 
     void closeFromNode() {
         nodeEnd = null;
         tellClient(() -> {
-            closedAtClient = true;
+            noteClosedAtClient();
             listener.closed("connection closed by " + machine.address());
         });
     }

@@ -109,6 +109,10 @@ public final class Cluster {
         return machines.stream().filter(Machine::isMember).toList();
     }
 
+    List<String> memberAddresses() {
+        return members().stream().map(Machine::address).toList();
+    }
+
     /** Of several with copies of the node's folder, the one that is most surely in use. */
     public Machine machineOf(int node) {
         return Collections.max(

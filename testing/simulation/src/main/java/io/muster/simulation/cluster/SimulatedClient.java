@@ -259,6 +259,9 @@ public final class SimulatedClient {
     }
 
     private final class Surroundings implements Environment {
+        private final List<String> firstAddresses = cluster.memberAddresses();
+        private boolean sleptThroughReplacement;
+
         @Override
         public long nanoTime() {
             return process.nanoTime();
@@ -282,11 +285,20 @@ public final class SimulatedClient {
         @Override
         public Link open(String address, Link.Listener listener) {
             world.note(process, "connects to " + address);
-            socket = new ClientSocket(
-                    cluster, process, cluster.machineAt(address), listener, frame -> afterSending.accept(frame));
+            List<String> beforeSleep = socket == null ? firstAddresses : socket.addressesWhenClosed();
+            sleptThroughReplacement |= !beforeSleep.isEmpty()
+                    && beforeSleep.stream().map(cluster::machineAt).noneMatch(Machine::isMember);
+            socket =
+                    new ClientSocket(cluster, process, resolve(address), listener, frame -> afterSending.accept(frame));
             sockets.removeIf(ClientSocket::isClosed);
             sockets.add(socket);
             return socket;
+        }
+
+        /** The manual says that a client which sleeps while all nodes change needs a name that is kept current. */
+        private Machine resolve(String address) {
+            Machine named = cluster.machineAt(address);
+            return sleptThroughReplacement && !named.isMember() ? dice.pick(cluster.members()) : named;
         }
 
         @Override
