@@ -135,6 +135,29 @@ def test_the_driver_and_the_workers_wait_for_room(night, caplog):
     assert "waiting for room" in caplog.text
 
 
+def test_a_run_outlasts_nodes_that_have_no_room_even_for_its_waits(name, monkeypatch):
+    refused = []
+
+    def refuse_once(kind, method):
+        real = getattr(kind, method)
+
+        def refusing(*arguments, **keywords):
+            if method in refused:
+                return real(*arguments, **keywords)
+            refused.append(method)
+            raise muster.DidNotHappenError(muster.Status.FULL, "there is no room")
+
+        monkeypatch.setattr(kind, method, refusing)
+
+    refuse_once(muster.Queue, "take")
+    refuse_once(muster.Queue, "receive")
+    with muster.Run(name, workers=0) as night:
+        future = night.executor.submit(pow, 2, 3)
+        in_thread(night.event)
+        assert future.result() == 8
+    assert sorted(refused) == ["receive", "take"]
+
+
 def test_a_run_gives_up_on_room_that_does_not_come_or_could_not_help(night, monkeypatch):
     ballast = fill_quota(night)
     with monkeypatch.context() as patched:

@@ -138,7 +138,9 @@ class Executor(concurrent.futures.Executor):
         try:
             keys = [self._board.finished(self._driver).take(limit=_LOOK_EVERY_SECONDS)]
         except MusterError as error:
-            if error.status not in (Status.NO_ANSWER, Status.EXPIRED, Status.DELETED):
+            if error.status is Status.FULL:  # There is no room even to wait, but reads need none.
+                time.sleep(_LOOK_EVERY_SECONDS)
+            elif error.status not in (Status.NO_ANSWER, Status.EXPIRED, Status.DELETED):
                 raise
             keys = [None, *list(self._pending)]
         if None in keys and patiently(self._board.drivers.get) != self._driver:

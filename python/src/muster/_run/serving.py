@@ -49,10 +49,13 @@ class Worker:
         return self._calls_made
 
     def _make_calls(self, idle_seconds: float) -> None:
-        while self.seconds_left() > 0:
+        def receive() -> Any:
             limit = max(0, min(idle_seconds, self.seconds_left()))
+            return self.board.calls.receive(limit=None if math.isinf(limit) else limit)
+
+        while self.seconds_left() > 0:
             try:
-                delivery = self.board.calls.receive(limit=None if math.isinf(limit) else limit)
+                delivery = patiently(receive)
                 if delivery.lease is None:
                     break
                 call = Call(*delivery.value)
@@ -77,7 +80,7 @@ class Worker:
         """If even new workers have too little time, that must count, or they would be launched for ever."""
         begun = None if self._calls_made else self.board.states.get(call.key)
         if isinstance(begun, int) and begun < MAX_ATTEMPTS:
-            self.board.states.compare_and_set(call.key, begun, begun + 1)
+            patiently(self.board.states.compare_and_set, call.key, begun, begun + 1)
             return False
         return not self._calls_made
 

@@ -32,7 +32,7 @@ def handler(event: Mapping[str, Any], context: Any = None) -> dict[str, int]:
         board = Board(own)
         worker = Worker(board, event.get("storage"), seconds)
         patiently(own.ready)
-        has_place = "ticket" not in event or board.places(int(event["workers"])).try_acquire() is not None
+        has_place = "ticket" not in event or patiently(board.places(int(event["workers"])).try_acquire) is not None
         if "ticket" in event:
             board.launches.remove(event["ticket"])
         return {"calls": worker.serve(float(event.get("idle", IDLE_SECONDS))) if has_place else 0}
