@@ -95,3 +95,19 @@ A reader who wrote none of them compared every changed or deleted test, story, c
 
 Commit 099e3c94 moved a failing check of homes' turns to a faster link. Two readers agreed that the story was wrong, since its pulls took long enough for a home to be passed as
 slow. Turns between equally slow homes are now unchecked.
+
+## The changes after 52ae3a81
+
+A reader who wrote none of them compared each changed test and checker with its old form. The verdicts come from reading, and no bug was planted for them.
+
+| Check | Verdict |
+|---|---|
+| `SimulatedWorker`, on `EXPIRED` | **Weaker,** and justified. Only a checkpoint may expire, and only once half the time for which records are kept has passed. The worker must still save it or be run again. |
+| `ReplicaAudit`, on durability | **Weaker,** and justified. A copied folder counts only while a trusted replica there holds the entry, and each node counts once. If that replica lost the entry and logged it again, an acknowledgement before its sync would pass. |
+| `DiskLosses` | No check changed, but there are **fewer faults.** A node counts as harmed until its copied folder is proven, so the next loss comes later. |
+| `WavePullStoriesTest`, `WaveRoomTest`, `WindowStoriesTest` | As strict. The time that they add for the wire is zero in the old run, and the run on limited links is new. |
+| `ClientSocket` | As strict. A story that limits a client's calls still gets packets of 1,000 bytes. |
+| `RandomLogs`, `RandomOperations`, `Release` | As strict. Every new draw is for format 5 alone. |
+| `OwnScoreTest`, `ManyPiecesTest`, `CombinerTest`, `PressureWatchTest`, `RedisConnectionTest` | As strict. Inputs follow new signatures, and the assertions are the same. |
+| `test_forests.py`, on a bad shard | As strict. Semicolons became legal, so colons took their place. |
+| `PackageRulesTest` | Stricter, since its one exception has gone. |
