@@ -24,6 +24,18 @@ def test_an_upload_that_buffers_hide_is_not_begun_again_for_ever(monkeypatch):
     assert len(node.calls) == 3
 
 
+@pytest.mark.parametrize(("size", "tenths"), [(100_000, 3), (200_000, 17)])
+def test_only_a_bulk_call_outwaits_a_pause(monkeypatch, size, tenths):
+    client, node = scripted(monkeypatch, "a:1,b:1,c:1")
+    client.value("large").set(bytes(size))
+    for _ in range(tenths):
+        node.pass_time(0.1)
+    assert len(node.calls) == 1
+    for _ in range(4):
+        node.pass_time(0.1)
+    assert len(node.calls) == 2
+
+
 def test_a_namespace_look_up_that_is_turned_back_passes_the_calls_that_wait_for_it(monkeypatch):
     client, node = scripted(monkeypatch, namespace="forest")
     added = client.counter("c").add()

@@ -241,6 +241,10 @@ class Calls:
             self.end(call, CUT_OFF)
         return cut_off
 
+    def include_bulk(self) -> bool:
+        """Whether a move would be costly: such a call is sent again, and so are all that were added up with it."""
+        return any(call.is_bulk() for call in self.by_request_id.values())
+
     def upload_patience(self) -> float:
         """How long a ping may wait behind calls that have been sent again.
 

@@ -201,7 +201,7 @@ class Engine:
         if self.refusal is not None:
             return
         if now >= self.due:
-            home.tick(now - self.due > _LATE, now)
+            home.tick(now - self.due > _LATE, calls.include_bulk, now)
         if procedures.woken:
             procedures.run(now)
         if now >= procedures.due:

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
+
 from .._errors import FIRST_UNKNOWN, Status
 from .._wire import frames
 from .address_proof import AddressProof
@@ -77,10 +79,12 @@ class Home:
             self.silence.expect_answer(now)
         return due
 
-    def tick(self, late: bool, now: float) -> None:
+    def tick(self, late: bool, is_move_costly: Callable[[], bool], now: float) -> None:
         if late:
             self.silence.excuse(now)
-        if self.current is not None and self.silence.check(self.current, not self._addresses.has_choice(), now):
+        if self.current is None or now < self.silence.due:
+            return
+        if self.silence.check(self.current, not self._addresses.has_choice() or is_move_costly(), now):
             self._addresses.suspect(self.current.address, now)
 
     def renew(self, channel: Channel, now: float) -> None:

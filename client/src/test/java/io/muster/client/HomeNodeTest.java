@@ -132,6 +132,17 @@ class HomeNodeTest {
         }
     }
 
+    @Test
+    void aBulkCallOutwaitsAPauseButLeavesANodeThatStaysSilent() {
+        muster.value("large").setAsync(new byte[200_000]);
+        Connection home = cluster.next().connection();
+        cluster.silent.add(home.address);
+        cluster.run(1799);
+        assertThat(cluster.connections).hasSize(1);
+        cluster.run(200);
+        assertThat(cluster.next().connection().address).isNotEqualTo(home.address);
+    }
+
     /** A thread that moves hundreds of clients is late for the last of them. */
     @Test
     void aLateTickIsNoExcuseForANodeThatAnotherClientHasLeft() {

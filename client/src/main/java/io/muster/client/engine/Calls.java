@@ -184,6 +184,15 @@ final class Calls extends LinkedItems<Call> {
         return call != null;
     }
 
+    /** Whether a move would be costly: such a call is sent again, and so are all that were added up with it. */
+    boolean includeBulk() {
+        Call call = oldest();
+        while (call != null && !call.isBulk()) {
+            call = call.newer;
+        }
+        return call != null;
+    }
+
     /** Queues the calls whose pause is over, and answers those that have expired. */
     void tick(long now) {
         if (now < due) {

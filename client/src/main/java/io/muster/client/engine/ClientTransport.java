@@ -90,7 +90,7 @@ final class ClientTransport implements Channel.Owner {
 
     /** A late tick means that the process was paused. */
     void tick(boolean late, long now) {
-        home.tick(late, now);
+        home.tick(late, calls::includeBulk, now);
         if (shortcuts != null) {
             shortcuts.tick(now);
         }

@@ -8,6 +8,7 @@ import io.muster.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,13 +144,13 @@ final class ConnectionKeeper implements Channel.Keeper {
         return silence.due();
     }
 
-    void tick(boolean late, long now) {
+    void tick(boolean late, BooleanSupplier isMoveCostly, long now) {
         isContent = false;
         if (late && (current == null || !current.reputation.isGivenUp(now))) {
             silence.excuse(now);
         }
-        if (current != null) {
-            boolean lenient = current.reputation.isLively(now) || !addresses.hasChoice();
+        if (current != null && now >= silence.due()) {
+            boolean lenient = current.reputation.isLively(now) || !addresses.hasChoice() || isMoveCostly.getAsBoolean();
             silence.check(current, lenient, now);
         }
     }
