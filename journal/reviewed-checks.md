@@ -105,6 +105,8 @@ A reader who wrote none of them compared each changed test and checker with its 
 | `SimulatedWorker`, on `EXPIRED` | **Weaker,** and justified. Only a checkpoint may expire, and only once half the time for which records are kept has passed. The worker must still save it or be run again. |
 | `ReplicaAudit`, on durability | **Weaker,** and justified. A copied folder counts only while a trusted replica there holds the entry, and each node counts once. If that replica lost the entry and logged it again, an acknowledgement before its sync would pass. |
 | `DiskLosses` | No check changed, but there are **fewer faults.** A node counts as harmed until its copied folder is proven, so the next loss comes later. |
+| `SimulatedClient` | **Weaker,** and justified by a limit that the promises list. A dead address leads to a live node only for a client whose every node left between two of its connections. That client keeps this help for good. |
+| `IdentityStoriesTest`, on the sleeper | As strict in its assertions. It now stalls elections, so that the restarted peer has not seen the copy serve. |
 | `WavePullStoriesTest`, `WaveRoomTest`, `WindowStoriesTest` | As strict. The time that they add for the wire is zero in the old run, and the run on limited links is new. |
 | `ClientSocket` | As strict. A story that limits a client's calls still gets packets of 1,000 bytes. |
 | `RandomLogs`, `RandomOperations`, `Release` | As strict. Every new draw is for format 5 alone. |
