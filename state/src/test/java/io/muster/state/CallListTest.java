@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.CallView;
 import io.muster.state.core.Room;
+import io.muster.state.namespace.GroupNamespaces;
+import io.muster.state.namespace.NamespaceState;
 import io.muster.state.records.Envelope;
+import io.muster.state.records.SpareBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -41,10 +44,22 @@ class CallListTest {
         }
         assertThat(listed.inbox.results).containsExactlyInAnyOrderEntriesOf(oneByOne.inbox.results);
         assertThat(listed.digest()).isEqualTo(oneByOne.digest());
-        // Only the workers' rows in the two namespaces are more, once the digests have given each worker its own
-        // records.
         assertThat(listed.state.view().bytes() - oneByOne.state.view().bytes())
                 .isBetween(0L, 2 * CrowdTest.MOST_BYTES_PER_ROW * WORKERS);
+        assertThat(bytesOfSeparateRecords(listed)).isEqualTo(bytesOfSeparateRecords(oneByOne));
+    }
+
+    /** A shortage of room gives each worker its own records. */
+    private static long bytesOfSeparateRecords(Replica replica) {
+        GroupNamespaces namespaces = (GroupNamespaces)
+                assertThat(replica.state).extracting("namespaces").actual();
+        for (NamespaceState space : List.copyOf(namespaces.all())) {
+            namespaces.change(space.generation).clients.onShortOfRoom();
+        }
+        return replica.state.view().bytes()
+                - namespaces.all().stream()
+                        .mapToLong(space -> SpareBytes.of(space.clients))
+                        .sum();
     }
 
     private static Caller caller(SplittableRandom random, int step) {
