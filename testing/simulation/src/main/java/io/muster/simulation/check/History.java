@@ -246,19 +246,21 @@ public final class History {
 
     private void checkObject(List<Exchange> calls, Namespace namespace) {
         ModelRequest first = calls.getFirst().request();
-        Stream<List<Exchange>> takes = namespace.calls.values().stream()
+        List<List<Exchange>> takes = namespace.calls.values().stream()
                 .filter(attempts -> attempts.getFirst().request().isTake()
-                        && attempts.getFirst().request().name().equals(first.name()));
+                        && attempts.getFirst().request().name().equals(first.name()))
+                .toList();
         Linearizability.check(
                 Model.of(first.type()),
                 first.type().equals("queue")
                         ? new Takes(
                                         calls,
+                                        takes,
                                         take -> time.mostRepeats(millisTaken(take), LeaseLedger.TERM_MILLIS),
                                         this::hasSentConfirm,
                                         this::lastInstantWithinLimit,
                                         receives.at(first.name()))
-                                .inSteps(takes)
+                                .inSteps()
                         : calls);
     }
 

@@ -6,21 +6,22 @@ import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /** A take or a poll is a receive and then a confirm. This puts one queue's calls into the steps that its model knows. */
 final class Takes {
     private final List<Exchange> calls;
+
+    /** Each list holds all the attempts at one take, since even one that had no effect may have held an item for a while. */
+    private final List<List<Exchange>> takes;
+
     private final ToLongFunction<Exchange> mostRepeats;
     private final Predicate<Exchange> hasSentConfirm;
     private final ToLongFunction<Exchange> lastInstantWithinLimit;
@@ -28,29 +29,32 @@ final class Takes {
     /** Empty if the clients' frames were not seen. */
     private final List<Receive> receives;
 
-    /** For the takes that are known to have made just one, and were told what became of it. */
-    private final Map<Exchange, Receive> soleReceives = new HashMap<>();
-
+    /** Those of the takes that are known to have made just one, and were told what became of it. */
     private final Set<Receive> followed = new HashSet<>();
 
     Takes(
             List<Exchange> calls,
+            List<List<Exchange>> takes,
             ToLongFunction<Exchange> mostRepeats,
             Predicate<Exchange> hasSentConfirm,
             ToLongFunction<Exchange> lastInstantWithinLimit,
             List<Receive> receives) {
         this.calls = calls;
+        this.takes = takes;
         this.mostRepeats = mostRepeats;
         this.hasSentConfirm = hasSentConfirm;
         this.lastInstantWithinLimit = lastInstantWithinLimit;
         this.receives = receives;
         calls.stream()
-                .filter(call -> call.request().isTake() && call.identity() == null && call.isConclusive())
-                .forEach(this::findSoleReceive);
+                .filter(call -> call.request().isTake()
+                        && call.isConclusive()
+                        && attemptsAt(call).size() == 1)
+                .map(this::receivesOf)
+                .filter(made -> made.size() == 1)
+                .forEach(followed::addAll);
     }
 
-    /** Each list holds all the attempts at one take, since even one that had no effect may have held an item for a while. */
-    List<Exchange> inSteps(Stream<List<Exchange>> takes) {
+    List<Exchange> inSteps() {
         List<Exchange> steps = new ArrayList<>();
         for (int taker = 0; taker < calls.size(); taker++) {
             Exchange call = calls.get(taker);
@@ -92,27 +96,43 @@ final class Takes {
         throw new Violation("no take may end like this: " + call);
     }
 
-    private void findSoleReceive(Exchange take) {
-        List<Receive> made = receives.stream()
-                .filter(each ->
-                        each.caller.equals(take.caller()) && take.sent() < each.sent && each.sent < take.answered())
-                .toList();
-        if (made.size() == 1) {
-            soleReceives.put(take, made.getFirst());
-            followed.addAll(made);
-        }
+    private List<Exchange> attemptsAt(Exchange take) {
+        String identity = take.identity();
+        return identity == null
+                ? List.of(take)
+                : takes.stream()
+                        .filter(attempts -> identity.equals(attempts.getFirst().identity()))
+                        .findFirst()
+                        .orElseThrow();
     }
 
-    /** A take that reached its limit found no item then, however it was when it began. A named one has several limits. */
+    /** All that may have brought the take its answer, in any run of its client. */
+    private List<Receive> receivesOf(Exchange take) {
+        List<Exchange> attempts = attemptsAt(take);
+        return receives.stream()
+                .filter(each -> each.sent < take.answered())
+                .filter(each -> attempts.stream()
+                        .anyMatch(attempt -> each.caller.equals(attempt.caller()) && attempt.sent() < each.sent))
+                .toList();
+    }
+
+    /** A take that reached a limit found no item then, however it was when it began. The limit may be any attempt's. */
     private Exchange narrowed(Exchange call) {
-        return call.ended(Status.WAIT_LIMIT) && call.identity() == null
-                ? call.during(lastInstantWithinLimit.applyAsLong(call), call.answered())
-                : call;
+        if (!call.ended(Status.WAIT_LIMIT) || !call.request().isTake()) {
+            return call;
+        }
+        long firstLimit = attemptsAt(call).stream()
+                .filter(attempt -> attempt.request().hasWaitLimit() && attempt.sent() < call.answered())
+                .map(attempt -> attempt.during(attempt.sent(), call.answered()))
+                .mapToLong(lastInstantWithinLimit)
+                .min()
+                .orElse(call.sent());
+        return call.during(Math.max(call.sent(), firstLimit), call.answered());
     }
 
     private ModelRequest receiveOf(Exchange take, int taker, Object item) {
-        Receive sole = soleReceives.get(take);
-        SortedSet<Long> logged = sole == null ? new TreeSet<>() : sole.applied.headSet(take.answered());
+        SortedSet<Long> logged = new TreeSet<>();
+        receivesOf(take).forEach(each -> logged.addAll(each.applied.headSet(take.answered())));
         long earliest = logged.isEmpty() ? 0 : logged.first();
         long latest = logged.isEmpty() ? Exchange.NEVER : logged.last();
         return step(take, "receive", taker, item, straysDuring(take), earliest, latest);

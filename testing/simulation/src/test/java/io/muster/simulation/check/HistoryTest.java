@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Each story is good up to its last line, and bad from there. */
@@ -244,6 +245,45 @@ class HistoryTest {
     }
 
     @Test
+    void aNamedTakeMayEndAtTheFirstLimitOfItsRuns() {
+        history.sent("first run", RUN, "ada 1", TAKE.withWaitLimit(100));
+        millis += 100;
+        Exchange twin = history.sent("second run", RUN, "ada 1", TAKE.withWaitLimit(100));
+        call(put(1), 1);
+        millis += 100;
+        fail(twin, Status.WAIT_LIMIT);
+        call(POLL, 1);
+        assertThatCode(history::check).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aNamedTakeMissesNoPutWithinItsLimit() {
+        Exchange parked = history.sent("only run", RUN, "ada 1", TAKE.withWaitLimit(100));
+        millis += 50;
+        call(put(2), 1);
+        millis += 50;
+        isBrokenBy(() -> fail(parked, Status.WAIT_LIMIT), "not linearizable");
+    }
+
+    @Test
+    void aNamedTakerIsServedInTheTurnOfOneOfItsRuns() {
+        sendAndLog(TAKE, "ada 1");
+        Exchange between = sendAndLog(TAKE);
+        Exchange twin = sendAndLog(TAKE, "ada 1");
+        call(put(1), 1);
+        call(put(2), 2);
+        answer(between, 1);
+        answer(twin, 2);
+        sendAndLog(TAKE, "ada 2");
+        Exchange overtaken = sendAndLog(TAKE, "ada 2");
+        Exchange last = sendAndLog(TAKE, "bob 1");
+        call(put(3), 1);
+        answer(last, 3);
+        call(put(4), 1);
+        isBrokenBy(() -> answer(overtaken, 4), "not linearizable");
+    }
+
+    @Test
     void aTakeThatWasGivenUpHidesAnItemForOneTerm() {
         fail(sendAndLog(TAKE), Status.NO_ANSWER);
         call(put(1), 1);
@@ -254,8 +294,12 @@ class HistoryTest {
     }
 
     private Exchange sendAndLog(ModelRequest take) {
+        return sendAndLog(take, null);
+    }
+
+    private Exchange sendAndLog(ModelRequest take, @Nullable String identity) {
         String taker = "taker " + takers++;
-        Exchange attempt = history.sent(taker, RUN, null, take);
+        Exchange attempt = history.sent(taker, RUN, identity, take);
         ByteWriter out = new ByteWriter();
         CallHeader.unrecorded(out, 0, RUN);
         Values.write(Operation.begin(out, "queue", "jobs", "receive"), attempt.sent());
