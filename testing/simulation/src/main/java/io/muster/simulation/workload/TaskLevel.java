@@ -16,9 +16,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +40,9 @@ final class TaskLevel {
     /** No packing shortens it. */
     private static final long PADDING = 1L << 40;
 
+    private static final Pattern FAILED_TASK =
+            Pattern.compile("task (\\d+) failed (?:once|\\d+ times, the last time): (.*)");
+
     private final String name;
     private final int count;
     private final World world;
@@ -43,6 +52,9 @@ final class TaskLevel {
     private final int length;
     private final Map<Long, Integer> taskOfAttempt = new HashMap<>();
     private final Map<Long, String> workerOfAttempt = new HashMap<>();
+    private final Set<Long> attemptsWithOrder = new HashSet<>();
+    private final Set<Integer> tasksThatThrew = new HashSet<>();
+    private final Set<String> workers = new HashSet<>();
     private @Nullable ModelResult firstSeen;
 
     TaskLevel(String name, int count, World world, Dice dice) {
@@ -57,6 +69,26 @@ final class TaskLevel {
 
     Tasks tasks(Muster muster) {
         return muster.tasks(name, count);
+    }
+
+    void noteWorker(String worker) {
+        workers.add(worker);
+    }
+
+    Exception failureOf(Task task) {
+        tasksThatThrew.add(task.index());
+        return new WorkFailed();
+    }
+
+    /** Only a task that threw, or the lapse of a worker's lease, may abort the set. */
+    void checkAbort(String reason) {
+        Matcher failure = FAILED_TASK.matcher(reason);
+        require(failure.find(), "was aborted with no failed task: " + reason);
+        String cause = failure.group(2);
+        boolean threw = cause.contains(WorkFailed.class.getSimpleName())
+                && tasksThatThrew.contains(Integer.valueOf(failure.group(1)));
+        boolean lapsed = workers.stream().anyMatch(worker -> cause.startsWith("its worker " + worker + " died"));
+        require(threw || lapsed, "was aborted for a failure that never was: " + reason);
     }
 
     /** A task has two elements in each vector: one counts its merges, and one says which attempt made them. */
@@ -74,6 +106,7 @@ final class TaskLevel {
         writes.add(() -> task.counter(name + "/count-" + (objectsDiffer ? dice.nextInt(2) : 0))
                 .add(1));
         writes.add(() -> {
+            attemptsWithOrder.add(attempt);
             String key = Integer.toString(task.index());
             task.map(name + "/earlier").set(key, 0);
             task.map(name + "/earlier").merge(key, attempt);
@@ -111,7 +144,9 @@ final class TaskLevel {
                 muster.readAsync("map", name + "/stats", "all"),
                 muster.readAsync("map", name + "/by-worker", "all"),
                 muster.readAsync("counter", name + "/count-0", "get"),
-                muster.readAsync("counter", name + "/count-1", "get"));
+                muster.readAsync("counter", name + "/count-1", "get"),
+                muster.readAsync("map", name + "/earlier", "all"),
+                muster.readAsync("map", name + "/later", "all"));
         client.follow(CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
                         .thenApply(
                                 _ -> reads.stream().map(CompletableFuture::join).toList()))
@@ -132,6 +167,14 @@ final class TaskLevel {
             merges.merge(requireNonNull(workerOfAttempt.get(marks[2 * task + 1])), 1L, Long::sum);
         }
         return merges;
+    }
+
+    private Map<String, Long> winnersWithOrder(Vector merged) {
+        long[] marks = merged.elements();
+        return IntStream.range(0, count)
+                .filter(task -> attemptsWithOrder.contains(marks[2 * task + 1]))
+                .boxed()
+                .collect(Collectors.toMap(String::valueOf, task -> marks[2 * task + 1]));
     }
 
     private void check(ModelResult seen) {
@@ -162,6 +205,10 @@ final class TaskLevel {
                 .values().stream().mapToLong(Long.class::cast).sum();
         require(byWorker == count, "counted " + byWorker + " tasks under its workers' keys");
         require((Long) values.get(2) + (Long) values.get(3) == count, "has counters at " + values.subList(2, 4));
+        Map<String, Long> winners = winnersWithOrder((Vector) requireNonNull(stats.get("left")));
+        require(
+                winners.equals(values.get(4)) && winners.equals(values.get(5)),
+                "did not make the writes of " + winners + " in order: " + values.subList(4, 6));
     }
 
     @Override
@@ -173,5 +220,9 @@ final class TaskLevel {
         if (!holds) {
             throw new Violation(name + " of " + count + " tasks " + otherwise);
         }
+    }
+
+    static final class WorkFailed extends RuntimeException {
+        private static final long serialVersionUID = 1;
     }
 }

@@ -4,7 +4,6 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 
-import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import io.muster.client.Task;
 import io.muster.client.Tasks;
@@ -103,6 +102,7 @@ public final class TaskRun implements Workload {
             return;
         }
         TaskLevel level = levels.get(number);
+        level.noteWorker(worker.toString());
         latestLevel = Math.max(latestLevel, number);
         Tasks tasks = level.tasks(worker.muster())
                 .withLease(Duration.ofMillis(leaseMillis))
@@ -113,13 +113,13 @@ public final class TaskRun implements Workload {
         tasks = dice.chance(0.3) ? tasks.overlapping() : tasks;
         boolean[] left = {false};
         CompletableFuture<?> run = tasks.runAsync(task -> attempt(worker, level, task, left))
-                .exceptionallyCompose(failure -> failure instanceof WorkFailed
+                .exceptionallyCompose(failure -> failure instanceof TaskLevel.WorkFailed
                         ? CompletableFuture.completedFuture(null)
                         : CompletableFuture.failedFuture(failure));
         worker.follow(run).then(result -> {
             world.note(worker, level + " -> " + result);
             if (isFragile() && result.status() == Status.ABORTED) {
-                reopen(worker, level, () -> work(worker, number));
+                reopen(worker, level, run, () -> work(worker, number));
             } else if (left[0] || isPassing(result.status())) {
                 worker.process().after(dice.nextLong(100 * MILLISECOND), () -> work(worker, number));
             } else {
@@ -133,7 +133,8 @@ public final class TaskRun implements Workload {
         return leaseMillis > 1000 && mishapChance > 0;
     }
 
-    private void reopen(SimulatedClient client, TaskLevel level, Runnable then) {
+    private void reopen(SimulatedClient client, TaskLevel level, CompletableFuture<?> aborted, Runnable then) {
+        level.checkAbort(String.valueOf(aborted.exceptionNow().getMessage()));
         client.follow(level.tasks(client.muster()).reopenAsync()).then(result -> {
             if (!result.isOk() && !isPassing(result.status())) {
                 throw new Violation(level + " was aborted for good: " + result);
@@ -158,7 +159,7 @@ public final class TaskRun implements Workload {
             left[0] = mishap == 0 || mishap == 1;
             if (mishap == 0) {
                 world.count(worker, "task threw");
-                done.completeExceptionally(new WorkFailed());
+                done.completeExceptionally(level.failureOf(task));
                 return;
             }
             if (mishap == 1) {
@@ -204,10 +205,10 @@ public final class TaskRun implements Workload {
     private void watch(SimulatedClient driver, int number, boolean again) {
         if (number < levels.size()) {
             TaskLevel level = levels.get(number);
-            Muster muster = driver.muster();
-            driver.follow(level.tasks(muster).awaitAsync()).then(result -> {
+            CompletableFuture<?> wait = level.tasks(driver.muster()).awaitAsync();
+            driver.follow(wait).then(result -> {
                 if (isFragile() && result.status() == Status.ABORTED) {
-                    reopen(driver, level, () -> watch(driver, number, again));
+                    reopen(driver, level, wait, () -> watch(driver, number, again));
                 } else if (isPassing(result.status())) {
                     driver.process().after(100 * MILLISECOND, () -> watch(driver, number, again));
                 } else {
@@ -240,9 +241,5 @@ public final class TaskRun implements Workload {
     @Override
     public boolean isFinished() {
         return finished;
-    }
-
-    private static final class WorkFailed extends RuntimeException {
-        private static final long serialVersionUID = 1;
     }
 }
