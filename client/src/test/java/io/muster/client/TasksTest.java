@@ -154,8 +154,7 @@ class TasksTest {
     private static List<Object> argumentsOf(Received received) {
         CallView call = received.call().view();
         List<Object> arguments = new ArrayList<>();
-        for (ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
-                in.hasMore(); ) {
+        for (ByteReader in = call.arguments(); in.hasMore(); ) {
             arguments.add(Values.read(in));
         }
         return arguments;

@@ -70,6 +70,16 @@ public final class ByteReader {
         return at;
     }
 
+    /** Steps over bytes and returns a reader of them, without copying. */
+    public ByteReader slice(int count) {
+        return new ByteReader(bytes, skip(count), count);
+    }
+
+    /** Another reader of what is left, with a position of its own. */
+    public ByteReader duplicate() {
+        return new ByteReader(bytes, position, remaining());
+    }
+
     public int peek() {
         int next = u8();
         position--;

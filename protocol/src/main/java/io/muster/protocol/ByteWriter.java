@@ -136,6 +136,11 @@ public final class ByteWriter {
         return raw(source, 0, source.length);
     }
 
+    /** Copies what the reader has left, and does not move it. */
+    public ByteWriter raw(ByteReader source) {
+        return raw(source.array(), source.position(), source.remaining());
+    }
+
     public ByteWriter raw(byte[] source, int offset, int length) {
         int at = reserve(length);
         System.arraycopy(source, offset, bytes, at, length);

@@ -20,7 +20,7 @@ public final class ValueWalk {
      * this is what bounds the memory for decoding them. The reader stays where it is.
      */
     public static long unpackedSize(ByteReader values) {
-        ByteReader in = new ByteReader(values.array(), values.position(), values.remaining());
+        ByteReader in = values.duplicate();
         long[] size = {in.remaining()};
         try {
             while (in.hasMore()) {

@@ -10,7 +10,6 @@ import io.muster.node.relay.Role;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.ReplyBatch;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
@@ -374,7 +373,7 @@ class RedisConnectionTest {
 
     private static Object firstArgumentOf(Forwarded forwarded) {
         CallView call = forwarded.call;
-        return Values.read(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
+        return Values.read(call.arguments());
     }
 
     private void answer(Forwarded call, byte[] result) {

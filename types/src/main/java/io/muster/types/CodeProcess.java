@@ -139,7 +139,7 @@ public final class CodeProcess implements AutoCloseable {
                     .text(type)
                     .blob(state)
                     .text(method);
-            request.raw(arguments.array(), arguments.position(), arguments.remaining());
+            request.raw(arguments);
             long start = System.nanoTime();
             byte[] failure;
             try {

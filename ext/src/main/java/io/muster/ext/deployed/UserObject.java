@@ -146,10 +146,7 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
             call.reserve(arguments.remaining());
         }
         ByteWriter request = new ByteWriter().text(call.method());
-        add(
-                call.park(),
-                request.raw(arguments.array(), arguments.position(), arguments.remaining())
-                        .toArray());
+        add(call.park(), request.raw(arguments).toArray());
     }
 
     @Override

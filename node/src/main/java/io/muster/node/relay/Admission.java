@@ -197,9 +197,7 @@ final class Admission {
         return call.isRead()
                 && call.type().is(NAMESPACES_TYPE)
                 && NAME_LOOKUPS.contains(call.method().toString())
-                && run.name()
-                        .equals(Values.readFlat(
-                                new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength())));
+                && run.name().equals(Values.readFlat(call.arguments()));
     }
 
     private static boolean isForWorkers(CallView call) {

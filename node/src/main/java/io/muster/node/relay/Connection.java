@@ -13,7 +13,7 @@ public interface Connection {
 
     /** The same, where the last frame ends with a long result. Its array never changes, and others may be sent it too. */
     default void send(ByteWriter head, ByteReader result) {
-        head.raw(result.array(), result.position(), result.remaining());
+        head.raw(result);
         send(head.array(), head.size());
     }
 

@@ -158,7 +158,7 @@ final class ReplyQueue {
         var result = new CallResult(bytes.array(), bytes.position(), bytes.remaining(), eras.sourcesOf(range, index));
         boolean isBulk = result.length >= Frames.BULK_BYTES;
         TagRanges.forEach(ranges, (_, count) -> sharedReplies += isBulk ? 0 : count);
-        ByteReader own = new ByteReader(ranges.array(), ranges.position(), ranges.remaining());
+        ByteReader own = ranges.duplicate();
         (isBulk ? bulk : batches).add(new Batch(own, result, taken));
     }
 

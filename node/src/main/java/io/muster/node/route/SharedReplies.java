@@ -26,8 +26,8 @@ record SharedReplies(int relay, long id, @Nullable EraRange range, long index, D
                 in.i64(),
                 in.bool() ? EraRange.read(in) : null,
                 in.varint(),
-                new Delivery(slice(in), in.natural(), in.natural()),
-                slice(in));
+                new Delivery(in.slice(in.count()), in.natural(), in.natural()),
+                in.slice(in.count()));
         TagRanges.forEach(
                 replies.tags, (_, _) -> {}); // So that malformed ones are found here, and not on a relay's thread.
         return replies;
@@ -53,11 +53,6 @@ record SharedReplies(int relay, long id, @Nullable EraRange range, long index, D
         (range == null ? out : range.write(out)).varint(index);
         junctions.writeBlob(delivery.carried);
         out.varint(delivery.holder).varint(delivery.length);
-        out.varint(tags.remaining()).raw(tags.array(), tags.position(), tags.remaining());
-    }
-
-    private static ByteReader slice(ByteReader in) {
-        int length = in.count();
-        return new ByteReader(in.array(), in.skip(length), length);
+        out.varint(tags.remaining()).raw(tags);
     }
 }

@@ -89,7 +89,7 @@ public final class WorkerCalls {
             if (call.isWithdrawal()) {
                 throw new Refusal(Status.WITHDRAWN, "the call was taken back");
             }
-            ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+            ByteReader in = call.arguments();
             Arguments arguments = new Arguments(method, in);
             SetAddress set = SetAddress.of(call.namespace(), call.name().toArray());
             long countAndJob = arguments.integer("COUNT", 0, Long.MAX_VALUE);
@@ -114,7 +114,7 @@ public final class WorkerCalls {
         } catch (Refusal e) {
             port.answer(tag, e.result());
         } catch (MalformedException e) {
-            port.answer(tag, Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage()));
+            port.answer(tag, Refusal.ofMalformed(method, e).result());
         }
         slots.unstableSort(null);
         return slots.toIntArray();

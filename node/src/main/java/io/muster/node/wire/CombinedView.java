@@ -22,11 +22,11 @@ public record CombinedView(int targetHash, ByteReader senders, ByteReader member
 
     public static CombinedView read(ByteReader in) {
         int targetHash = in.natural();
-        ByteReader senders = blob(in);
+        ByteReader senders = in.slice(in.count());
         if (senders.remaining() % SENDER_BYTES != 0) {
             throw new MalformedException("a combined call's senders are cut short");
         }
-        return new CombinedView(targetHash, senders, blob(in), in);
+        return new CombinedView(targetHash, senders, in.slice(in.count()), in);
     }
 
     /** The members follow, and then the total. */
@@ -47,14 +47,9 @@ public record CombinedView(int targetHash, ByteReader senders, ByteReader member
     }
 
     public void forEachSender(Sender action) {
-        ByteReader in = new ByteReader(senders.array(), senders.position(), senders.remaining());
+        ByteReader in = senders.duplicate();
         while (in.hasMore()) {
             action.at(in.i32(), in.i64());
         }
-    }
-
-    private static ByteReader blob(ByteReader in) {
-        int length = in.count();
-        return new ByteReader(in.array(), in.skip(length), length);
     }
 }

@@ -97,7 +97,7 @@ public final class EnvelopeWriter {
 
     /** Copies another run, whose reader is left as it is. */
     public void addRun(ByteReader run) {
-        out.raw(run.array(), run.position(), run.remaining());
+        out.raw(run);
         envelopeStart = NONE;
     }
 

@@ -38,7 +38,7 @@ public final class TagRanges {
 
     /** The bytes' reader is left as it is. */
     public static void forEach(ByteReader ranges, Reader reader) {
-        for (ByteReader in = new ByteReader(ranges.array(), ranges.position(), ranges.remaining()); in.hasMore(); ) {
+        for (ByteReader in = ranges.duplicate(); in.hasMore(); ) {
             reader.onRange(in.i64(), readCount(in));
         }
     }

@@ -40,7 +40,7 @@ final class OldOperand extends OldTerm {
         if (!Layout.describes(tag) || tag == Values.PACKED) {
             throw Addend.cannotMerge(tag);
         } else if (tag == Values.ARRAY) {
-            new ByteReader(in.array(), in.position(), in.remaining()).upTo(LAST_TYPE);
+            in.duplicate().upTo(LAST_TYPE);
         }
         Layout layout = Layout.read(in, tag);
         if (!Layout.isSparse(tag)) {

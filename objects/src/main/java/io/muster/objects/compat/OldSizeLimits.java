@@ -18,7 +18,7 @@ public final class OldSizeLimits {
 
     /** Leaves the reader where it is. */
     public static void checkArrays(ByteReader arguments) {
-        ByteReader in = new ByteReader(arguments.array(), arguments.position(), arguments.remaining());
+        ByteReader in = arguments.duplicate();
         try {
             while (in.hasMore()) {
                 check(in, 0);

@@ -221,6 +221,6 @@ final class CombinedMerges implements Partial {
     }
 
     private static ByteReader argumentsOf(CallView call) {
-        return new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        return call.arguments();
     }
 }

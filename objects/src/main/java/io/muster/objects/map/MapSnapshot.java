@@ -59,8 +59,7 @@ final class MapSnapshot implements LiveObject.Saved {
     static void read(ByteReader part, Entries map) {
         for (int kind = part.u8(); kind != END; kind = part.u8()) {
             Key key = Key.read(part, "a saved key");
-            int length = part.i32();
-            ByteReader piece = new ByteReader(part.array(), part.skip(length), length);
+            ByteReader piece = part.slice(part.i32());
             if (kind == ENTRY) {
                 map.replace(
                         key,
@@ -86,8 +85,7 @@ final class MapSnapshot implements LiveObject.Saved {
         long bytes = 0;
         for (int kind = part.u8(); kind != END; kind = part.u8()) {
             Key.read(part, "a saved key");
-            int length = part.i32();
-            ByteReader piece = new ByteReader(part.array(), part.skip(length), length);
+            ByteReader piece = part.slice(part.i32());
             bytes += kind == ENTRY ? sizes.weighFirstPiece(piece) : sizes.weighLaterPiece(piece);
         }
         return bytes;

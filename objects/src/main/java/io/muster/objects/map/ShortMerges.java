@@ -55,7 +55,7 @@ final class ShortMerges implements Partial {
 
     /** From the arguments of merge-all or merge, or null unless they are of this kind. The reader does not move. */
     static @Nullable ShortMerges of(ByteReader arguments, boolean isMergeAll) {
-        ByteReader in = rest(arguments);
+        ByteReader in = arguments.duplicate();
         try {
             return in.u8() == (isMergeAll ? Values.MAP : Values.TEXT) ? read(in, isMergeAll ? in.count() : 1) : null;
         } catch (Refusal | MalformedException e) {
@@ -64,7 +64,7 @@ final class ShortMerges implements Partial {
     }
 
     private static @Nullable ShortMerges read(ByteReader in, int count) {
-        ByteReader entry = rest(in);
+        ByteReader entry = in.duplicate();
         ShortValue value = new ShortValue();
         int[] starts = new int[Math.min(count, 16)];
         for (int i = 0; i < count; i++) {
@@ -98,7 +98,7 @@ final class ShortMerges implements Partial {
 
     /** Reads what {@link #writeTo} wrote, where it lies, or returns null if that was written by {@link Merges}. */
     static @Nullable ShortMerges readCombined(ByteReader combined) {
-        ByteReader in = rest(combined);
+        ByteReader in = combined.duplicate();
         Merge merge = Merge.read(in);
         int members = in.natural();
         if (in.u8() != KIND) {
@@ -112,7 +112,7 @@ final class ShortMerges implements Partial {
     @Override
     public void writeTo(ByteWriter out) {
         merge.writeTo(out).varint(members).u8(KIND).varint(magnitude).u8(0);
-        out.raw(entries.array(), entries.position(), entries.remaining());
+        out.raw(entries);
     }
 
     @Override
@@ -261,10 +261,6 @@ final class ShortMerges implements Partial {
         return entries.position() > 0;
     }
 
-    private static ByteReader rest(ByteReader in) {
-        return new ByteReader(in.array(), in.position(), in.remaining());
-    }
-
     /** Decodes the entries one at a time. */
     private static final class Walk {
         final ByteReader in;
@@ -273,7 +269,7 @@ final class ShortMerges implements Partial {
         int keyTo;
 
         Walk(ByteReader entries) {
-            in = rest(entries);
+            in = entries.duplicate();
             next();
         }
 

@@ -37,7 +37,7 @@ final class Contributions implements Partial, Contribution, RoundPart {
                 return null;
             }
             try {
-                ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+                ByteReader in = call.arguments();
                 return readOne(new Arguments("", in), waits, LogRules.CURRENT).toCombine();
             } catch (Refusal | MalformedException e) {
                 return null;

@@ -140,8 +140,7 @@ public final class LiveValue implements LiveObject {
 
     private void restorePiece(ByteReader part) {
         boolean isFirst = part.bool();
-        int length = part.i32();
-        ByteReader piece = new ByteReader(part.array(), part.skip(length), length);
+        ByteReader piece = part.slice(part.i32());
         if (isFirst) {
             stored = ChunkedResult.readFirstPiece(piece);
         } else if (stored instanceof ChunkedResult chunked) {

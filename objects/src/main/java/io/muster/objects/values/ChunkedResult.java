@@ -50,7 +50,7 @@ public final class ChunkedResult {
 
     /** Whether the reader's bytes have the form of one of its later pieces. The reader does not move. */
     public boolean takes(ByteReader piece) {
-        ByteReader in = new ByteReader(piece.array(), piece.position(), piece.remaining());
+        ByteReader in = piece.duplicate();
         int first = in.natural();
         return pieces() > 1
                 && first % CHUNKS_PER_PIECE == 0

@@ -134,9 +134,7 @@ public final class StoredValues {
         } else if (piece.peek() == ChunkedResult.TAG) {
             return ChunkedResult.readFirstPiece(piece);
         }
-        return of(CommonResults.begin(piece.remaining())
-                .raw(piece.array(), piece.position(), piece.remaining())
-                .array());
+        return of(CommonResults.begin(piece.remaining()).raw(piece).array());
     }
 
     /** The tag of a value that has no layout. */

@@ -214,7 +214,7 @@ final class AnyCall {
             CallHeader.named(out, 0, generation, waitLimitMillis, client, sequence, 0);
         }
         int start = out.size();
-        out.raw(operation.array(), operation.position(), operation.remaining());
+        out.raw(operation);
         // So that a call which waits is held only once.
         operation = new ByteReader(out.array(), start, out.size() - start);
     }

@@ -82,7 +82,7 @@ record LeaseOrder(
     SideCall.Content put(ByteReader item) {
         return (caller, out) -> {
             call("put").write(caller, out);
-            out.raw(item.array(), item.position(), item.remaining());
+            out.raw(item);
         };
     }
 

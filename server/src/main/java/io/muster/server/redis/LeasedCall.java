@@ -217,7 +217,7 @@ final class LeasedCall {
             putBack(item, () -> fail(Status.WITHDRAWN, reason));
             return;
         }
-        end(Status.OK, new ByteReader(item.array(), item.position(), item.remaining()), wasWritten -> {
+        end(Status.OK, item.duplicate(), wasWritten -> {
             if (wasWritten) {
                 unwritten.remove(channel);
             } else {

@@ -1,6 +1,7 @@
 package io.muster.state.apply;
 
 import io.muster.objects.simple.LiveCheckpoint;
+import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
@@ -101,7 +102,7 @@ public final class Floors {
             }
             return Status.BAD_ARGUMENT.result("bad arguments for '" + call.method() + "'");
         } catch (MalformedException e) {
-            return Status.BAD_ARGUMENT.result("bad arguments for '" + call.method() + "': " + e.getMessage());
+            return Refusal.ofMalformed(call.method().toString(), e).result();
         }
     }
 

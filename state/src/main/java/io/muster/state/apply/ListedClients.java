@@ -32,7 +32,7 @@ final class ListedClients {
     private int fetched;
     private int wentAlone;
 
-    // The member in hand,  and where its crowd ends.
+    // The member in hand, and where its crowd ends.
     private int inHand;
     private int end;
     private boolean isJoint;

@@ -44,7 +44,7 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
         } catch (Refusal refusal) {
             return refusal.result();
         } catch (MalformedException e) {
-            return Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage());
+            return Refusal.ofMalformed(method, e).result();
         }
     }
 

@@ -105,7 +105,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
         StoredObject found = space.objects.find(key, name, 0, name.length);
         boolean first = in.bool();
         int length = in.count();
-        ByteReader part = new ByteReader(in.array(), in.skip(length), length);
+        ByteReader part = in.slice(length);
         boolean last = in.bool();
         if (first) {
             found = replace(

@@ -2,6 +2,7 @@ package io.muster.state.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -75,7 +76,7 @@ record RangeMethods(GroupNamespaces spaces, int slot, int end, OperatorMethods o
                 default -> others.run(call, full);
             };
         } catch (MalformedException e) {
-            return Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage());
+            return Refusal.ofMalformed(method, e).result();
         }
     }
 

@@ -82,7 +82,7 @@ public final class Fences {
         } catch (Refusal refused) {
             return refused.result();
         } catch (MalformedException e) {
-            return Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage());
+            return Refusal.ofMalformed(method, e).result();
         }
     }
 

@@ -1,6 +1,7 @@
 package io.muster.state.compat;
 
 import io.muster.objects.core.LiveObject;
+import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -121,7 +122,7 @@ public record Withdrawals(GroupNamespaces namespaces, ObjectChanges host) {
             }
             return Status.BAD_ARGUMENT.result("bad arguments for '" + LAPSE + "'");
         } catch (MalformedException e) {
-            return Status.BAD_ARGUMENT.result("bad arguments for '" + LAPSE + "': " + e.getMessage());
+            return Refusal.ofMalformed(LAPSE, e).result();
         }
     }
 

@@ -103,7 +103,7 @@ public final class CrowdSearch {
         return rows[member];
     }
 
-    /** The record has the first member's result, and holds it once.  */
+    /** The record has the first member's result, and holds it once. */
     public CallCrowd recordEach(
             int first, int end, IntFunction<Client> clientOf, CallRecord record, MemberResults results) {
         CallCrowd crowd = new CallCrowd(end - first, null, clients.joint);

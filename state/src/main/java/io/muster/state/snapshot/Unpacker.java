@@ -168,8 +168,8 @@ public final class Unpacker {
 
         @Override
         public void type(ByteReader saved) {
-            deployedNames.add(new ByteReader(saved.array(), saved.position(), saved.remaining()).text());
-            body.u8(SnapshotFormat.TYPE).raw(saved.array(), saved.position(), saved.remaining());
+            deployedNames.add(saved.duplicate().text());
+            body.u8(SnapshotFormat.TYPE).raw(saved);
             emit(reader.start(), reader.end());
         }
 
@@ -291,14 +291,13 @@ public final class Unpacker {
         private void emitPart(ByteReader part, boolean last) {
             if (wanted) {
                 if (part.hasMore()) {
-                    sink.expect(
-                            slot, weigher.applyAsLong(new ByteReader(part.array(), part.position(), part.remaining())));
+                    sink.expect(slot, weigher.applyAsLong(part.duplicate()));
                 }
                 body.u8(SnapshotFormat.OBJECT)
                         .raw(identity)
                         .bool(first)
                         .varint(part.remaining())
-                        .raw(part.array(), part.position(), part.remaining())
+                        .raw(part)
                         .bool(last);
                 if (last) {
                     body.signed(timer)

@@ -46,7 +46,7 @@ final class WatchedAllreduces {
         @Override
         public void apply(Invocation call) {
             if (call.method().equals("fail")) {
-                noteRefusal(WatchedStates.unread(call.arguments()));
+                noteRefusal(call.arguments().duplicate());
             }
             long forgotten = real.forgottenBytes();
             long bytes = real.bytes();
@@ -66,7 +66,7 @@ final class WatchedAllreduces {
 
         @Override
         public boolean onRefusal(ByteReader arguments, String cause, Context context) {
-            ByteReader unread = WatchedStates.unread(arguments);
+            ByteReader unread = arguments.duplicate();
             long forgotten = real.forgottenBytes();
             long bytes = real.bytes();
             boolean failedRound = real.onRefusal(arguments, cause, context);

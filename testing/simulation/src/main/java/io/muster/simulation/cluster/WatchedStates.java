@@ -127,10 +127,6 @@ final class WatchedStates implements GroupState.Factory {
         return watched.snapshotOpen ? null : watched.copy();
     }
 
-    static ByteReader unread(ByteReader in) {
-        return new ByteReader(in.array(), in.position(), in.remaining());
-    }
-
     /** Returns the digest. */
     private static long save(GroupState state, Consumer<byte[]> chunks) {
         GroupState.Snapshot snapshot = state.freeze();
@@ -233,7 +229,7 @@ final class WatchedStates implements GroupState.Factory {
 
         @Override
         public Combined applyCombined(CallList members, ByteReader total, boolean full, Replies replies) {
-            onTwin(other -> other.applyCombined(members, unread(total), full, Replies.NONE));
+            onTwin(other -> other.applyCombined(members, total.duplicate(), full, Replies.NONE));
             members.forEach(this::reportBeginning);
             long waiters = state.view().waiterCount();
             Combined outcome = state.applyCombined(members, total, full, replies);
@@ -280,7 +276,7 @@ final class WatchedStates implements GroupState.Factory {
 
         @Override
         public void applyOutcomes(ByteReader rounds, Replies replies) {
-            onTwin(other -> other.applyOutcomes(unread(rounds), Replies.NONE));
+            onTwin(other -> other.applyOutcomes(rounds.duplicate(), Replies.NONE));
             state.applyOutcomes(rounds, replies);
         }
 
