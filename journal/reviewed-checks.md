@@ -29,8 +29,7 @@ Every check that was put back passes, so none of these gaps hid a bug that its t
 ## Weaker, and left so
 
 - `AppendLanesTest` went with its rule. An append is now bulk by its length alone, and a story checks the order of lanes.
-- Under half of `TaskLevel`'s attempts still check the order of writes, since the others must join waves.
-- In two runs of nine, `TaskRun` lets one failure abort a set, and reopens it. Only the other seven would notice an abort without a cause.
+- Under half of `TaskLevel`'s attempts still check the order of writes, since the others must join waves, whose sums have no order.
 - A contribution of the wrong shape failed a large round at once. While a party is missing, that now waits for the 10 s that a round may be held.
 
 ## As strict as before
@@ -65,7 +64,8 @@ run again, and `LessorTest` checks the order of several waiting receivers. A sec
 | `QueueModel`, on unseen grants | Each hides an item only until a term after its last renewal in the log. | `HistoryTest` |
 | `SeededRun`, on restores | A restore earns time by its size, and only while it has advanced within a minute. | No bug was planted. |
 
-The checks of order and of limits leave out named takes, whose requests and limits cannot be told from their twins'.
+The checks of order and of limits cover named takes too. A twin's request cannot be told from the original's, so the earliest and latest of all stand for the one
+that counted. `HistoryTest` shows both checks. A twin's unseen grant can still excuse one missed item for a term.
 
 ## The changes after 353282d7
 
@@ -89,7 +89,7 @@ A reader who wrote none of them compared every changed or deleted test, story, c
 | `LeaseContest` | `close` may throw, but only after a lease of a day was given up. If it does not throw, that lease must be gone. |
 | `ProgramRun` | A third of the workers receive and confirm, among them always the first. |
 | `BulkRounds` | Its extra time is fixed in advance, by the bytes of each merge once, so a stall still fails. |
-| `CallListTest` | Justified, but **weaker**: counting 260 bytes too many for each worker would pass. Answers and digests must still be equal. |
+| `CallListTest` | It had come to allow 260 bytes too many for each worker. Bytes must now be equal again, apart from rows and the unused ends of arrays. |
 | `CreditsTest` on loans; the tests of running ahead | They went with mechanisms that promised users nothing. |
 | `QueueModel`, `Takes`, `LeaseLedger`, `Restoration`, `HeavyKeyStoriesTest`, `PackageRulesTest` | They check more. |
 
@@ -113,3 +113,10 @@ A reader who wrote none of them compared each changed test and checker with its 
 | `OwnScoreTest`, `ManyPiecesTest`, `CombinerTest`, `PressureWatchTest`, `RedisConnectionTest` | As strict. Inputs follow new signatures, and the assertions are the same. |
 | `test_forests.py`, on a bad shard | As strict. Semicolons became legal, so colons took their place. |
 | `PackageRulesTest` | Stricter, since its one exception has gone. |
+
+## Tasks
+
+| Check | What it had lost | Now | A planted bug |
+|---|---|---|---|
+| `TaskRun` | Two runs of nine let one failure abort a set, and took any abort for that. | The reason must name a task that threw, or a worker of that set whose lease lapsed. | Counting a running attempt as failed is caught by seeds 11 and 16, of the first 16. |
+| `TaskLevel` | Under half of the attempts make ordered writes. | Those writes are also compared with the winning attempts at the end. | Letting a merge go beside the write before it fails only one of 17 runs with tasks. |

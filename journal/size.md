@@ -15,7 +15,43 @@ there were 114,500. The aim was to take 6,000 from the half that is not the data
 | Redis receipts are ordinary calls; small helpers are shared | 59 | |
 | Unused methods and the rest | 18 | |
 
-The build also refuses a cycle of more than eight classes in a package. `PackageRulesTest` lists the exceptions.
+The build also refuses a cycle of more than eight classes in a package.
+
+## A second pass
+
+It began at about 115,600 lines, and **ended 77 lines longer**, since two new classes cost more than the deletions saved. What it gained is structure.
+
+| Search | Finds | What was done |
+|---|---|---|
+| Methods and fields that no entry point reaches, from the class files | Five methods and a constant | Deleted |
+| Parameters that are never read, and switches that nothing sets | Two parameters, which their callers' interfaces need | Nothing |
+| Equal runs of six lines, in Java and Python | 802 pairs, of which 751 are alike only in shape | Nothing. Those that were read are declarations, delegates or a test's setup. |
+| Methods with equal bytecode | One pair in the product, of three lines | Nothing |
+| Equal expressions, with the variables renamed | About 30 places spelt out a reader's array, position and length, and six built the same refusal. | `ByteReader.slice` and `duplicate`, and `Refusal.ofMalformed` |
+| The longest file | `ObjectHost`, 735 lines | `WaitEnder` ends waits, and `RoundEnds` times rounds. |
+| The longest methods | Ten have over 42 lines. | The two longest were split. |
+| Cycles of classes | The Redis port had one of 13, because the record that connections share also made them. | The rule now has no exception. |
+
+The splits and deletions left the simulator's trace of 24 seeds the same to the bit, which is a cheap proof that a refactoring changes nothing.
+
+## Where release 0.5.0 grew
+
+Lines of Java, without tests and `compat`, counted just before the release. `compat` itself grew from 900 to 7,300, as old rules moved there.
+
+| Module | 0.4.0 | 0.5.0 | The packages that changed most |
+|---|---|---|---|
+| node | 25,200 | 33,800 | `combine` +1,700; `relay` +1,300; `outlier` +1,200; `tasks` +1,200; `bulk` +1,000; `pile` +1,000; `wire` +900 |
+| protocol | 2,500 | 5,100 | Its root, with values and arrays, +2,400 |
+| objects | 12,800 | 14,300 | `leases` +900; `vectors` +600; `simple` -600 |
+| state | 11,300 | 12,600 | `records` +800 |
+| server | 11,500 | 12,700 | `net` +500; `redis` +300 |
+| placement | 4,800 | 5,600 | `plan` +400 |
+| cli | 5,400 | 6,000 | |
+| client | 12,700 | 12,900 | |
+| replication, types, ext, storage | 13,600 | 13,200 | The simulated disk moved to the tests, -400 |
+| All | 99,800 | 116,300 | |
+
+Two thirds of the growth are in `node` and `protocol`, and mostly in the data path. **The aim of fewer lines than 0.4.0 is missed by 16,500.**
 
 ## Wrong guesses
 
@@ -23,6 +59,7 @@ The build also refuses a cycle of more than eight classes in a package. `Package
   finds were documented API, accessors that JSON and templates read, or `Meter`, which injected bytecode calls.
 - **That much was written twice.** A search for clones found few. Reading 45,000 lines yielded one in a hundred, mostly codecs.
 - **That interfaces with one implementation were waste.** They keep packages out of cycles.
+- **That the JDK's sequenced maps could replace some plumbing.** It is in modules that are compiled for Java 17.
 
 ## Options not taken
 
