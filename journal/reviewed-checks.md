@@ -119,4 +119,4 @@ A reader who wrote none of them compared each changed test and checker with its 
 | Check | What it had lost | Now | A planted bug |
 |---|---|---|---|
 | `TaskRun` | Two runs of nine let one failure abort a set, and took any abort for that. | The reason must name a task that threw, or a worker of that set whose lease lapsed. | Counting a running attempt as failed is caught by seeds 11 and 16, of the first 16. |
-| `TaskLevel` | Under half of the attempts make ordered writes. | Those writes are also compared with the winning attempts at the end. | Letting a merge go beside the write before it fails only one of 17 runs with tasks. |
+| `TaskLevel` | Under half of the attempts make ordered writes. | Those writes are also compared with the winning attempts at the end. | Letting a merge go beside the write before it fails only one of 17 runs with tasks, and none of `TaskStoriesTest`. A new story there catches it. |

@@ -5,6 +5,7 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.muster.client.SharedMap.Merge;
 import io.muster.client.Task;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
@@ -21,6 +22,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @AlsoOnLimitedLinks
 class TaskStoriesTest extends TaskStory {
@@ -99,6 +102,24 @@ class TaskStoriesTest extends TaskStory {
         thaw.run();
         assertReturns(ready, "ready");
         assertThat(read("value", ON_B, "get").value()).isEqualTo("weights");
+    }
+
+    @ParameterizedTest
+    @EnumSource(Merge.class)
+    void aTasksMergeWaitsForAnEarlierWriteThatIsNoSum(Merge merge) {
+        Answer run = work(clientOnlyOf(c), 1, task -> {
+            task.value(ON_B).set("weights");
+            task.map(SUM).merge("k", 7, merge);
+        });
+        until(a, Moment.BATCH_DECIDED);
+        Runnable thaw = b.pause();
+        assertNoAnswerFor(100 * MILLISECOND, run);
+        SimulatedClient reader = clientOnlyOf(a);
+        assertReturns(reader.follow(reader.muster().readAsync("map", SUM, "get", "k")), null);
+
+        thaw.run();
+        assertThat(resultOf(run).isOk()).isTrue();
+        assertThat(sum()).isEqualTo(7L);
     }
 
     @Test
