@@ -40,7 +40,7 @@ Lines of Java, without tests and `compat`, counted just before the release. `com
 
 | Module | 0.4.0 | 0.5.0 | The packages that changed most |
 |---|---|---|---|
-| node | 25,200 | 33,800 | `combine` +1,700; `relay` +1,300; `outlier` +1,200; `tasks` +1,200; `bulk` +1,000; `pile` +1,000; `wire` +900 |
+| node | 25,200 | 33,900 | `combine` +1,700; `relay` +1,300; `outlier` +1,200; `tasks` +1,200; `bulk` +1,000; `pile` +1,000; `wire` +900 |
 | protocol | 2,500 | 5,100 | Its root, with values and arrays, +2,400 |
 | objects | 12,800 | 14,300 | `leases` +900; `vectors` +600; `simple` -600 |
 | state | 11,300 | 12,600 | `records` +800 |
@@ -49,9 +49,9 @@ Lines of Java, without tests and `compat`, counted just before the release. `com
 | cli | 5,400 | 6,000 | |
 | client | 12,700 | 12,900 | |
 | replication, types, ext, storage | 13,600 | 13,200 | The simulated disk moved to the tests, -400 |
-| All | 99,800 | 116,300 | |
+| All | 99,800 | 116,400 | |
 
-Two thirds of the growth are in `node` and `protocol`, and mostly in the data path. **The aim of fewer lines than 0.4.0 is missed by 16,500.**
+Two thirds of the growth are in `node` and `protocol`, and mostly in the data path. **The aim of fewer lines than 0.4.0 is missed by 16,600.**
 
 ## Wrong guesses
 
