@@ -83,7 +83,10 @@ Staging already looked up every key to reserve its room, so it now compares the 
 | A key that its batch may first set or remove | Nothing is checked. | Steps are staged side by side, so a group cannot know what comes before. |
 
 The last row, a wait that runs out, and a piece's new keys past 4,096 for one map still meet the check when they are made. Keeping shapes at the set was
-rejected on paper: it cannot know that a key has since been removed.
+rejected on paper: it cannot know that a key has since been removed. A malformed merge had the same fault as a wrong shape, and is now refused in the same way.
+
+`ShapeStoriesTest` caught five planted bugs: a batch ignores its own pieces, or does not wait for another's; both wait equally long; a loser aborts the set; and
+a key that is set first is checked. The third passed until the story made the two batches cross, and then failed in one of its four runs.
 
 ## What cannot be caught sooner
 

@@ -18,6 +18,7 @@ import io.muster.state.types.TypeTable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reckons the room for a piece's writes as it is staged: what each would reserve if they were made at once, in order. */
 final class PieceRoom {
@@ -31,6 +32,7 @@ final class PieceRoom {
     private final LogRules rules;
     private final Map<List<String>, Forecast> forecasts = new LinkedHashMap<>();
     private long footprint;
+    private @Nullable String badMerge;
 
     PieceRoom(TypeTable types, NamespaceState space, LogRules rules) {
         this.types = types;
@@ -53,6 +55,12 @@ final class PieceRoom {
     /** By type and name, in the order of the writes. */
     Map<List<String>, Forecast> forecasts() {
         return forecasts;
+    }
+
+    /** Why the first merge with bad arguments would be refused, or null. */
+    @Nullable
+    String badMerge() {
+        return badMerge;
     }
 
     long footprint() {
@@ -82,8 +90,13 @@ final class PieceRoom {
             return forecasts
                     .computeIfAbsent(List.of(type.name(), call.name().toString()), _ -> source.forecast(rules))
                     .roomFor(methodOf(write), call.arguments());
-        } catch (Refusal | MalformedException _) {
-            return 0; // It is refused when it is made.
+        } catch (Refusal | MalformedException e) {
+            // A bad contribution is refused when it is made, since it must also fail its round.
+            if (badMerge == null && type == LiveMap.TYPE) {
+                String why = (e instanceof Refusal ? "" : "a malformed merge: ") + e.getMessage();
+                badMerge = StagedWrites.describeRefusal(type.name(), call.name().toString(), why);
+            }
+            return 0;
         }
     }
 

@@ -1,6 +1,5 @@
 package io.muster.state.apply;
 
-import io.muster.objects.core.Forecast;
 import io.muster.objects.core.NewShapes;
 import io.muster.objects.map.LiveMap;
 import io.muster.objects.values.Refusal;
@@ -8,13 +7,11 @@ import io.muster.protocol.Status;
 import io.muster.state.core.Slots;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.Waits;
-import java.util.List;
-import java.util.Map;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a piece from being staged if one of its merges has the wrong shape, so that its batch is refused before any of it is
+ * Keeps a piece from being staged if one of its merges is malformed or has the wrong shape, so that its batch is refused before any of it is
  * written. A key that a map lacks takes its shape from the pieces that are staged.
  */
 final class PieceShapes {
@@ -23,10 +20,13 @@ final class PieceShapes {
 
     private PieceShapes() {}
 
-    /** Notes the piece's new keys in it, or throws. The forecasts are by type and name. */
-    static void check(
-            StagedWrites piece, Map<List<String>, Forecast> forecasts, NamespaceState space, int slot, long now) {
-        forecasts.forEach((object, forecast) -> {
+    /** Notes the piece's new keys in it, or throws. */
+    static void check(StagedWrites piece, PieceRoom room, NamespaceState space, int slot, long now) {
+        String badMerge = room.badMerge();
+        if (badMerge != null) {
+            throw new Refusal(Status.BAD_ARGUMENT, badMerge);
+        }
+        room.forecasts().forEach((object, forecast) -> {
             String mismatch = forecast.mismatch();
             if (mismatch != null) {
                 throw new Refusal(Status.BAD_ARGUMENT, reason(object.get(1), mismatch));

@@ -129,7 +129,7 @@ public final class Staging {
                     others = readLabel(staged, call, arguments);
                     PieceRoom room = readWrites(space, staged, in);
                     if (host.rules().checksStagedShapes() && call.method().is(STAGE_BYTES)) {
-                        PieceShapes.check(staged, room.forecasts(), space, Slots.ofKey(key), namespaces.clocks.now);
+                        PieceShapes.check(staged, room, space, Slots.ofKey(key), namespaces.clocks.now);
                     }
                     reserve(space, call, room, full);
                     add(space, key, new StoredObject(name, staged));

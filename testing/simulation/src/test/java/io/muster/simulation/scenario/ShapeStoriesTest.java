@@ -1,5 +1,7 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.cluster.SimulatedNetwork.between;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +10,8 @@ import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -44,7 +48,8 @@ class ShapeStoriesTest extends WaveStory {
     @ParameterizedTest
     @ValueSource(ints = {3, 100})
     void ofTwoBatchesThatRaceForNewKeysOnlyOneWrites(int length) {
-        finishTwoThatDiffer(length, a, b);
+        network.delay(packet -> between(a, b).test(packet) ? 40 * MILLISECOND : 0);
+        assertNoAnswerFor(SECOND, finishTwoThatDiffer(length, a, b).toArray(Answer[]::new));
         assertAborted(List.of(raw(clientOf(c), "await", 2)));
 
         assertThat(read("counter", COUNTER, "get").value()).isEqualTo(1L);
@@ -61,6 +66,19 @@ class ShapeStoriesTest extends WaveStory {
 
         assertAborted(List.of(run));
         assertThat(read("queue", ON_B, "size").value()).isEqualTo(0L);
+    }
+
+    @Test
+    void aTaskWithAMalformedBlockWritesNothing() {
+        byte[] merge = Operations.encode("map", ON_B, "merge", "k", wide(1, LENGTH));
+        List<byte[]> writes = new ArrayList<>(writing(LENGTH));
+        writes.add(Arrays.copyOf(merge, merge.length - 5));
+        handOut(1);
+        Answer waiter = raw(clientOf(b), "await", 1);
+
+        assertThat(List.of(finish(clientOnlyOf(c), 1, 0, writes), waiter))
+                .allMatch(answer -> resultOf(answer).status() == Status.ABORTED);
+        assertNothingWasWritten();
     }
 
     @Test
