@@ -58,3 +58,15 @@ was not kept, and want of heap is inferred from the margins above.
 | A repeated offer is not answered, so the call is handed back | `SlowLogStoriesTest` |
 | A home pulls all results at once; a primary does not count those that await their pulls | `LongResultStoriesTest`. The second was a real bug for a few minutes. |
 | A very long result displaces a shorter one that is about to be pulled | Nothing. It would cost a second read. |
+
+## The longest values on a full heap
+
+One full node of 256 MiB was flooded with reads and writes of 15.9 MiB through both ports. It died in three runs of three, within 23 s. Among three nodes it died in two of four.
+Each heap dump held seven or eight whole copies beside 104 MiB of data, and no two had the same mix. Most were working copies, on the node thread, the thread
+for slow reads and the Redis port's at once. A Redis read holds three before `HeapMemory` is asked about its result, and so does a map's `all`.
+
+Two small changes were tried together, and the node still died in three runs of three. One let go of the stored value before its Redis reply was built. The other had
+`OfferedCalls` ask `HeapMemory` before it pulls from a peer, which cannot matter on one node and was not tried on three. Neither was kept, and the unused
+`Inflow.PEERS_CALL` is gone. A cure needs replies that are lists of the stored chunks, from the object to the socket.
+
+`LongestValuesIT` is expected to fail. Its node ran out of heap in six runs of six, after 1 to 29 s of the 180 that it allows. A node of 512 MiB outlived one run of 120 s.

@@ -4,7 +4,6 @@ package io.muster.node.env;
 public enum Inflow {
     CLIENTS_CALL,
     REDIS_COMMAND,
-    PEERS_CALL,
     OWN_RESULT,
     PEERS_RESULT
 }
