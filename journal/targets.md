@@ -23,7 +23,13 @@ The [manual](../docs/performance.md) has the figures of three alternating runs o
 | B8 | | Not measured | |
 
 The product's Java without `compat` has about 116,000 lines, where [the aim](size.md) is under 99,800. Of the seventeen classes that the data path was to replace,
-`CombiningBackoff`, `LongCalls` and `Inflow` remain.
+`CombiningBackoff`, `LongCalls` and `Inflow` remain. None of them adds anything up.
+
+| Class | Why it stays |
+|---|---|
+| `CombiningBackoff` | With it switched off, two of `CombiningStoriesTest` fail. In one, a merge that its object refuses rejoins total after total, and a call is never answered. |
+| `LongCalls` | With it switched off, seven of `LongCallStoriesTest` and `SmallDisksStoriesTest` fail. Calls are logged that a replica's heap or disk cannot hold. |
+| `Inflow` | It names `HeapMemory`'s four trickles. With only one, results could keep out the call that frees the heap. Without `HeapMemory`, [nodes died](pulled-calls.md). |
 
 ## Open failures
 

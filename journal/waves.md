@@ -58,6 +58,20 @@ three levels in a row. With a grace of half a task, the second level is even. [C
 
 So a round whose workers all end together seems to be about 7% slower, where the aim was 5%. The runs are too few to be sure, and it was not profiled.
 
+## The busiest node
+
+`python/bench/nodes.py --nodes 12 levels --workers 1000`, with heaps of 3 GiB, one run each at a load of about 100 on 32 cores. Figures are MB a round.
+
+| Options | Sums | Moved: busiest, median | Log: busiest, median | All logs, for each of the three copies of the sums |
+|---|---|---|---|---|
+| `--level 3 --spread 10000` | 0.33 | 20.1, 16.9 | 0.38, 0.27 | 2.8 times |
+| `--level 5 --spread 10000` | 1.31 | 68.2, 62.8 | 1.28, 1.20 | 1.7 times |
+| `--level 5` | 1.31 | 68.1, 58.8 | 0.85, 0.78 | 2.3 times |
+
+The busiest node moves at most 1.2 times the median's bytes, and logs at most 1.2 times a level's sums. But a node holds only a quarter of the sums, and against that
+share the aim of twice is missed in two rows. The logs also hold 1,000 workers' claims. The last column is the benchmark's own count, which in the
+second row gave the busiest log 0.66 MB, half of what the nodes' metrics did. That gap was not traced. A run at level 7 gave no figure: the benchmark's own heap of 3 GiB filled, and it only collected garbage.
+
 ## What went wrong
 
 - Four waves' pieces filled a node, their `decide-wave` was refused for want of room, and the driver took that for an unknown outcome and left the
