@@ -10,6 +10,7 @@ final class OwnScore {
     static final int BAD_PERIODS = 3;
 
     private static final int STALLING_PERCENT = 20;
+    private static final double FULL_WEIGHT_LAG_MILLIS = 12;
     private static final long FIRST_HOLD_MILLIS = 5_000;
     private static final long LONGEST_HOLD_MILLIS = 600_000;
 
@@ -77,10 +78,14 @@ final class OwnScore {
         return bare(heard).ofYou().late() >= 90 && stalledPercent < STALLING_PERCENT && bytes <= promptBytes * 3 / 2;
     }
 
-    /** In an overloaded cluster every node is somewhat late now and then, so that takes longer to count. */
-    private static double weightOf(Collection<Testimony> heard) {
+    /**
+     * In an overloaded cluster every node is somewhat late now and then, so that takes longer to count. So does a small lag,
+     * which must last before it has cost as much as a handover.
+     */
+    private double weightOf(Collection<Testimony> heard) {
         Score pooled = bare(heard);
-        return pooled.ofOthers().late() >= 10 && pooled.ofYou().veryLate() < 50 ? 0.5 : 1;
+        double size = Math.clamp(lagMillis / FULL_WEIGHT_LAG_MILLIS, 0, 1);
+        return size * size * (pooled.ofOthers().late() >= 10 && pooled.ofYou().veryLate() < 50 ? 0.5 : 1);
     }
 
     /** Lost packets make only a few trips late, so those count only as far as the node's own work does not explain them. */

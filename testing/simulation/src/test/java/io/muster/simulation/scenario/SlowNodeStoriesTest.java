@@ -105,6 +105,16 @@ class SlowNodeStoriesTest extends Story {
     }
 
     @Test
+    void aSmallLagMovesNothingUnlessItLasts() {
+        for (Machine machine : cluster.members()) {
+            jitter(machine);
+            assertThat(changesOfPlaceIn(4)).isZero();
+        }
+        jitter(a);
+        within(30 * SECOND, () -> isAside(a));
+    }
+
+    @Test
     void ofTwoSlowNodesOnlyOneStandsAside() {
         network.delay(packet -> List.of(a, b).contains(packet.from()) ? 60 * MILLISECOND : 0);
         world.runFor(8 * SECOND);
@@ -177,6 +187,10 @@ class SlowNodeStoriesTest extends Story {
     private void delay(long millisFromA, long millisFromB) {
         network.delay(packet -> MILLISECOND
                 * (packet.from().equals(a) ? millisFromA : packet.from().equals(b) ? millisFromB : 0));
+    }
+
+    private void jitter(Machine machine) {
+        network.delay(packet -> packet.from().equals(machine) && dice.chance(0.3) ? 20 * MILLISECOND : 0);
     }
 
     private boolean isAside(Machine machine) {
