@@ -100,7 +100,11 @@ record Inbound(
             case PULL -> pulls.receive(peer, way, PullMessage.read(in));
             case PROBE -> junctions.onProbe(peer, way, in);
             case ECHO -> junctions.onEcho(peer, way, in);
-            case LINK_CLOSED -> router.onLinkClosedAt(peer, in.natural());
+            case LINK_CLOSED -> {
+                int node = in.natural();
+                pulls.onLinkClosedAt(peer, node);
+                router.onLinkClosedAt(peer, node);
+            }
             case SNAPSHOT_CHUNK -> ifAdmitted(origin, in, () -> groups.onSnapshotChunk(peer, in));
             case SNAPSHOT_ACK -> ifAdmitted(origin, in, () -> groups.onSnapshotAck(peer, in));
             case DIGEST -> ifAdmitted(origin, in, () -> groups.onDigest(peer, in));

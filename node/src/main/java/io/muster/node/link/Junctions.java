@@ -26,6 +26,9 @@ public final class Junctions {
     /** A link that loses what it is given is closed within this time. */
     static final long UNCONFIRMED_MILLIS = 2000;
 
+    /** A link that is still being dialed takes longer to close. This is for one hop, so it does not grow with the grid. */
+    private static final long LOST_AFTER_MILLIS = 1500;
+
     private static final long RECENT_CALL_MILLIS = 500;
 
     private final int self;
@@ -101,13 +104,20 @@ public final class Junctions {
         return hasCalled ? wayBackTo(node) : pathfinder.take(node);
     }
 
+    /** Whether its link has closed or fallen silent, and it has not been heard since. */
+    public boolean isLost(int peer) {
+        return pathfinder.isLost(peer) || peers.unansweredMillis(peer) >= LOST_AFTER_MILLIS;
+    }
+
     /** The node is slow to answer, so other ways to it are tried. */
     public void doubt(int node) {
         pathfinder.doubt(node);
     }
 
     public void sendPull(int node, Way way, PullMessage message) {
-        message.writeHead(begin(node, way, laneOf(message), Topic.PULL));
+        boolean isAnswered = way.isDirect() && message.verb() == PullMessage.Verb.CHECK;
+        message.writeHead(
+                isAnswered ? peers.ask(node, Lane.DATA, Topic.PULL) : begin(node, way, laneOf(message), Topic.PULL));
         peers.writeBlob(message.body());
     }
 
@@ -202,6 +212,7 @@ public final class Junctions {
                 PullMessage message = PullMessage.read(in);
                 message.writeHead(forwarding.write(peers.begin(forwarding.hopAfter(self), laneOf(message), Topic.VIA)));
                 peers.writeBlob(message.body());
+                warnIfLost(forwarding);
                 return;
             }
             case REPLIES -> {
@@ -236,6 +247,16 @@ public final class Junctions {
                 isAnswered
                         ? peers.ask(next, Lane.DATA, Topic.VIA)
                         : peers.begin(next, Peers.laneFor(bytes), Topic.VIA));
+    }
+
+    /** The sender has no link of its own whose closing would tell it. */
+    private void warnIfLost(ForwardingHeader forwarding) {
+        int next = forwarding.hopAfter(self);
+        if (next == forwarding.destination() && isLost(next)) {
+            int first = forwarding.way().first();
+            Way back = Way.between(self, forwarding.sender(), first, first);
+            begin(forwarding.sender(), back, Lane.DATA, Topic.LINK_CLOSED).varint(next);
+        }
     }
 
     private static Lane laneOf(PullMessage message) {

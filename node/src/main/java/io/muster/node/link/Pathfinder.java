@@ -228,7 +228,7 @@ final class Pathfinder {
         to.better = null;
     }
 
-    private boolean isLost(int peer) {
+    boolean isLost(int peer) {
         if (lostAt.containsKey(peer) && peers.lastHeard(peer) > lostAt.get(peer)) {
             lostAt.remove(peer);
         }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,6 +197,7 @@ public final class Pulls {
 
     public void tick() {
         yielding.removeIf(this::tryRun);
+        suspect(pull -> junctions.isLost(pull.way.firstHopTo(pull.node)));
         for (Asking pull : List.copyOf(asking.values())) {
             long limit = pull.linkHasClosed ? SILENCE_AFTER_CLOSING_MILLIS : SILENCE_MILLIS;
             if (pull.silentSince != 0 && clock.now() - pull.silentSince >= peers.patience(limit)) {
@@ -207,8 +209,17 @@ public final class Pulls {
     }
 
     public void onLinkClosed(int peer) {
+        suspect(pull -> pull.way.firstHopTo(pull.node) == peer);
+    }
+
+    /** A junction has no link to the node. */
+    public void onLinkClosedAt(int junction, int node) {
+        suspect(pull -> pull.node == node && pull.way.reversed().first() == junction);
+    }
+
+    private void suspect(Predicate<Asking> hasLostLink) {
         for (Asking pull : List.copyOf(asking.values())) {
-            if (pull.way.firstHopTo(pull.node) == peer && !pull.linkHasClosed) {
+            if (!pull.linkHasClosed && hasLostLink.test(pull)) {
                 pull.linkHasClosed = true;
                 pull.silentSince = clock.now();
                 junctions.doubt(pull.node);
