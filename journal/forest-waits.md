@@ -58,5 +58,75 @@ These are seconds until the last level ends, as medians of three. Four clusters 
 
 The last row's warm figures are probably no gain: its slow start left it running after its neighbours had ended.
 
-The second row is the next thing to build. A count of `letters` at levels 1 to 4 took 115 to 129 ms without waves, and 155 to 176 with them. A set should skip waves if its tasks
-times an attempt's bytes come to under about 8 MiB. The simulator and the fault suite must then be made to reach waves still.
+A count of `letters` at levels 1 to 4 took 115 to 129 ms without waves, and 155 to 176 with them.
+
+## Small sets, and workers' memory
+
+The second and fourth rows were then built.
+
+**Small sets skip waves.** A wave costs messages for each slot and home, and saves bytes. So an attempt with more than four slots now joins one only if its bytes times
+the set's tasks come to 6 MiB. Each replica then logs at most about that much for such a set. A thousand tasks of 16 KiB are over it, so F5 is untouched.
+The first choice was 8 MiB, which took `WaveFaultsTest`'s set of 7.3 MiB out of waves. With 6 MiB and the rule on slots, no test had to change.
+
+**glibc reuses freed histograms.** `numpy.zeros` got fresh pages each time, and packing then faulted in all that the count had left alone. The client now frees one untouched
+block of 30 MiB when it first packs a large array, from which glibc learns to keep such memory. A worker of `letters` takes 32,000 faults for 80,000, and 0.2 s in the
+kernel for 0.4. It may keep 60 MiB more.
+
+These are seconds until a first forest's last level ends, on 8 cores beside a busy machine. Each row after the third also has both changes. The spread hides all but the first gain.
+
+| | `letters` | A million rows |
+|---|---|---|
+| Unchanged | 4.9, 5.3, 5.5 | 7.4, 8.7, 8.8 |
+| **No waves under 8 MiB** | 4.6, 5.2, 4.6 | |
+| **And reused memory** | 4.5, 4.6, 5.0 | 8.2, 7.1, 8.8 |
+| Three more batches under way at a home, and no lull | 4.5, 4.5, 4.7 | |
+| C1 alone | 5.3, 4.5, 4.2 | |
+| `Tier2InvokeNotifyFreqLog=18` | 5.4, 5.0, 3.8 | |
+| `--relay-threads 0` | 4.8, 4.8, 4.5 | |
+| 1 GiB of heap touched at the start | | 8.1, 8.2, 8.2 |
+| A fixed young space of 384 MiB | | 8.0, 8.0, 9.0 |
+| `Tier0ProfileDelayFactor=1` | | 7.5, 8.6, 9.1 |
+| `AOTCompileEagerly` | | 7.9, 8.0, 8.3 |
+| *A later sitting:* both changes | 6.8, 5.7, 5.9 | 8.1, 8.0, 9.3 |
+| Slices of 0.3 ms for node, relay and log threads | | 8.8, 9.5, 9.1 |
+| The same, with C2 on idle cores only | 5.9, 5.4, 5.7 | 8.5, 10.0, 9.4 |
+| Nodes sized for three cores | | 8.0, 8.8, 11.6 |
+
+On a quiet machine with four jobs side by side, a whole warm `letters` took 5.4, 5.5 and 5.0 s with the rule, and 5.5, 5.3 and 5.2 without it. Fresh, it took 7.3, 6.5 and 5.8
+against 6.1, 7.1 and 6.6. So that sitting did not confirm the gain, though the rule's runs always came first, while the other jobs were starting.
+
+Having no relay thread looked 5% better in the same sitting, for perhaps the same reason, and gave nothing when it took turns later. It also slowed the 4 KiB round on
+those 8 cores from 127, 145 and 136 ms to 153, 166 and 197, so it was left.
+
+## Beside Ray and Dask
+
+These are whole forests in seconds, on 8 cores, at 76eb7745. The systems took turns, and their models were equal.
+
+| | Machine | Muster | Ray | Dask |
+|---|---|---|---|---|
+| A million rows, fresh nodes | Quiet | 7.9, 8.1, 8.6 | 6.2, 6.9, 6.8 | |
+| Their second forest | Quiet | 7.5, 7.5, 8.3 | | |
+| `letters`, fresh nodes | Quiet | 5.2, 5.0, 5.0 | 6.0, 5.7, 6.1 | |
+| Their second forest | Quiet | 4.3 | | |
+| `letters`, 2 workers, fresh | Four jobs | 8.8, 9.6, 8.8 | 13.6, 11.5, 11.0 | |
+| `letters`, 32 workers, fresh | Four jobs | 7.5 | 9.7, 10.6, 10.0 | |
+| A million rows, 32 workers, fresh | Four jobs | 11.8, 12.4, 12.2 | 15.0, 14.6, 12.5 | |
+| A million rows, 2 workers | Busy | 22.2, 20.5, 19.6 | 17.8, 18.9, 18.6 | |
+| `magic04` | Busy | 9.6, 5.3, 5.1 | 8.2, 4.6, 4.3 | 16.8, 12.9, 11.7 |
+| 100,000 made-up rows of 100 features and 7 uneven classes; 20 trees of depth 10; 24 shards | Busy | 6.8, 5.7, 6.3 | 6.5, 7.3, 7.3 | 8.3, 9.1, 8.5 |
+
+In the busy rows, only the first forest had fresh nodes. The sitting's time limit cut off the missing runs, which leaves the lone 7.5 and 4.3 from its quickest turns.
+The [earlier gaps](running-ahead.md#forests-that-nobody-tuned-to) of 1.5 to 1.8 times with 2 and 32 workers did not appear, though `magic04` was not run again with 32.
+
+The comparison has no regression for Ray or Dask. `muster.sklearn`'s regressor took 16.1, 12.9 and 11.7 s by levels on the million rows, and scikit-learn's 38.6, 36.9 and 35.4. Their R² were 0.683 and 0.692.
+
+F4's 192 tasks of level 11 allow the nodes 6.3 CPU-seconds. On the busy machine they took 15.3, 14.8 and 15.4 for each of the first two rounds, and 10.0, 10.3 and 10.8 for the next two or three.
+In a profile, adding and packing were under a quarter of that, and the compilers as much.
+
+## What still stands between Muster and Ray
+
+- A worker waits about 0.7 s for 352 reads of trees, one after another, where Ray reads shared memory once.
+- A split of 3 ms is followed by four commits in a row, and a worker makes 48 of them.
+- At deep levels a wave takes 100 to 250 ms, in which the workers idle. In one trace, two workers missed a wave by a few milliseconds, and so waited for two.
+- A first forest costs the nodes about 24 CPU-seconds beside the workers' 28. The node thread's profile is still flat.
+- Dropping the namespace takes 60 to 100 ms, since each of its two sweeps waits for a tick of 40 ms.

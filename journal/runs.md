@@ -11,3 +11,11 @@ polled for dead takers with 256 threads, and sent every array again with every c
 | What bounds a launched fleet? | A semaphore, whose leases also count the live workers. | Counting launches, which a platform repeats and delays. |
 
 A worker that never begins a call which took longer than its time left would be launched for ever if no worker had that time. So a new worker's refusal counts as an attempt.
+
+## When there is no room
+
+A passing `FULL` ended a run. Nobody can know whether room will come, so the run's own calls now wait three minutes, which outlasts a vanished client's results. Waiting alone was not enough:
+
+- The run kept 64 MiB of delivered results, so under a smaller quota it would have waited for itself. It now keeps an eighth of the quota.
+- Freeing data began with a write to its index, which a full group may refuse. It then removes the entry instead.
+- A value that is larger than the quota could be stored between two checks of that, and block everything after it. It now fails at once, unless the client may not read quotas.
