@@ -20,9 +20,20 @@ The files were made with two random logs each, and the simulator's seeds 1,3,4,9
 (format 3). Those were chosen from the first twelve for the kinds of entry that they have.
 
 Format 4 has the seeds 4,11,14,17,19,25,26,28, chosen from the first thirty. None of those thirty had a fence or a read after a step, so it
-also has two random logs of few objects, with workers that are run again and again (`RandomWorkers`). By JaCoCo, the recordings then reached 60 of
+also has two random logs of few objects, with workers that are run again and again (`PositionalWorkers`). By JaCoCo, the recordings then reached 60 of
 61 lines of `EqualReads`, 82 of 83 of `KnownCalls`, 73 of 77 of `Withdrawals`, 243 of 249 of the semaphore, 42 of 52 of `Fences` and 84 of 108 of
 `PositionalClient`. Format 4 has no log that begins with an earlier release's entries.
+
+Format 5 has the seeds 4,6,11,18,21,26,33. They were chosen from the first forty for the lines that each added for its size. Its random logs
+have numbered calls and turns (`NumberedWorkers`), leases, packed arrays and the methods of waves, and two begin with entries of 0.4.0. A trial
+recording, with one random log and two more seeds, reached these lines:
+
+| Class | Lines | Class | Lines |
+|---|---|---|---|
+| `Turns` | 67 of 79 | `SetWaves` | 182 of 186 |
+| `Lessor` | 81 of 84 | `WaveCalls` | 78 of 79 |
+| `LiveQueue` | 127 of 130 | `CallCrowd` | 31 of 36 |
+| `PackedAccumulator` | 90 of 121 | `JointRecords` | 76 of 85 |
 
 **What it found** beyond the known bugs: [a set's `forget`](bugs/upgrade-records-forget-as-failed.md). Formats 1 and 2 also answered some
 repeats in other words. A repeat changes nothing, and no caller of an old entry is left after an upgrade, so those answers are not compared.

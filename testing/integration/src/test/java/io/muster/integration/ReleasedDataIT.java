@@ -46,7 +46,8 @@ class ReleasedDataIT {
         V0_1_0("0.1.0", "127.12.0.%d:10500"),
         V0_2_0("0.2.0", "127.12.1.%d:15000"),
         FORMAT_3("format-3", "127.12.1.%d:15000"),
-        FORMAT_4("format-4", "127.12.1.%d:15000");
+        FORMAT_4("format-4", "127.12.1.%d:15000"),
+        FORMAT_5("format-5", "127.12.1.%d:15000");
 
         private final String version;
         private final String addresses;
@@ -132,7 +133,8 @@ class ReleasedDataIT {
         "V0_1_0, ceded, 6",
         "V0_2_0, ordinary, 3",
         "FORMAT_3, ordinary, 3",
-        "FORMAT_4, ordinary, 3"
+        "FORMAT_4, ordinary, 3",
+        "FORMAT_5, ordinary, 3"
     })
     void aClusterAnswersAsItsReleaseDid(Release release, String name, int size) throws Exception {
         ReleasedFolders.unpack(release.file(name + ".zip"), folder.resolve("unpacked"));
@@ -189,7 +191,8 @@ class ReleasedDataIT {
         "V0_1_0, ceded, 6",
         "V0_2_0, ordinary, 3",
         "FORMAT_3, ordinary, 3",
-        "FORMAT_4, ordinary, 3"
+        "FORMAT_4, ordinary, 3",
+        "FORMAT_5, ordinary, 3"
     })
     void salvagedFoldersGiveWhatTheirBackupGave(Release release, String name, int count) throws Exception {
         ReleasedFolders.unpack(release.file(name + ".zip"), folder.resolve("unpacked"));

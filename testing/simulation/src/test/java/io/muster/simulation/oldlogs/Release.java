@@ -16,7 +16,9 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
@@ -32,6 +34,7 @@ import org.apache.commons.lang3.reflect.MethodUtils;
 final class Release extends URLClassLoader {
     final int format;
     private final List<String> classNames = new ArrayList<>();
+    private final Map<String, Class<?>> types = new HashMap<>();
 
     Release(List<Path> jars) throws IOException {
         super(
@@ -50,6 +53,10 @@ final class Release extends URLClassLoader {
     }
 
     Class<?> type(String name) {
+        return types.computeIfAbsent(name, this::find);
+    }
+
+    private Class<?> find(String name) {
         List<String> found = classNames.stream()
                 .filter(each -> each.matches(".*\\.(" + name + ")"))
                 .distinct()
