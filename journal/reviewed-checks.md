@@ -113,6 +113,9 @@ A reader who wrote none of them compared each changed test and checker with its 
 | `OwnScoreTest`, `ManyPiecesTest`, `CombinerTest`, `PressureWatchTest`, `RedisConnectionTest` | As strict. Inputs follow new signatures, and the assertions are the same. |
 | `test_forests.py`, on a bad shard | As strict. Semicolons became legal, so colons took their place. |
 | `PackageRulesTest` | Stricter, since its one exception has gone. |
+| `Takes`, `History` | Stricter. Named takes, and takes that asked several times, now have bounds on their order and their limits. |
+| `TaskLevel`, `TaskRun` | Stricter. An abort needs a cause, and the winners' ordered writes must all be there. Any worker's lapse passes as a cause, whether or not that worker was harmed. |
+| `CallListTest`, `ShapeStoriesTest`, `OldLogsTest`, `ReleasedDataIT` | Stricter. They keep their assertions, and add others or another format. |
 
 ## Tasks
 
