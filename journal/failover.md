@@ -234,4 +234,11 @@ Both are now about where 0.4.0 was, and the aim for a kill is still missed. No t
 welcomed from 60 to 220, in cold code at both ends, while C2 took up to two thirds of a core on each node. Adding 8,000 connections to the training gave 191 and 422 ms against 221 and 428, and was not kept.
 The next idea is for a client that only waits to let those with calls under way reconnect first.
 
-The change to eras (9a21d5c9) was later [taken back](targets.md#open-failures), so these figures must be measured again.
+With the change to eras in place, fc1100b2 and 0.4.0 ran in turns on 12 cores of a busy machine. Worst waits in ms:
+
+| Size | Kill, 0.4.0 | Kill | Silence, 0.4.0 | Silence |
+|---|---|---|---|---|
+| Nodes of 2 cores, 3,000 workers, 60,000/s | 397, 407 | 313, 282 | 835 | 826 |
+| Nodes of 3 cores, 1,500 workers, 40,000/s | 235, 332 | 251, 143 | 598, 581 | 541, 541 |
+
+Two runs of the first size under `perf` were overloaded before the fault, and showed nothing.

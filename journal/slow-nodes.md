@@ -91,6 +91,46 @@ Four planted bugs each failed a story of `SlowNodeStoriesTest`: no displacing, n
 The first story showed a second cause. The delayed node had inherited some of the holder's work, so it moved a quarter more bytes than most neighbours, and
 was excused as busy in every other period. That excuse now lapses if every trip is late, the node's thread keeps up, and it used to be prompt at about that load.
 
+On 48 machines, rounds then took about 185 ms against 145 to 180, for both faults of B5. The thin link's onset cost one round of 4.1 s, which was not traced.
+
+## Small lags
+
+On 425 machines with no fault, nodes stood aside 196 times in six minutes. Of 208 verdicts, 161 named a lag under 10 ms. A bad period now counts as the square of
+its lag over 12 ms, and at most as one, so 4 ms must last for 16 s. The 12 is about the lag of 5% loss.
+
+## Other degrees
+
+Single runs on six processes of a busy machine, before that change. Each figure is the median round from 5 s on, over the usual.
+
+| Fault | Ratio |
+|---|---|
+| 40 ms inward; 400 ms outward | 1.24; 1.04 |
+| 30 Mbit/s; 2 Mbit/s | 1.05; 1.04 |
+| Stopped for 40 ms of every 80 | 1.05, and it kept its work |
+| Stopped for 400 ms of every 1,000 | 1.34, on full cores |
+| 20% of packets lost; 1.5% | 0.86; **1.67**, and it kept its work |
+
+**Light loss is missed.** After the change, 3% gave 1.9 and 2.0. And 5% was found in three runs of five; the others gave 1.9 and 2.5, on full cores, and the first of them failed the case for lossy links.
+We suspected the new weights, but a trace of one showed that only 9 of 33 periods had counted as bad at all. A node must be late four times as often as the others, and those were
+late for 5 to 30% of their trips. The difference does tell them apart: about 19 points at 5% loss, 10 at 3%, and under 0 for sound nodes. A running sum of it is the next idea.
+It was not built, because only many machines can show how often it would blame a busy host.
+
+A resting cluster times nothing, so a slow node can count as sound between two runs. It then has work for the first seconds of the next.
+
+## A round of nine seconds
+
+On 425 machines one death in five cost a round of 9.3 s. On 36 simulated nodes with junctions and pulled totals, 3 of 31 deaths cost 4.1 to 4.6 s. A pull bears 2 s of silence,
+or 5.3 s in the larger grid, unless its own link closes while it is open. For a home that dies between its offer and its total, the junction waits, and then the
+primary asks again by itself, in case the junction was at fault.
+
+| Change | Those three rounds, s |
+|---|---|
+| Before | 4.1 for a crash; 4.6 and 4.6 for a silence |
+| A link that closed earlier counts too, and a junction tells the asker of it | 1.4; 4.6 and 4.6 |
+| So does a peer that has owed any answer for 1.5 s | 1.4; 2.4 and 2.9 |
+
+Both stories of `DeadSourceStoriesTest` fail without the changes. The machines' logs do not show pulls, so this cause fits their round but is not proved.
+
 ## The commit in `explain`
 
 A barrier's round is timed by the log, so a stalled commit used to count as slow workers. It now gets the longest wait of that node's primaries between logging an entry and

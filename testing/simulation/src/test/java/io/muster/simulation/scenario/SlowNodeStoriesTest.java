@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six nodes under a light load, of which one limps. */
 class SlowNodeStoriesTest extends Story {
@@ -54,6 +55,14 @@ class SlowNodeStoriesTest extends Story {
     @Test
     void aNodeThatLosesPacketsGivesWay() {
         network.delay(packet -> SimulatedNetwork.around(a).test(packet) && dice.chance(0.03) ? 200 * MILLISECOND : 0);
+        untilItHasGivenWay(Aside.SLOW_NETWORK);
+    }
+
+    @Test
+    @ExpectedToFail("a node must be late four times as often as the others")
+    void soDoesOneAmongNodesThatAreAllALittleLateAtTimes() {
+        network.delay(packet -> (dice.chance(0.06) ? 15 * MILLISECOND : 0)
+                + (SimulatedNetwork.around(a).test(packet) && dice.chance(0.02) ? 200 * MILLISECOND : 0));
         untilItHasGivenWay(Aside.SLOW_NETWORK);
     }
 
