@@ -64,6 +64,7 @@ bug whose cause teaches something.
 - [Pledges, and the end of a round](pledges.md)
 - [The end of a round: limits that were not the cause](end-of-a-round.md)
 - [What sets the pace of a small round](pace-of-a-small-round.md)
+- [What stands between the round and its limits](limits-of-the-round.md)
 - [Direct connections](direct-connections.md)
 
 ## Large values
