@@ -52,6 +52,8 @@ answer, and one known issue that was wider than its row said. It held the record
 | Counters | Copies of one node's folder that run, sleep and restart among cuts and reboots | 11,529 answers were right. |
 | Counters | All three disks put back, and wrongly vouched for | Clients that had lost a call noticed, in that era or the next. The others went on. |
 
+Shorter forms of these records passed again on 4fe1dc0f, apart from the random copies and the allreduces of 64 MiB.
+
 The simulator also ran 7,999 random orders of such copies, with 506,090 answers and none stale. With a node that held claimants to no watermark, 15 of 399 failed.
 Without the rule that a later run always binds, none of 1,499 did, so only its story guards that rule.
 
