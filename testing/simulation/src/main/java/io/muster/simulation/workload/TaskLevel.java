@@ -224,5 +224,10 @@ final class TaskLevel {
 
     static final class WorkFailed extends RuntimeException {
         private static final long serialVersionUID = 1;
+
+        /** A stack trace would be sent to the set, and make the run depend on who had called the simulator. */
+        WorkFailed() {
+            super(null, null, false, false);
+        }
     }
 }
