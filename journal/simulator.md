@@ -305,18 +305,28 @@ The profile was flat, with 13% in the audit's snapshots and 5% in the collector,
 |---|---|
 | 21, such as 900001149 and 900005555 | **Cordons.** A primary that must leave hands its group to a voter that stays. If all of those are cordoned, the heir hands it straight back, for 3,000 terms in three minutes. We read the last state of 16, and put five here by their symptom. |
 | 23, such as 901000472 and 900011230 | **Two copies of a folder.** A restarted partner knows only the copy that lost, refuses the other, and needs its word. With two such partners a group has no primary, and `status` gives no useful advice. We read six, and the others also pass with the rules. |
-| 900034278, 900052747, 900067158, 900071962, 901008235, 901011377, 902014571 | Copies of a folder too, in shapes that the rule does not mend. |
-| 900073377, 901010970, 901012582, 901038398, 901038533, 901052352, 902000213, 902034142 | Probably the check's. A checkpoint has a generated id, and ends `EXPIRED` if it outlasts the time for which records are kept. That was 2 s in the five that we looked at. The check takes this unknown outcome for a lasting refusal. Six of the last campaign's seven look the same. |
-| 900024680, 900050737, 901007651, 901016554, 902031642, and 820000996 at 6fd5df41 | Tasks crawl behind a log with a queue of 0.5 to 4.3 KB and syncs of 7 to 19 ms. Staged writes outlast their 2 s of patience, and the questions and repeats that follow use the same log. Why so many are discarded is not traced. |
-| 902054332 | The check's. Entry 327 seemed to be relied on while on one disk. The second was a copy of a folder, made after the entry was logged, which went on at entry 372. The audit credits only the machine that logged an entry. |
+| 900067158, 900071962, 901008235, 902014571 | **Open.** Copies of a folder too. One restarted partner knows a later run of the copy that lost, which the rule must not overlook. |
+| 900034278, 900052747 | **Open.** The same with both partners, so the groups stop, and `status` only says that they are electing. `RefusedByBothPartnersTest` has the way out. |
+| 901011377 | Two of a group's nodes were on copies: one was refused, and the other had been moved. `status` advises `trust-disk` for the moved one. Why the simulated operator did not get it going was not traced. |
+| 900073377, 901010970, 901012582, 901038398, 901038533, 901052352, 902000213, 902034142 | The check's, mended. A checkpoint has a generated id, and ends `EXPIRED` if it outlasts the time for which records are kept. Results are not promised for ever, and a checkpoint may be repeated. The check now allows that only for a checkpoint that is old enough. Six of the last campaign's seven look the same. |
+| 900024680, 901007651, 902031642 | **Open:** tasks crawl under leases of 30 or 200 ms, behind a log with a queue of 2 to 4.3 KB and syncs of 7 to 10 ms. There were 11,000 to 24,000 renewals beside 200 to 420 staged pieces. A late renewal is repeated on a new connection, and those are paced only after one has failed. |
+| 900050737, 901016554, and probably 820000996 at 6fd5df41 | **Open:** the same leases, with a queue of 0.5 KB and syncs of 18 ms. Staging takes over 2 s, so a group asks the set about the batch. Only the worker's lease keeps it, and that has lapsed, so the set gives up a batch that a live node is still staging. In both seeds, that was so for every batch that a running set gave up. |
+| 902054332 | The check's, mended. Entry 327 seemed to be relied on while on one disk. The second was a copy of a folder, made after the entry was logged. The audit now credits such a copy while a trusted replica there has the entry. |
 | 900034165 | A group split while its third voter was paused, and both other disks were harmed. After `trust-disk`, the third was refilled with the parent alone. Salvage then had no copy of the child, not even an old one, and `status` had not named it. Two lost disks are outside the promises. |
-| 900078093, 901019634, 902042285 | A sole voter's folder was damaged and copied. The check wants advice to salvage, and `status` advises `trust-disk`. We read the first two. |
-| 900031280 | **Not traced.** Three workers saw their last set end, and never finished the reads that follow, in an idle and healthy cluster. |
-| 900035038 | **Not traced.** Two disks were old during a move, and three groups stayed without a primary. |
-| 901051102, 902042654, 902054895, 903023105 | **Not traced.** In the first, two processes of one node both stayed. In the others, calls did not finish in a healthy cluster. |
+| 900078093, 901019634, 902042285 | Fixed. We had suspected the check, wrongly. A sole voter's folder was damaged and later rolled back, and no current one was left. `status` only said to start the current one, and now also names salvage. |
+| 900031280, 902054895 | Fixed: [two homes pulled one result from each other](bugs/two-homes-pull-from-each-other.md). |
+| 900035038 | The simulator's, mended. It took a learner on an old copy for recovered, since no group listed it as a voter, and then harmed another disk. That made two wrong folders, for which `status` rightly advised salvage. |
+| 901051102 | Fixed. A stray copy had a record of starting over at epoch 8,143, beside a history that ended at 13. Every peer refused it, but it outranked the true process and never stopped. Such a record is now ignored. We did not find which of its many faults had parted the two. |
+| 902042654 | The simulator's, mended. An idle client slept while every address that it knew went away, which is outside the promises. Such a client now has a name that is kept current. |
+| 903023105 | It does not replay. A task's exception crossed the network with its stack trace, so a run depended on who had called the simulator. That is mended. Two replays passed slowly, at 122 and 128 s. In the one that we read, about 90 runs of three named workers were alive at once, so the failure was probably the time limit. |
 
-**The rule for cordons** is that a primary does not give way while a voter is due to be dropped. Two scripted stories passed without it, so only the seeds show what it mends.
+**The rule for cordons** is that a primary does not give way while a voter is due to be dropped. `MoveAmongCordonsTest` fails without it. Our earlier stories passed without it. One lacked a
+node in service elsewhere, without which nobody gives way. And the cordons must come before the plan, since the last of a group's nodes cannot be cordoned.
 
-**The rule for copies** is not in the release, since it changes whom a node accepts and had no independent test. A node with no trusted replica accepts a copy whose disk is proven,
+**The rule for copies** is that a node with no trusted replica accepts a copy whose disk is proven,
 and overlooks a run that it never saw serve, unless that run has a higher number. Such a run may have replaced a sleeping process, and served out of this node's sight.
-Our story for that exception did not catch its removal. Beside the rule, `status` counts a recovering replica as lost while any peer refuses its folder, and so names the disks to trust.
+Our first story for that exception did not catch its removal, because the directory elected a primary early, and so the node saw the copy serve. The story now stalls elections.
+Beside the rule, `status` counts a recovering replica as lost while any peer refuses its folder, and so names the disks to trust.
+
+We left the remaining shapes alone. A refused process could take a higher number, but that is just what a sleeper must not do. And if a trusted replica called itself lost whenever
+a peer refused it, `status` would invite the operator to trust two old copies against the true folder.
