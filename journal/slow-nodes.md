@@ -98,6 +98,9 @@ On 48 machines, rounds then took about 185 ms against 145 to 180, for both fault
 On 425 machines with no fault, nodes stood aside 196 times in six minutes. Of 208 verdicts, 161 named a lag under 10 ms. A bad period now counts as the square of
 its lag over 12 ms, and at most as one, so 4 ms must last for 16 s. The 12 is about the lag of 5% loss.
 
+That does not stop an overload from moving work. On [48 machines](fleets.md), about eight weak ones took turns in the two places, with lags of 10 to 58 ms. Nodes stood aside
+47 times and primaries changed 386 times, though no call failed and no replica moved.
+
 ## Other degrees
 
 Single runs on six processes of a busy machine, before that change. Each figure is the median round from 5 s on, over the usual.

@@ -176,6 +176,15 @@ class SlowNodeStoriesTest extends Story {
         assertThat(isAside(a)).isTrue();
     }
 
+    /** As in an overload, where the weaker machines are late only while they have work. */
+    @Test
+    @ExpectedToFail("each is sound once it stands aside, so it leaves its place to the other")
+    void weakNodesThatOutnumberThePlacesDoNotTakeTurns() {
+        network.delay(
+                packet -> List.of(a, b).contains(packet.from()) && !isAside(packet.from()) ? 25 * MILLISECOND : 0);
+        assertThat(changesOfPlaceIn(40)).isLessThanOrEqualTo(1);
+    }
+
     @Test
     void runningClientsSpreadOntoANewNode() {
         Machine newcomer = cluster.operator().join();
