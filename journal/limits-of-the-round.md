@@ -1,7 +1,7 @@
 # What stands between the round and its limits
 
 R9 and R10 had had few attempts, and seemed worse than in earlier releases. They are no worse than in 0.4.0. Looking for their causes found two faults of large rounds.
-**Both are fixed, but no median moved, and every target that was missed still is.**
+**Both are fixed, but no median moved, and every target that was missed still is.** Three small shapes are also [slower than in 0.4.0](#against-release-040).
 
 *Quiet* figures have 6,000 workers on 16 cores and three nodes of four, on a machine that ran nothing else. *Busy* ones have 3,000 workers unless they say otherwise, and nodes of two or
 three cores with no ahead-of-time cache. They had twelve cores to themselves, but shared the disk and the memory. Times are in ms.
@@ -29,8 +29,7 @@ The releases took turns on the busy machine, each with its own client.
 | R9 | 49; 46 | 40; 44 |
 | R10, with 10,000 calls a second | 237; 529 | 165; 176 |
 
-`bench/Shapes.java` has shapes that nothing was tuned to. These are its last three of four runs on the same nodes, with 600 workers and logs in memory. One pair of runs on the shared disk
-had this release up to 2.3 times as slow. Other programs kept that disk busy, and the pair was not repeated.
+`bench/Shapes.java` has shapes that nothing was tuned to. These are its last three of four runs on the same nodes, with 600 workers and logs in memory.
 
 | | 0.4.0 | Now |
 |---|---|---|
@@ -50,6 +49,16 @@ had this release up to 2.3 times as slow. Other programs kept that disk busy, an
 | Of 1 MiB | 34, 40, 33 | 26, 36, 19 |
 
 The rows from TLS on are the first three runs on fresh nodes. Python's small allreduces and tasks lost two of those. In Java, one shape is about 4% slower. The likely cause, which was not checked, is that large piles now wait longer for the last workers.
+
+**With logs on the disk, three shapes were slower than in 0.4.0, and that is not fixed.** These runs alternated on fresh nodes, while other programs used the same cores and disk.
+
+| | 0.4.0 | Now | The guess, which no profile has checked |
+|---|---|---|---|
+| Python's tasks of 32 KiB | 79, 43, 35, 34, 30, 32 | 98, 48, 44, 49, 43, 37 | A [wave](waves.md) adds a commit. |
+| Its allreduce of 4 KiB | 21, 10, 8.7, 7.7, 8.8, 7.2 | 21, 11, 12, 9.5, 9.2, 10 | It is [slower until the nodes are warm](pledges.md). |
+| Chains that differ, 4 KiB | 48, 33, 34, 30 | 52, 43, 42, 42 | A pile that no cohort holds waits for its key's last one. |
+
+In those runs, doubles and differing chains of 32 KiB were faster, and the other shapes were level. One earlier pair, with a fresh cluster for each release, had those two about twice as slow, which did not recur.
 
 ## A snapshot made the next round copy the state
 
