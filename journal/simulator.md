@@ -330,3 +330,19 @@ Beside the rule, `status` counts a recovering replica as lost while any peer ref
 
 We left the remaining shapes alone. A refused process could take a higher number, but that is just what a sleeper must not do. And if a trusted replica called itself lost whenever
 a peer refused it, `status` would invite the operator to trust two old copies against the true folder.
+
+## The campaigns from seed 910,000,000
+
+These ran at the lowest priority on a crowded machine, and each range was stopped for newer code.
+
+| Commit | First seed | Seeds | Failed |
+|---|---|---|---|
+| 9e0ece2b | 910,000,000 | 10,781 | 2 |
+| An earlier form of 4f760300 | 911,000,000 | 1,770 | 0 |
+| 79100808 | 912,000,000 | 3,079 | 0 |
+| f86a83bf | 913,000,000 | 2,511 | 0 |
+
+| Seed | Cause |
+|---|---|
+| 910009068 | The simulator's, mended. As in 902042654, a client slept while all its addresses went away. |
+| 910009956 | **Open.** As in 900067158, a restarted partner knows a later run of the copy that lost. |
