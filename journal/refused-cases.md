@@ -30,3 +30,21 @@ Given the cluster's id, five of the six cases of tasks that use a proxy pass. `s
 
 `salvage` now needs marks before most of a group's folders vouch for it. `RandomSalvageTest` gave it none, so it went on passing and never met
 that verdict. It now salvages each set of folders with their marks and without.
+
+## A whole run
+
+The 231 cases outside `limping`, `placement` and the two on large tasks ran at 9e0ece2b, on 18 shared cores at a load of 40 to 170. Of those, 196 passed,
+and 33 are named above or in the linked entries, or did not pass on 0.4.0 either. These are the other two, and those that failed in a second, partial run at 4f760300:
+
+| Script | What happened |
+|---|---|
+| `core/lagging-replica-pins-log` | It allows a starting node 8 s to say that it stays behind, which took 13. A copy that waits for that line passes. |
+| `leads/task-told-full-after-its-writes` | It does not expect `FULL` as an unknown outcome, which a resent `finish` gets. In a traced copy, only changes of connection caused resends, and none of 240 refused tasks had written. |
+| `operator/ttl-restarts-with-primary` | It first looks for the namespace after three restarts, and reports that time as the drop's. A copy with a watching thread saw the drop at 60.4 to 63.3 s in four runs, while the script said up to 115. |
+| `survival/deployed-matrix` | A call with a deadline of 15 s followed the start of three nodes, when other cases' nodes took over 13 s to listen. |
+| `replicas/upgrade-discards-sound-replicas` | No audit came within its 95 s. This was not traced. |
+
+In the second run, four cases at once at first had about three cores. Three of their clusters were not healthy within 60 s, and left no logs. Starvation is the likely cause, but is not shown.
+
+With the client's check of addresses turned off, as the cluster's id would, six cases that use a proxy pass: those of `sets` but `resent-part-counts-wrongly`, both
+of `tasks`, and `python/slow-tunnel-resends-for-ever`.
