@@ -34,7 +34,7 @@ that verdict. It now salvages each set of folders with their marks and without.
 ## A whole run
 
 The 231 cases outside `limping`, `placement` and the two on large tasks ran at 9e0ece2b, on 18 shared cores at a load of 40 to 170. Of those, 196 passed,
-and 33 are named above or in the linked entries, or did not pass on 0.4.0 either. These are the other two, and those that failed in a second, partial run at 4f760300:
+and 33 are named above or in the linked entries, or did not pass on 0.4.0 either. These are the other two, and those that failed in a second run of 60 at 4f760300:
 
 | Script | What happened |
 |---|---|
@@ -43,6 +43,8 @@ and 33 are named above or in the linked entries, or did not pass on 0.4.0 either
 | `operator/ttl-restarts-with-primary` | It first looks for the namespace after three restarts, and reports that time as the drop's. A copy with a watching thread saw the drop at 60.4 to 63.3 s in four runs, while the script said up to 115. |
 | `survival/deployed-matrix` | A call with a deadline of 15 s followed the start of three nodes, when other cases' nodes took over 13 s to listen. |
 | `replicas/upgrade-discards-sound-replicas` | No audit came within its 95 s. This was not traced. |
+| `sets/live-worker-loses-next-task` | Its 5,000 writes in order took over 70 s, at a load of 115. |
+| `operating/founders-blank-shown-as-down` | `status` printed nothing 15 s after the start of the only node with data, at a load of 135. |
 
 In the second run, four cases at once at first had about three cores. Three of their clusters were not healthy within 60 s, and left no logs. Starvation is the likely cause, but is not shown.
 
