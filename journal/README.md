@@ -144,6 +144,7 @@ bug whose cause teaches something.
 - [Cases that the strict rules refuse](refused-cases.md)
 - [Were the tests as strict after the data path changed?](reviewed-checks.md)
 - [Checking every answer without keeping it](checking-every-answer.md)
+- [Running every test on a small or fresh machine](small-machines.md)
 
 ## What independent checks found
 

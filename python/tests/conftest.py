@@ -1,4 +1,5 @@
 import contextlib
+import importlib.util
 import json
 import os
 import random
@@ -29,6 +30,11 @@ def python(*arguments):
     """Starts an interpreter that imports the same `muster` as the tests."""
     environment = {**os.environ, "PYTHONPATH": str(Path(muster.__file__).parents[1])}
     return subprocess.Popen([sys.executable, *map(str, arguments)], env=environment, stdout=subprocess.PIPE, text=True)
+
+
+def lacks(library):
+    """Under CI nothing is left out, so a missing library fails its tests."""
+    return "CI" not in os.environ and importlib.util.find_spec(library) is None
 
 
 def output_of(process):

@@ -35,7 +35,8 @@ class Proxy:
     def cut(self):
         async def abort_all():
             while self._writers:
-                self._writers.pop().transport.abort()
+                with contextlib.suppress(AttributeError):  # Python 3.11 raises it for a closed TLS transport.
+                    self._writers.pop().transport.abort()
             self.lose_replies, self.lose_replies_from = False, None
             await asyncio.sleep(0.01)
 

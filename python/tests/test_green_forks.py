@@ -1,6 +1,7 @@
 """Green threads live on in a forked child, where real ones do not."""
 
-from conftest import output_of, python
+import pytest
+from conftest import lacks, output_of, python
 
 PROGRAM = """
 from gevent import monkey
@@ -40,5 +41,6 @@ client.close()
 """
 
 
+@pytest.mark.skipif(lacks("gevent"), reason="gevent is not installed")
 def test_a_forked_childs_green_threads_leave_the_parents_connection_alone(run):
     assert output_of(python("-c", PROGRAM, run)) == "0\n"

@@ -14,7 +14,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import ROOT, eventually, python
+from conftest import ROOT, eventually, lacks, python
 from test_closing import has_waiter
 
 import muster
@@ -24,9 +24,13 @@ VARIANTS = [
     ("blocking", "shared"),
     ("blocking", "named"),
     ("blocking", "parties"),
-    ("asyncio", "alone"),
-    ("asyncio", "shared"),
-    ("gevent", "shared"),
+    # Python 3.11 can crash when a tracing function raises in a coroutine.
+    *(
+        []
+        if sys.version_info[:2] == (3, 11) and "CI" not in os.environ
+        else [("asyncio", "alone"), ("asyncio", "shared")]
+    ),
+    *([] if lacks("gevent") else [("gevent", "shared")]),
 ]
 
 
@@ -44,6 +48,8 @@ def test_an_exception_at_any_line_garbles_no_call_and_loses_nothing(client):
 
 @pytest.mark.parametrize("library", ["gevent", "eventlet"])
 def test_no_other_green_thread_runs_inside_a_turn(cluster, run, library):
+    if lacks(library):
+        pytest.skip(f"{library} is not installed")
     program = f"""
 import {library}
 if "{library}" == "gevent":

@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import eventually, fails_with, output_of, python
+from conftest import eventually, fails_with, lacks, output_of, python
 from test_closing import has_waiter
 
 import muster
@@ -262,7 +262,7 @@ def test_what_takes_a_whole_term(run, client):
     """They only wait, so they run at once."""
     stories = [
         an_idle_holder_keeps_its_leases_whatever_its_child_does,
-        so_does_a_green_thread,
+        *([] if lacks("gevent") else [so_does_a_green_thread]),
         a_frozen_holder_loses_its_leases_to_a_higher_number,
         a_long_wait_keeps_its_place,
         a_coroutine_that_computes_keeps_its_lease,
