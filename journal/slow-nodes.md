@@ -117,6 +117,7 @@ Single runs on six processes of a busy machine, before that change. Each figure 
 We suspected the new weights, but a trace of one showed that only 9 of 33 periods had counted as bad at all. A node must be late four times as often as the others, and those were
 late for 5 to 30% of their trips. The difference does tell them apart: about 19 points at 5% loss, 10 at 3%, and under 0 for sound nodes. A running sum of it is the next idea.
 It was not built, because only many machines can show how often it would blame a busy host.
+On a quieter machine, that case found the node in six runs of six with the new weights, and in six of six without. With them, two runs had a late round of about 0.9 s.
 
 A resting cluster times nothing, so a slow node can count as sound between two runs. It then has work for the first seconds of the next.
 

@@ -41,7 +41,11 @@ class HeapMemoryTest {
             assertThat(admitted(inflow, 16 * MIB)).isEqualTo(1);
             now += 100;
         }
+        assertThat(collections).isEqualTo(1);
+        assertThat(admitted(Inflow.CLIENTS_CALL, 16 * MIB)).isZero();
         assertThat(collections).isEqualTo(2);
+        now += 100;
+        assertThat(admitted(Inflow.CLIENTS_CALL, 16 * MIB)).isEqualTo(1);
     }
 
     @Test
