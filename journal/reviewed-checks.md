@@ -123,3 +123,15 @@ A reader who wrote none of them compared each changed test and checker with its 
 |---|---|---|---|
 | `TaskRun` | Two runs of nine let one failure abort a set, and took any abort for that. | The reason must name a task that threw, or a worker of that set whose lease lapsed. | Counting a running attempt as failed is caught by seeds 11 and 16, of the first 16. |
 | `TaskLevel` | Under half of the attempts make ordered writes. | Those writes are also compared with the winning attempts at the end. | Letting a merge go beside the write before it fails only one of 17 runs with tasks, and none of `TaskStoriesTest`. A new story there catches it. |
+
+## The heap's collections, and a task that throws
+
+A model that wrote neither change read both, and ran nothing.
+
+| Check | Verdict |
+|---|---|
+| `HeapMemoryTest` (f23871f0) | Stricter. Each inflow must still pass exactly once, and the second collection is still due 440 ms after the first. It now also fails if that collection comes in an earlier turn, or if the trickle reopens by 480 ms or is still shut at 580 ms. |
+| `TaskLevel.WorkFailed` (8c00a0c6) | As strict. An abort's reason still names the class. The simulated failure's traceback is now one line, so these runs no longer send a long one. |
+| `ThrownTaskReplayTest` (8c00a0c6) | New, and it can fail. The hash covers the client's bytes, which would hold each thread's own frames. It also fails if no task throws in 99 seeds. |
+
+The verdicts under "The changes after 52ae3a81" and just before it cover e3fd26f6 (`CallListTest`), d48ae47b (`Takes`, `History`), b34a4574 (`TaskLevel`, `TaskRun`) and dedc72a1 (limited links, `ClientSocket`).
