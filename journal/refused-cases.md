@@ -46,7 +46,7 @@ and 33 are named above or in the linked entries, or did not pass on 0.4.0 either
 | `sets/live-worker-loses-next-task` | Its 5,000 writes in order took over 70 s, at a load of 115. |
 | `operating/founders-blank-shown-as-down` | `status` printed nothing 15 s after the start of the only node with data, at a load of 135. |
 
-In the second run, four cases at once at first had about three cores. Three of their clusters were not healthy within 60 s, and left no logs. Starvation is the likely cause, but is not shown.
+Each of these also passed unchanged at 4f760300, five of them at a load of 20. In the second run, four cases at once at first had about three cores. Three of their clusters were not healthy within 60 s, and left no logs. Starvation is the likely cause, but is not shown.
 
 With the client's check of addresses turned off, as the cluster's id would, six cases that use a proxy pass: those of `sets` but `resent-part-counts-wrongly`, both
 of `tasks`, and `python/slow-tunnel-resends-for-ever`.
