@@ -60,6 +60,9 @@ The rows from TLS on are the first three runs on fresh nodes. Python's small all
 
 In those runs, doubles and differing chains of 32 KiB were faster, and the other shapes were level. One earlier pair, with a fresh cluster for each release, had those two about twice as slow, which did not recur.
 
+The Python shapes ran again on ten cores of their own, with `muster tune`, twice on each of three clusters. Tasks took 29-35 and then 20-23, against 0.4.0's 28-31 and 17-20,
+so they are up to a sixth slower. The allreduce took 3.3-4.7 against 2.6-4.0.
+
 ## A snapshot made the next round copy the state
 
 At 256 KiB, nodes were paused for a tenth of the time, and often half of the young space survived a pause. A snapshot marked each sum of several parts as shared when it

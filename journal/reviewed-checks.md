@@ -135,3 +135,5 @@ A model that wrote neither change read both, and ran nothing.
 | `ThrownTaskReplayTest` (8c00a0c6) | New, and it can fail. The hash covers the client's bytes, which would hold each thread's own frames. It also fails if no task throws in 99 seeds. |
 
 The verdicts under "The changes after 52ae3a81" and just before it cover e3fd26f6 (`CallListTest`), d48ae47b (`Takes`, `History`), b34a4574 (`TaskLevel`, `TaskRun`) and dedc72a1 (limited links, `ClientSocket`).
+
+Commit d823a8b0 was read by someone other than its author. With `CI` set it leaves out no test. Without it, it leaves out only those that the interpreter or its libraries cannot run.
