@@ -341,8 +341,11 @@ These ran at the lowest priority on a crowded machine, and each range was stoppe
 | An earlier form of 4f760300 | 911,000,000 | 1,770 | 0 |
 | 79100808 | 912,000,000 | 3,079 | 0 |
 | f86a83bf | 913,000,000 | 2,511 | 0 |
+| d823a8b0 | 920,000,000 | 5,902 | 0 |
+| b84357a6 | 921,000,000 | 4,952 | 1 |
 
 | Seed | Cause |
 |---|---|
 | 910009068 | The simulator's, mended. As in 902042654, a client slept while all its addresses went away. |
 | 910009956 | **Open.** As in 900067158, a restarted partner knows a later run of the copy that lost. |
+| 921001958 | **Not traced.** Calls did not finish in a healthy cluster, which had limited links and room for 8 KB of state. |

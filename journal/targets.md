@@ -7,20 +7,21 @@ The [manual](../docs/performance.md) has the figures of three alternating runs o
 | F1 | 1.06 times Ray's time when warm; fresh nodes take 1.08 times that | Missed; met for fresh nodes | [Fresh nodes](fresh-nodes.md), [running ahead](running-ahead.md) |
 | F2 | 1.25 times as fast as Ray when warm, and 1.1 when fresh | Missed | The same |
 | F3 | 4.5 s, where XGBoost took 10.2 in another sitting | Met | |
-| F4 | 1.99, 2.00 and 2.07 s, with 87 MB in the busiest log; CPU was not measured | At the limit | |
-| F5 | 1.26 times the dense sums at the busiest node, in one run | Met against dense sums | [Waves](waves.md) |
+| F4 | 1.99, 2.00 and 2.07 s, with 87 MB in the busiest log. CPU was 10 s against a budget of 6.3, on a busy machine. | At the limit; CPU missed | [Forests' waits](forest-waits.md) |
+| F5 | The busiest node logs 1.2 times the sums. For each copy of them, three runs logged 1.7, 2.3 and 2.8 times. | Met for a node; missed for a replica's share | [Waves](waves.md#the-busiest-node) |
 | F6; F7 | 3.9 to 4.6 s; 5.2 s against TCP's 4.8, on a busy machine | Met | |
 | R1; R2; R3 | 64; 129; 641 ms | Missed | [Rows](rows.md), [crowds](crowds.md), [pledges](pledges.md) |
-| R4; R5; R8; R9; R10 | 3.3 s; 2.8 times the floor's CPU; 1.0 to 1.2 times as fast as 0.4.0; 41 ms; 87 to 138 ms, in few runs | Missed | Those, and [large rounds](large-rounds.md) |
+| R4; R5; R8; R9; R10 | About 3.1 s; 2.8 times the floor's CPU; 1.0 to 1.2 times as fast as 0.4.0; 37 to 41 ms; 75 to 104 ms | Missed | [Each limit and its profile](limits-of-the-round.md) |
 | R6; R7 | Longs 0.8 and TLS 1.4 times R1; 1.46 times, in single runs at 4 KiB | Met there | |
-| A1; A2 | 1.21 times at most; 0.8 to 1.2 s | Met | [Slow nodes](slow-nodes.md) |
-| A3 | 17.6 ms, against 0.4.0's 11.3 | Missed, and **worse** | The cache of `muster tune` causes most of it. |
-| A4 | 230 ms for a kill, before 9a21d5c9 was taken back | Missed | [Failover](failover.md) |
-| B1 | 3.0 s a level | Not judged | [Fleets](fleets.md) |
-| B2; B3; B4 | 1.56; 2.4; 1.56 times the floor | Missed | The same |
-| B5; B7 | 1.6 to 12 times; 69 and 459 ms, on busy hosts | Missed | The same |
-| B6 | 2.8 times the median | Met | |
-| B8 | | Not measured | |
+| A1; A2 | 1.0 times in the cases; 0.7 to 1.2 s | Met, but not for light loss of packets | [Slow nodes](slow-nodes.md) |
+| A3 | 11.4 and 13.2 ms, against 0.4.0's 19.3 and 20.1, in the two quiet runs of a later sitting | Missed | [The cache](small-calls-and-the-cache.md) |
+| A4 | 143 and 251 ms for a kill, and 541 for a silence, at a quarter of the size | Missed | [Failover](failover.md) |
+| B1 | 1.8 s a level, or 1.51 times what the slowest link needs, in one run. It was right while a node died. | At the limit | [Fleets](fleets.md) |
+| B2; B3; B4 | 1.75; 2.7; 1.56 times the floor | Missed | The same |
+| B5 | 1.29 and 1.23 times, in one run | Met | The same |
+| B6 | 2.8 times the median, in one run | Met | |
+| B7 | 23 and 77 ms; 1,330 above normal, on busy hosts | Missed | [Calls on many machines](scale.md) |
+| B8 | 325 and 652 ms on 500 machines, with changes of primary. It was right while nodes died. | Not run at its size; at half, missed but with no collapse | [Fleets](fleets.md#five-hundred-machines) |
 
 The product's Java without `compat` has about 116,000 lines, where [the aim](size.md) is under 99,800. Of the seventeen classes that the data path was to replace,
 `CombiningBackoff`, `LongCalls` and `Inflow` remain. None of them adds anything up.
@@ -33,9 +34,9 @@ The product's Java without `compat` has about 116,000 lines, where [the aim](siz
 
 ## Open failures
 
-The [simulator's journal](simulator.md#the-campaign-from-seed-900000000) lists the seeds that fail, with their causes.
+The [known issues](../docs/known-issues.md) have tests that are expected to fail. These have none.
 
-`WaveRoomTest` fails from 9a21d5c9 on, so that commit was taken back. It probably only shifted the story's timing. Two waves each held one slot's room while their other
-slot's staging went unanswered for over 2 s. Asking again sooner did not mend it, and the cause is still there.
-
-Of 153,643 fresh seeds at da6a2399, 57 failed, none by a wrong answer. They showed two hangs, which are [known issues](../docs/known-issues.md). Seed 900034165, a salvage without a copy, is not traced.
+- No build has passed 100,000 seeds. The [simulator's journal](simulator.md#the-campaign-from-seed-900000000) lists those that fail, none with a wrong answer.
+  Among them, tasks with leases of 30 or 200 ms crawl behind tiny queues, and 921001958 is not traced.
+- On 48 machines, the small round's p99 is [worse than 0.4.0's](fleets.md#the-ratios-on-quieter-hosts). So are [three small shapes](limits-of-the-round.md#against-release-040) on one.
+- A status page that is reloaded loses a dead node's past traffic.
