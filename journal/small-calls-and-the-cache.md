@@ -33,3 +33,8 @@ In a later sitting, 7caae260 ran three times in each form, always in this order.
 
 We had guessed that the delay factors hold back methods that were lukewarm in tuning, but they changed nothing clearly. Leaving out the profiles takes a third off
 the p99 of the quiet runs, and costs `spread` about 7%. So only local nodes that share few cores use the profiles, since that is where they were shown to shorten a first forest.
+
+## The gain did not repeat
+
+With that change, c8eda8db had a p99 of 31, 50 and 32 ms in the [manual's sitting](../docs/performance.md#small-calls), against 0.4.0's 20, 21 and 15. Its `spread` was a tenth slower.
+The host was busier than in the quiet runs above. We do not know whether the host, the flag or another change since 7caae260 is to blame.

@@ -1,21 +1,21 @@
 # The targets of 0.5.0
 
-The [manual](../docs/performance.md) has the figures of three alternating runs of e2256a94 and 63ffb240, with the peers, on a quiet machine.
+The [manual](../docs/performance.md) has the figures of three alternating runs of c8eda8db and 63ffb240, with the peers, on a machine that ran nothing else.
 
 | Target | Figure | Verdict | Tried |
 |---|---|---|---|
-| F1 | 1.06 times Ray's time when warm; fresh nodes take 1.08 times that | Missed; met for fresh nodes | [Fresh nodes](fresh-nodes.md), [running ahead](running-ahead.md) |
-| F2 | 1.25 times as fast as Ray when warm, and 1.1 when fresh | Missed | The same |
+| F1 | 1.07 times Ray's time when warm; fresh nodes take 1.09 times that | Missed; met for fresh nodes | [Fresh nodes](fresh-nodes.md), [running ahead](running-ahead.md), [waits](forest-waits.md) |
+| F2 | 1.22 times as fast as Ray when warm, and 1.13 when fresh | Missed | The same |
 | F3 | 4.5 s, where XGBoost took 10.2 in another sitting | Met | |
-| F4 | 1.99, 2.00 and 2.07 s, with 87 MB in the busiest log. CPU was 10 s against a budget of 6.3, on a busy machine. | At the limit; CPU missed | [Forests' waits](forest-waits.md) |
+| F4 | 2.12, 2.15 and 2.39 s, with 84 MB in the busiest log. CPU was 10 s against a budget of 6.3, on a busy machine. | Missed, except for the log | [Forests' waits](forest-waits.md) |
 | F5 | The busiest node logs 1.2 times the sums. For each copy of them, three runs logged 1.7, 2.3 and 2.8 times. | Met for a node; missed for a replica's share | [Waves](waves.md#the-busiest-node) |
 | F6; F7 | 3.9 to 4.6 s; 5.2 s against TCP's 4.8, on a busy machine | Met | |
-| R1; R2; R3 | 64; 129; 641 ms | Missed | [Rows](rows.md), [crowds](crowds.md), [pledges](pledges.md) |
+| R1; R2; R3 | 64; 126; 659 ms | Missed | [Rows](rows.md), [crowds](crowds.md), [pledges](pledges.md) |
 | R4; R5; R8; R9; R10 | About 3.1 s; 2.8 times the floor's CPU; 1.0 to 1.2 times as fast as 0.4.0; 37 to 41 ms; 75 to 104 ms | Missed | [Each limit and its profile](limits-of-the-round.md) |
 | R6; R7 | Longs 0.8 and TLS 1.4 times R1; 1.46 times, in single runs at 4 KiB | Met there | |
 | A1; A2 | 1.0 times in the cases; 0.7 to 1.2 s | Met, but not for light loss of packets | [Slow nodes](slow-nodes.md) |
-| A3 | 11.4 and 13.2 ms, against 0.4.0's 19.3 and 20.1, in the two quiet runs of a later sitting | Missed | [The cache](small-calls-and-the-cache.md) |
-| A4 | 143 and 251 ms for a kill, and 541 for a silence, at a quarter of the size | Missed | [Failover](failover.md) |
+| A3 | 32 ms, against 0.4.0's 20 | Missed, and **worse** | [The cache](small-calls-and-the-cache.md) |
+| A4 | 197 (186-198) and 629 (577-697) ms, against 0.4.0's 220 (153-421) and 584 (561-586) | Missed | [Failover](failover.md) |
 | B1 | 1.8 s a level, or 1.51 times what the slowest link needs, in one run. It was right while a node died. | At the limit | [Fleets](fleets.md) |
 | B2; B3; B4 | 1.75; 2.7; 1.56 times the floor | Missed | The same |
 | B5 | 1.29 and 1.23 times, in one run | Met | The same |
@@ -39,4 +39,5 @@ The [known issues](../docs/known-issues.md) have tests that are expected to fail
 - No build has passed 100,000 seeds. The [simulator's journal](simulator.md#the-campaign-from-seed-900000000) lists those that fail, none with a wrong answer.
   Among them, tasks with leases of 30 or 200 ms crawl behind tiny queues, and 921001958 is not traced.
 - On 48 machines, the small round's p99 is [worse than 0.4.0's](fleets.md#the-ratios-on-quieter-hosts). So are [three small shapes](limits-of-the-round.md#against-release-040) on one.
+- Small calls were [slower than in 0.4.0](small-calls-and-the-cache.md#the-gain-did-not-repeat) in the last sitting.
 - A status page that is reloaded loses a dead node's past traffic.
