@@ -75,8 +75,8 @@ final class LinkSocket extends FrameReader {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         arrivals.onRead();
-        for (boolean goesOn = true; goesOn; ) {
-            goesOn = bare != null && bare.isOpen() && readIntoFrame(bare) > 0;
+        while (bare != null && bare.isOpen() && readIntoFrame(bare) > 0) {
+            arrivals.onRead();
         }
         context.fireChannelReadComplete();
     }
