@@ -9,7 +9,7 @@ from .._typing import Any, NamedTuple
 from . import values
 from .primitives import BYTE, MalformedError, Reader, name, text, varint
 
-VERSION = 5
+VERSION = 6
 MAX_TOKEN_BYTES = 4080
 DEFAULT_NAMESPACE = 0
 NO_WAIT_LIMIT = -1

@@ -5,7 +5,7 @@ package io.muster.protocol;
  * is a {@link Status} code followed by a value or a message.
  */
 public final class Frames {
-    public static final int VERSION = 5;
+    public static final int VERSION = 6;
 
     /** "MSTR". */
     public static final int MAGIC = 0x5254534D;

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BackupFile {
     private static final byte[] MAGIC = "Muster backup\n".getBytes(UTF_8);
-    private static final int FORMAT = 5;
+    private static final int FORMAT = 6;
     private static final int OLDEST_FORMAT = 1;
     private static final int NO_GROUP = -1;
     private static final int MAX_SLICE_BYTES = 1 << 20;

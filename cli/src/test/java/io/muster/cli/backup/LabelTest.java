@@ -27,9 +27,9 @@ class LabelTest {
 
     @Test
     void theBackupFromBeforeAnUpgradeIsNotReplaced() throws IOException {
-        label.requireMayReplace(backupOfFormat(5));
+        label.requireMayReplace(backupOfFormat(6));
 
-        Path old = backupOfFormat(4);
+        Path old = backupOfFormat(5);
         assertThatThrownBy(() -> label.requireMayReplace(old)).hasMessageContaining("another release's backup");
     }
 }

@@ -24,7 +24,9 @@ public enum LogRules {
     VERSION_3(3, 3),
     /** Release 0.4.0. */
     VERSION_4(4, 4),
-    CURRENT(5, 5);
+    /** Release 0.5.0. */
+    VERSION_5(5, 5),
+    CURRENT(6, 6);
 
     private final int version;
 
@@ -369,4 +371,6 @@ public enum LogRules {
     public boolean hasLeases() {
         return isSince(5);
     }
+
+    // Since version 6.
 }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The methods of earlier releases' types. Their logs hold calls of other methods too, which they refused. */
 final class OldMethods {
@@ -33,8 +34,17 @@ final class OldMethods {
 
     private static final Map<String, String> NEW_IN_VERSION_4 = Map.of("tasks", "grant-next hold is-won");
 
-    private static final List<Map<String, List<String>>> BY_VERSION =
-            List.of(split(OF_VERSION_1), split(NEW_IN_VERSION_2), split(NEW_IN_VERSION_3), split(NEW_IN_VERSION_4));
+    private static final Map<String, String> NEW_IN_VERSION_5 = Map.of(
+            "queue", "confirm confirm-poll confirm-take receive release renew try-receive",
+            "checkpoint", "load store",
+            "tasks", "attend await-rivals decide-wave dismiss failures give-up reopen reserve",
+            "$cluster", "$stand-aside cancel-cordon cordon",
+            "$namespaces", "$note-rounds explain");
+
+    private static final List<Map<String, List<String>>> BY_VERSION = Stream.of(
+                    OF_VERSION_1, NEW_IN_VERSION_2, NEW_IN_VERSION_3, NEW_IN_VERSION_4, NEW_IN_VERSION_5)
+            .map(OldMethods::split)
+            .toList();
 
     private OldMethods() {}
 

@@ -14,7 +14,7 @@ import io.muster.server.net.Address;
  * @param address where the sender listens
  */
 public record PeerHello(String clusterId, int from, int to, Lane lane, Address address) {
-    private static final int VERSION = 5;
+    private static final int VERSION = 6;
 
     /** Reads a frame whose type is {@link Frames#PEER_HELLO}. */
     public static PeerHello decode(byte[] frame, int length) {

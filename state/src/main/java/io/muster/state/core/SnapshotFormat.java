@@ -8,7 +8,7 @@ import io.muster.protocol.MalformedException;
  * and clients stand alone and come in any order; the entries that continue one follow it directly.
  */
 public final class SnapshotFormat {
-    public static final int VERSION = 5;
+    public static final int VERSION = 6;
 
     private static final int OLDEST_VERSION = 1;
 
