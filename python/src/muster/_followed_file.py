@@ -10,7 +10,7 @@ class Followed:
 
     def __init__(self, text: str, path: str | None = None) -> None:
         self._text = text
-        self._path = path
+        self.path = path
 
     @staticmethod
     def file(path: str | os.PathLike[str]) -> Followed:
@@ -18,8 +18,8 @@ class Followed:
 
     def __call__(self) -> str:
         try:
-            if self._path is not None:
-                self._text = _read(self._path) or self._text
+            if self.path is not None:
+                self._text = _read(self.path) or self._text
         except OSError:
             pass  # The next connection looks again.
         return self._text

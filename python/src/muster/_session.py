@@ -79,9 +79,7 @@ class Session:
 def _spare_for(driver: Driver) -> AbstractContextManager[Driver]:
     from ._net.blocking import BlockingDriver
 
-    engine = driver.engine.successor()
-    engine.refusal = None
-    return closing(BlockingDriver(engine, driver.tls))
+    return closing(BlockingDriver(driver.engine.spare(), driver.tls))
 
 
 class Blueprint(NamedTuple):
@@ -99,7 +97,7 @@ def blueprint_of(origin: bytes, driver: Driver) -> Blueprint:
 
         if not can_be_pickled(driver.tls):
             raise TypeError("a client with an SSLContext cannot be pickled: give it `credentials`, or a file as `tls`")
-    engine, settings = driver.engine, driver.engine.successor().settings
+    engine, settings = driver.engine, driver.engine.settings_for_copy()
     return Blueprint(origin, type(driver), settings, driver.tls, engine.refusal)
 
 
@@ -129,6 +127,9 @@ def copy_from(blueprint: Blueprint) -> Session:
         else:
             session = Session(unused.driver, blueprint.origin)
             session.task_history = unused.task_history
+            assert settings.learned is not None
+            learned = unused.driver.engine.home.learned  # Either may have the later news.
+            learned.nodes = tuple(dict.fromkeys([*learned.nodes, *settings.learned.nodes]))
         others = [copy for copy in _copies if copy is not unused]
         _copies[:] = [*others, _Copy(key, ref(session), session.driver(), session.task_history)][-_KEPT_COPIES:]
     return session

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 
-from .settings import Settings
+from .settings import Learned, Settings
 from .timing import NEVER, draw
 
 _AVOIDED_FOR = 5.0
@@ -16,28 +16,33 @@ _LONGEST_RETURN_WAIT = 60.0
 
 class Addresses:
     def __init__(self, settings: Settings) -> None:
-        self._given = self._known = settings.addresses
+        self._given = settings.addresses
+        self.learned = settings.learned or Learned()
         self._nodes = settings.nodes
         self._avoided_until: dict[str, float] = {}
         self._invitation = ""
         #: When a client that prefers its given addresses, and is at another, tries one again.
         self._return_at = NEVER
         self._return_wait = _FIRST_RETURN_WAIT
-        self._listed_were_reached = False
-        self._listed_failures = 0
+        #: A copy begins at a given address, unless the listed ones are known to be in reach.
+        self._listed_failures = 0 if self.learned.listed_were_reached else 1
         #: Since the last welcome from the client's own cluster.
         self._unreached: set[str] = set()
         self._foreign: set[str] = set()
         self._met_namesake = False
 
+    @property
+    def _known(self) -> tuple[str, ...]:
+        return tuple(dict.fromkeys([*self._given, *self.learned.nodes]))
+
     def learn(self, welcomer: str, listed: list[str]) -> None:
         self._unreached.clear()
         self._foreign.clear()
         self._met_namesake = False
-        self._listed_were_reached |= welcomer not in self._given
+        self.learned.listed_were_reached |= welcomer not in self._given
         self._listed_failures = 0
         if self.learns_nodes():
-            self._known = tuple(dict.fromkeys([*self._given, welcomer, *listed]))
+            self.learned.nodes = tuple(dict.fromkeys([welcomer, *listed]))
 
     def learn_foreign(self, welcomer: str, listed: list[str], namesake: bool) -> None:
         """The welcomer and the nodes that it lists are in another cluster, which may have the name of our own."""
@@ -92,7 +97,7 @@ class Addresses:
     def choose(self, in_use: list[str], now: float) -> str | None:
         """A node that is not in use and, if there is any such, not under suspicion."""
         candidates = [address for address in self._given if address not in in_use]
-        listed_failed = self._listed_failures >= (_LISTED_TRIES if self._listed_were_reached else 1)
+        listed_failed = self._listed_failures >= (_LISTED_TRIES if self.learned.listed_were_reached else 1)
         back_to_given = listed_failed or (self._nodes == "prefer-given" and self._trusted(candidates, now))
         if not (candidates and back_to_given):
             candidates = [address for address in self._known if address not in in_use]

@@ -61,15 +61,25 @@ class Engine:
         self._closing_since = NEVER
         self._closers: list[Request[Any]] = []
 
-    def successor(self) -> Engine:
-        """An engine for the same cluster and namespace that shares no connection, id or call with this one."""
-        settings = self.settings._replace(
+    def settings_for_copy(self) -> Settings:
+        """With all that it has learned so far."""
+        from copy import copy
+
+        return self.settings._replace(
             cluster_id=self.home.cluster_id,
             namespace=self._namespace,
             unproven=self.home.proof.unproven,
             seen_eras=self.seen_eras.copy(),
+            learned=copy(self.home.learned),
         )
-        engine = Engine(settings)
+
+    def spare(self) -> Engine:
+        """An engine for a second connection. Each of the two goes on hearing of the nodes that the other finds."""
+        return Engine(self.settings_for_copy()._replace(learned=self.home.learned))
+
+    def successor(self) -> Engine:
+        """An engine for the same cluster and namespace that shares no connection, id or call with this one."""
+        engine = Engine(self.settings_for_copy())
         engine.refusal = _CLOSED if self.is_closing() else self.refusal
         if engine.tracker.program is not None and self.tracker.program is not None:
             engine.tracker.program.inherited = True

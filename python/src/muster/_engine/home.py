@@ -49,10 +49,11 @@ class Home:
         #: A named client keeps its turn only on an heir, so a move that can wait does.
         self._wants_heir = sender.settings.client_name is not None
         self._addresses = Addresses(sender.settings)
+        self.learned = self._addresses.learned
         self._foreign_welcome = ""
         #: The first node to refuse the client's credentials since it was last welcomed, and when.
         self._denied: tuple[str, float] | None = None
-        self._ever_welcomed = False
+        self._has_spread = False
         self._told_to_move = False
         self._setbacks = 0
         self._quick_hedges_left = 0
@@ -118,8 +119,9 @@ class Home:
             self._adopt(channel, now)
         elif self._wants_heir and self.current is not None and not self._needs_node():
             self.current.send(frames.frame(frames.ECHO, welcome.client_id))
-        if not self._ever_welcomed:
-            self._ever_welcomed = True
+        self.learned.was_welcomed = True
+        if not self._has_spread:
+            self._has_spread = True
             fairer = self._addresses.spread(channel.address, welcome.nodes, now)
             if fairer is not None:
                 self._open(fairer, now)
@@ -143,7 +145,7 @@ class Home:
     def refused(self, channel: Channel, status: Status, message: str, now: float) -> None:
         """A refusal from the first node is the user's mistake, and final. Later, it must last and be shared."""
         self.failed(channel, message, now)
-        if not self._ever_welcomed and 0 < status < FIRST_UNKNOWN and status is not Status.FULL:
+        if not self.learned.was_welcomed and 0 < status < FIRST_UNKNOWN and status is not Status.FULL:
             self._sender.refuse_all(status, self._last_problem)
         elif status is Status.CONFLICT:
             self._sender.fail_all(self._last_problem)
@@ -159,7 +161,7 @@ class Home:
         self._set_back(channel, now)
         if self.current is None and self._addresses.is_cluster_replaced():
             why = self._foreign_welcome
-            if self._ever_welcomed:
+            if self.learned.was_welcomed:
                 why = f"the client's cluster is gone, and the one in its place needs a new client ({why})"
                 self._sender.fail_all(why)
             self._sender.refuse_all(Status.NO_NAMESPACE, why)

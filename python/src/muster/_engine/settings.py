@@ -9,6 +9,16 @@ from .eras import SeenEras
 Nodes = Literal["any", "prefer-given", "only-given"]
 
 
+class Learned:
+    """What welcomes have told a client. Its spare connections share this, and each fork or pickle copies it afresh."""
+
+    #: The last welcome's sender, and the nodes that it listed.
+    nodes: tuple[str, ...] = ()
+    #: Whether a node has been reached at an address that the client was not given.
+    listed_were_reached = False
+    was_welcomed = False
+
+
 class Settings(NamedTuple):
     addresses: tuple[str, ...]
     nodes: Nodes
@@ -27,6 +37,7 @@ class Settings(NamedTuple):
     unproven: tuple[str, ...] = ()
     #: What the client that this one is a copy of had seen.
     seen_eras: SeenEras | None = None
+    learned: Learned | None = None
 
     def __repr__(self) -> str:
         """Leaves the token out, since error reporters print the variables of a traceback."""

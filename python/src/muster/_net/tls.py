@@ -62,6 +62,15 @@ def can_be_pickled(context: ssl.SSLContext) -> bool:
     return isinstance(context, _ClusterTrust)
 
 
+def certificates_of(context: ssl.SSLContext) -> str:
+    """The authorities that a new connection would trust, as PEM text."""
+    return "".join(map(ssl.DER_cert_to_PEM_cert, refreshed(context).get_ca_certs(binary_form=True)))
+
+
+def file_of(context: ssl.SSLContext) -> str | None:
+    return context.source.path if isinstance(context, _ClusterTrust) else None
+
+
 def name_to_verify(context: ssl.SSLContext, host: str) -> str:
     return NODE_NAME if isinstance(context, _ClusterTrust) else host
 

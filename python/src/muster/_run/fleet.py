@@ -28,12 +28,12 @@ _FIRST_PAUSE_SECONDS = 0.1
 class LocalFleet:
     """Processes of this machine, which end when their driver does."""
 
-    def __init__(self, workers: int, event: Event) -> None:
+    def __init__(self, workers: int, event: Callable[[], Event]) -> None:
+        self._event = event
         self.cores = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
         self._environment = {
             **dict.fromkeys(_THREAD_VARIABLES, str(max(1, self.cores // max(1, workers)))),
             **os.environ,
-            **{f"MUSTER_{key.upper()}": value for key, value in event.items()},
             "PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)),
         }
         self.processes = [self._start() for _ in range(workers)]
@@ -54,16 +54,19 @@ class LocalFleet:
 
     def _start(self) -> subprocess.Popen[bytes]:
         command = [sys.executable, "-u", "-m", "muster.worker", "--with-parent"]
+        environment = {**self._environment, **{f"MUSTER_{key.upper()}": value for key, value in self._event().items()}}
         # In a session of its own, since a terminal's Ctrl-C is for the driver.
-        return subprocess.Popen(command, env=self._environment, stdin=subprocess.PIPE, start_new_session=True)
+        return subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, start_new_session=True)
 
 
 class LaunchedFleet:
     """Workers that a platform starts when it is asked to: perhaps late, twice or never."""
 
-    def __init__(self, workers: int, event: Event, board: Board, launch: Callable[[Event], object]) -> None:
+    def __init__(
+        self, workers: int, event: Callable[[], Event], board: Board, launch: Callable[[Event], object]
+    ) -> None:
         self._workers = workers
-        self._event = {**event, "workers": str(workers)}
+        self._event = event
         self._board = board
         self._launch = launch
         self._places = board.places(workers)
@@ -111,7 +114,7 @@ class LaunchedFleet:
 
         def launch() -> None:
             try:
-                self._launch({**self._event, "ticket": ticket})
+                self._launch({**self._event(), "workers": str(self._workers), "ticket": ticket})
             except Exception as error:
                 if ticket in self._coming:
                     self._errors[ticket] = error

@@ -61,19 +61,23 @@ class Run:
         self._store = Store(self.client, url)
         self._driver = patiently(self._board.drivers.add)
         self._clear_queues(self._driver - 1)
-        #: What a worker needs to join the run. On a secured cluster it holds a secret.
-        self.event = _event_for(self.client, self.namespace, url)
+        self._event = partial(_event_for, self.client, self.namespace, url)
         self.executor = Executor(self._board, self._store, self._driver)
         self._fleet = (
-            LocalFleet(self.workers, self.event)
+            LocalFleet(self.workers, partial(self._event, is_local=True))
             if launch is None
-            else LaunchedFleet(self.workers, self.event, self._board, launch)
+            else LaunchedFleet(self.workers, self._event, self._board, launch)
         )
         self._closing = threading.Event()
         self._tender = threading.Thread(target=self._tend, name="muster-fleet", daemon=True)
         self._tender.start()
         if "joblib" in sys.modules or find_spec("joblib"):
             self._register_with_joblib()
+
+    @property
+    def event(self) -> Event:
+        """What a worker needs to join the run just now. On a secured cluster it holds a secret."""
+        return self._event()
 
     def share(self, value: object) -> Shared:
         """Stores a large value once. Pass the result to calls in its place; a worker fetches it only once."""
@@ -171,15 +175,19 @@ def _folder_in(storage: str, namespace: Namespace) -> str:
     return f"{files.unstrip_protocol(path)}/muster-{hashlib.sha256(namespace.token.encode()).hexdigest()[:16]}"
 
 
-def _event_for(client: Client, namespace: Namespace, storage: str | None) -> Event:
+def _event_for(client: Client, namespace: Namespace, storage: str | None, is_local: bool = False) -> Event:
     driver = client._session.driver()
     settings = driver.engine.settings
     event = {"cluster": ",".join(settings.addresses), "nodes": settings.nodes, "namespace": namespace.token}
+    if driver.engine.home.learned.nodes:
+        event["known_nodes"] = ",".join(driver.engine.home.learned.nodes)
     if storage is not None:
         event["storage"] = storage
     if driver.tls is not None:
-        import ssl
+        from .._net.tls import certificates_of, file_of
 
         event["token"] = client.run_token(namespace)
-        event["tls_ca"] = "".join(map(ssl.DER_cert_to_PEM_cert, driver.tls.get_ca_certs(binary_form=True)))
+        # A worker on this machine follows the file, as its driver does.
+        followed = file_of(driver.tls) if is_local else None
+        event["tls_ca"] = followed if followed and os.path.isfile(followed) else certificates_of(driver.tls)
     return event

@@ -29,6 +29,8 @@ def handler(event: Mapping[str, Any], context: Any = None) -> dict[str, int]:
         seconds = min(seconds, context.get_remaining_time_in_millis() / 1000)
     settings = {"nodes": event.get("nodes", "any"), "token": event.get("token"), "tls": event.get("tls_ca") or None}
     with Client(event.get("cluster") or None, namespace=event["namespace"], **settings) as own:
+        if event.get("known_nodes") and settings["nodes"] != "only-given":
+            own._session.driver().engine.home.learned.nodes = tuple(event["known_nodes"].split(","))
         board = Board(own)
         worker = Worker(board, event.get("storage"), seconds)
         patiently(own.ready)
