@@ -94,9 +94,10 @@ public final class CodeProcess implements AutoCloseable {
         return inspect(Pipe.FLAWS, jar);
     }
 
-    /** The names of the fields that one of the jar's types stores. Throws as {@link #methodsOf} does. */
-    public List<?> fieldsOf(byte[] jar, String type) {
-        return inspect(Pipe.FIELDS, jar).get(type) instanceof List<?> fields ? fields : List.of();
+    /** The fields that one of the jar's types stores. Throws as {@link #methodsOf} does. */
+    FieldLayout fieldsOf(byte[] jar, String type) {
+        return FieldLayout.fromValue(
+                inspect(Pipe.FIELDS, jar).get(type) instanceof Map<?, ?> shapes ? shapes : Map.of());
     }
 
     private synchronized Map<String, ?> inspect(int kind, byte[] jar) {

@@ -9,11 +9,16 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The version in which each field was added to its type, unless the type has always had it. An object keeps a dropped
- * field until its next change, so this tells it from a later field of that name. A deploy appends the history to its jar,
- * and it goes wherever the jar does.
+ * For each field or component, the version before which whatever was stored under its name counts as dropped. An object
+ * keeps a dropped field until its next change, so this tells it from a later field of that name. It also notes where a
+ * version began to read a record or a set from something else. A deploy appends the history to its jar, and it goes
+ * wherever the jar does.
  */
 final class FieldHistory {
+    // Each of these follows a path.
+    static final String BECAME_SET = " set";
+    private static final String BECAME_RECORD = " record";
+
     private static final long MARK = 0x7364_6C65_6966_2E6DL;
     private static final int TAIL_BYTES = Integer.BYTES + Long.BYTES;
 
@@ -42,6 +47,22 @@ final class FieldHistory {
 
     void add(String type, String field, long version) {
         byType.computeIfAbsent(type, _ -> new TreeMap<>()).put(field, version);
+    }
+
+    /** Every key that is stored there was data until now, even if an earlier record had dropped it. */
+    void addRecord(String type, String path, long version) {
+        add(type, path + BECAME_RECORD, version);
+        of(type).keySet().removeIf(inner -> inner.startsWith(path + "."));
+    }
+
+    /** Whether this path, or one that it lies in, has become a record. */
+    static boolean isInFormerMap(Map<String, Long> history, String path) {
+        return !path.isEmpty() && (history.containsKey(path + BECAME_RECORD) || isInFormerMap(history, parentOf(path)));
+    }
+
+    /** Empty for a field. */
+    static String parentOf(String path) {
+        return path.substring(0, Math.max(0, path.lastIndexOf('.')));
     }
 
     Map<String, Long> of(String type) {

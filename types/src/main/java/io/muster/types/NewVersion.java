@@ -21,12 +21,21 @@ public final class NewVersion {
      */
     public List<?> replace(String type, byte[] deployedJar) {
         FieldHistory.in(deployedJar).of(type).forEach((field, since) -> history.add(type, field, since));
-        List<?> before = process.fieldsOf(deployedJar, type);
-        List<?> after = process.fieldsOf(jar, type);
-        after.stream()
-                .filter(field -> !before.contains(field))
-                .forEach(field -> history.add(type, (String) field, version));
-        return before.stream().filter(field -> !after.contains(field)).toList();
+        FieldLayout before = process.fieldsOf(deployedJar, type);
+        FieldLayout after = process.fieldsOf(jar, type);
+        List<String> gone = before.pathsNotIn(after);
+        // A new component of a former map takes up its key's value, so there it is the drop that is noted.
+        gone.stream().filter(path -> isKeyOfFormerMap(type, path)).forEach(path -> history.add(type, path, version));
+        after.newRecordsSince(before).forEach(path -> history.addRecord(type, path, version));
+        after.newSetsSince(before).forEach(path -> history.add(type, path + FieldHistory.BECAME_SET, version));
+        after.pathsNotIn(before).stream()
+                .filter(path -> !isKeyOfFormerMap(type, path))
+                .forEach(path -> history.add(type, path, version));
+        return gone;
+    }
+
+    private boolean isKeyOfFormerMap(String type, String path) {
+        return FieldHistory.isInFormerMap(history.of(type), FieldHistory.parentOf(path));
     }
 
     /** What to deploy. */

@@ -9,9 +9,6 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,17 +23,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the fields of a deployed class into an object's state and back. A state is each field's name and value, and then
- * the last version that had added a field when it was written, if any had.
+ * the last version in the {@link FieldHistory} when it was written, if there was any.
  */
-final class StoredFields {
+final class StoredFields implements Conversion.Past {
     private record StoredField(Field field, Conversion conversion) {}
 
     /** After a field's name, it marks that a method has given the field another order than its initial value has. */
     private static final String REORDERED = " reordered";
 
     private final Map<String, StoredField> fields = new TreeMap<>();
-    private final Map<String, Long> addedIn;
-    private final long lastAddedIn;
+    private final Map<String, Long> history;
+    private final long lastChangedIn;
 
     /** Of the state that is being read. */
     private long knewThrough;
@@ -44,9 +41,9 @@ final class StoredFields {
     private @Nullable InitialValues initialValues;
     private @Nullable String transientField;
 
-    StoredFields(Class<?> type, Map<String, Long> addedIn) {
-        this.addedIn = addedIn;
-        lastAddedIn = addedIn.values().stream().max(Long::compare).orElse(0L);
+    StoredFields(Class<?> type, Map<String, Long> history) {
+        this.history = history;
+        lastChangedIn = history.values().stream().max(Long::compare).orElse(0L);
         for (Class<?> level = type; level != Object.class; level = level.getSuperclass()) {
             if (level.getClassLoader() == null && !Modifier.isAbstract(level.getModifiers())) {
                 throw new IllegalArgumentException(type.getName() + " extends " + level.getName()
@@ -71,27 +68,8 @@ final class StoredFields {
         return transientField;
     }
 
-    /** The components of records are stored by name too, and are listed as in {@code point.x}. */
-    List<String> names() {
-        List<String> names = new ArrayList<>();
-        fields.forEach((name, stored) -> {
-            names.add(name);
-            addComponents(name, stored.field().getGenericType(), names);
-        });
-        return names;
-    }
-
-    private static void addComponents(String path, Type type, List<String> names) {
-        if (type instanceof ParameterizedType container) {
-            Type[] parameters = container.getActualTypeArguments();
-            addComponents(path, parameters[parameters.length - 1], names);
-        } else if (type instanceof Class<?> record && record.isRecord()) {
-            for (RecordComponent component : record.getRecordComponents()) {
-                String name = path + "." + component.getName();
-                names.add(name);
-                addComponents(name, component.getGenericType(), names);
-            }
-        }
+    FieldLayout layout() {
+        return FieldLayout.of(fields.values().stream().map(StoredField::field).toList());
     }
 
     /**
@@ -112,9 +90,19 @@ final class StoredFields {
         return new Instance(constructed, initialValues, values);
     }
 
-    /** Whether what the state has under this name is of an earlier field, which was dropped. */
-    private boolean isForgotten(String path) {
-        return addedIn.getOrDefault(path, 0L) > knewThrough;
+    @Override
+    public boolean isForgotten(String path) {
+        return history.getOrDefault(path, 0L) > knewThrough;
+    }
+
+    @Override
+    public boolean mayHaveOtherKeys(String path) {
+        return FieldHistory.isInFormerMap(history, path);
+    }
+
+    @Override
+    public boolean mayHaveRepeats(String path) {
+        return history.containsKey(path + FieldHistory.BECAME_SET) || mayHaveOtherKeys(path);
     }
 
     /** An instance for one call. A field whose initial value is sorted takes that order, which may be the class's own code. */
@@ -199,7 +187,7 @@ final class StoredFields {
                 }
             }
             out.bool(false);
-            return (lastAddedIn == 0 ? out : out.varint(lastAddedIn)).toArray();
+            return (lastChangedIn == 0 ? out : out.varint(lastChangedIn)).toArray();
         }
 
         /** The initial order is left out, as the constructor gives it again. */
@@ -222,7 +210,7 @@ final class StoredFields {
     private void add(Field field) {
         try {
             field.setAccessible(true);
-            Conversion conversion = Conversion.ofField(field.getGenericType(), field.getName(), this::isForgotten);
+            Conversion conversion = Conversion.ofField(field.getGenericType(), field.getName(), this);
             if (fields.put(field.getName(), new StoredField(field, conversion)) != null) {
                 throw new IllegalArgumentException("a subclass has a field of the same name");
             }

@@ -62,10 +62,10 @@ public final class TypeJar implements Program {
         return flaws;
     }
 
-    /** For each type, the names of the fields that it stores. */
-    Map<String, List<String>> fields() {
-        Map<String, List<String>> all = new TreeMap<>();
-        types.forEach((name, type) -> all.put(name, type.fields.names()));
+    /** For each type, the shapes of its {@link FieldLayout}. */
+    Map<String, Map<String, String>> fields() {
+        Map<String, Map<String, String>> all = new TreeMap<>();
+        types.forEach((name, type) -> all.put(name, type.fields.layout().shapes()));
         return all;
     }
 

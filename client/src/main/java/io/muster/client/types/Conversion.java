@@ -28,7 +28,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -66,18 +65,38 @@ public final class Conversion {
         this.decode = decode;
     }
 
-    /** Where a value lies. {@code forgotten} is null unless that is in a stored field. */
-    private record Place(int depth, String path, @Nullable Predicate<String> forgotten) {
+    /** What deploys have done to a field, or to a record's component such as {@code point.x}. It is asked at each reading. */
+    public interface Past {
+        /** Whether what is stored there was dropped, and so counts as absent. */
+        boolean isForgotten(String path);
+
+        /** Whether a record there may have been stored as a map with any keys. */
+        boolean mayHaveOtherKeys(String path);
+
+        /** Whether a set there may have been stored as a list. */
+        boolean mayHaveRepeats(String path);
+    }
+
+    /** Where a value lies. {@code past} is null unless that is in a stored field. */
+    private record Place(int depth, String path, @Nullable Past past) {
         Place inside(String step) {
-            return new Place(depth + 1, path + step, forgotten);
+            return new Place(depth + 1, path + step, past);
         }
 
         boolean isStored() {
-            return forgotten != null;
+            return past != null;
         }
 
         boolean isForgotten() {
-            return forgotten != null && forgotten.test(path);
+            return past != null && past.isForgotten(path);
+        }
+
+        boolean mayHaveOtherKeys() {
+            return past != null && past.mayHaveOtherKeys(path);
+        }
+
+        boolean mayHaveRepeats() {
+            return past != null && past.mayHaveRepeats(path);
         }
     }
 
@@ -85,13 +104,9 @@ public final class Conversion {
         return of(type, new Place(0, "", null));
     }
 
-    /**
-     * For a stored field, whose sorted collections keep their {@link Order}.
-     *
-     * @param forgotten asked at each reading whether a record's component, such as {@code point.x}, counts as absent
-     */
-    public static Conversion ofField(Type type, String name, Predicate<String> forgotten) {
-        return of(type, new Place(0, name, forgotten));
+    /** For a stored field, whose sorted collections keep their {@link Order}. */
+    public static Conversion ofField(Type type, String name, Past past) {
+        return of(type, new Place(0, name, past));
     }
 
     public @Nullable Object toValue(@Nullable Object object) {
@@ -114,7 +129,7 @@ public final class Conversion {
             Type[] parameters = generic.getActualTypeArguments();
             if (parameters.length == 1) {
                 Conversion collection = ofCollection(raw, of(parameters[0], place.inside("")));
-                return place.isStored() ? collection.keepingKind() : collection;
+                return place.isStored() ? collection.keepingRepeats(place).keepingKind() : collection;
             }
             if (raw.isAssignableFrom(TreeMap.class)) {
                 Conversion map = ofMap(raw, parameters[0], of(parameters[1], place.inside("")));
@@ -137,7 +152,7 @@ public final class Conversion {
         } else if (boxed == Integer.class) {
             decode = value -> narrow(expect(Long.class, value));
         } else if (boxed == Double.class) {
-            decode = value -> expect(Number.class, value).doubleValue();
+            decode = value -> exactDouble(expect(Number.class, value));
         } else if (type == int[].class) {
             decode = value -> value instanceof long[] longs
                     ? Arrays.stream(longs).mapToInt(Conversion::narrow).toArray()
@@ -149,7 +164,7 @@ public final class Conversion {
         } else if (type == double[].class) {
             decode = value -> value instanceof long[] || value instanceof int[] || value instanceof float[]
                     ? elements(value)
-                            .mapToDouble(number -> ((Number) number).doubleValue())
+                            .mapToDouble(number -> exactDouble((Number) number))
                             .toArray()
                     : expect(type, value);
         } else if (type == NdArray.class) {
@@ -180,6 +195,18 @@ public final class Conversion {
     /** An ArrayDeque could not take back a null that has been stored. */
     private static boolean needsLinks(Class<?> type, Object value) {
         return (type == Queue.class || type == Deque.class) && elements(value).anyMatch(Objects::isNull);
+    }
+
+    private Conversion keepingRepeats(Place place) {
+        return new Conversion(declared, encode, value -> {
+            Object items = decode.apply(value);
+            if (items instanceof Set<?> set
+                    && place.mayHaveRepeats()
+                    && set.size() < elements(value).count()) {
+                throw new IllegalArgumentException("a Set cannot hold its repeated items");
+            }
+            return items;
+        });
     }
 
     /** A collection whose declared type does not tell its kind is stored in a map, under that kind's name. */
@@ -277,7 +304,16 @@ public final class Conversion {
         return new Conversion(
                 type,
                 map -> convert((Map<?, ?>) map, Object::toString, values::toValue),
-                value -> convert(expect(Map.class, value), key -> parse.apply((String) key), values::fromValue));
+                value -> convert(expect(Map.class, value), key -> exactKey((String) key, parse), values::fromValue));
+    }
+
+    /** Otherwise "1" and "01" would become one key. */
+    private static Object exactKey(String text, Function<String, Object> parse) {
+        Object key = parse.apply(text);
+        if (!key.toString().equals(text)) {
+            throw new IllegalArgumentException("the key '" + text + "' would become " + key);
+        }
+        return key;
     }
 
     private static Map<Object, @Nullable Object> convert(
@@ -309,8 +345,17 @@ public final class Conversion {
             }
             return map;
         });
+        Set<String> names =
+                Arrays.stream(components).map(RecordComponent::getName).collect(Collectors.toSet());
         return new Conversion(type, encode, value -> {
             Map<?, ?> map = expect(Map.class, value);
+            for (Object key : map.keySet()) {
+                if (!names.contains(key)
+                        && place.mayHaveOtherKeys()
+                        && !place.inside("." + key).isForgotten()) {
+                    throw new IllegalArgumentException(type.getName() + " has no component for the key '" + key + "'");
+                }
+            }
             @Nullable Object[] arguments = new Object[components.length];
             for (int i = 0; i < components.length; i++) {
                 String name = components[i].getName();
@@ -355,6 +400,15 @@ public final class Conversion {
             throw new IllegalArgumentException(value + " does not fit an int");
         }
         return (int) value;
+    }
+
+    private static double exactDouble(Number number) {
+        double rounded = number.doubleValue();
+        // The largest long rounds up to 2^63, which a cast would turn back into it.
+        if (number instanceof Long whole && (whole == Long.MAX_VALUE || whole != (long) rounded)) {
+            throw new IllegalArgumentException(whole + " does not fit a double exactly");
+        }
+        return rounded;
     }
 
     private static <T> T expect(Class<T> type, Object value) {

@@ -1,0 +1,112 @@
+package io.muster.types;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.ext.deployed.Program;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A deploy that changes a field's type keeps its value, or else the object's calls fail. */
+class NewVersionTest {
+    private static final String MISFIT = "the stored object does not fit";
+
+    @AutoClose
+    private static final CodeProcess PROCESS = new CodeProcess();
+
+    @TempDir
+    Path scratch;
+
+    private byte[] jar = {};
+    private long version;
+    private byte[] state = Program.BLANK;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    List<Map<String, Object>> f = List.of(Map.of("a", 1)); | record R(Long a, Long b) {} List<R> f; | [R[a=1, b=null]]
+    Object f = Map.of("a", Map.of("x", 1)); | record I(long x) {} record R(I a) {} R f; | R[a=I[x=1]]
+    record I(Long x) {} Map<String, I> f = Map.of("a", new I(1L)); | record I(Long x) {} record R(I a) {} R f; | R[a=I[x=1]]
+    List<Long> f = List.of(2L, 1L); | Set<Long> f; | [2, 1]
+    long f = 1L << 60; | double f; | 1.152921504606847E18
+    Map<String, Long> f = Map.of("-1", 1L); | Map<Long, Long> f; | {-1=1}
+    """)
+    void whatFitsIsKept(String before, String after, String shown) throws IOException {
+        deployAndCall(before);
+        assertThat(deployAndCall(after)).isEqualTo(shown);
+        assertThat(call()).isEqualTo(shown);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    Map<String, Long> f = new TreeMap<>(Map.of("a", 1L, "b", 2L)); | record R(Long a) {} R f; | no component for the key
+    record R(Long a) {} Map<String, R> f = Map.of("k", new R(1L)); | record R(Long a) {} R f; | no component for the key
+    record R(Long a) {} Collection<R> f = List.of(new R(1L)); | record R(Long a) {} R f; | no component for the key
+    List<Long> f = List.of(1L, 1L); | Set<Long> f; | repeated items
+    Collection<Long> f = List.of(1L, 1L); | Set<Long> f; | repeated items
+    long f = (1L << 53) + 1; | double f; | does not fit a double
+    long f = Long.MAX_VALUE; | double f; | does not fit a double
+    long[] v = {(1L << 53) + 1}; long f; | double[] v; long f; | does not fit a double
+    Map<String, Long> f = new TreeMap<>(Map.of("1", 1L, "01", 2L)); | Map<Long, Long> f; | would become 1
+    """)
+    void whatDoesNotFitFailsCallsUntilAVersionFits(String before, String after, String why) throws IOException {
+        String stored = deployAndCall(before);
+        assertThat(deployAndCall(after)).contains(MISFIT, why);
+        assertThat(deployAndCall(before)).isEqualTo(stored);
+    }
+
+    @Test
+    void aFormerMapsKeyIsDroppedAsAComponentAndDoesNotComeBack() throws IOException {
+        String narrow = "record R(Long a) {} R f;";
+        String wide = "record R(Long a, Long b) {} R f;";
+        deployAndCall("Map<String, Long> f = Map.of(\"a\", 1L, \"b\", 2L);");
+        byte[] ofMap = state;
+        assertThat(deployAndCall(narrow)).contains(MISFIT);
+        assertThat(deployAndCall(wide)).isEqualTo("R[a=1, b=2]");
+        state = ofMap;
+        assertThat(deployAndCall(narrow)).isEqualTo("R[a=1]");
+        state = ofMap;
+        assertThat(deployAndCall(wide)).isEqualTo("R[a=1, b=null]");
+    }
+
+    @Test
+    void anUnusedObjectKeepsItsValuesBetweenMapsAndRecordsAndBack() throws IOException {
+        deployAndCall("Map<String, Long> f = Map.of(\"a\", 1L);");
+        deploy("record R(Long a) {} R f;");
+        deploy("Map<String, Long> f;");
+        assertThat(deployAndCall("record R(Long a) {} R f;")).isEqualTo("R[a=1]");
+    }
+
+    private String deployAndCall(String fields) throws IOException {
+        deploy(fields);
+        return call();
+    }
+
+    private void deploy(String fields) throws IOException {
+        NewVersion next = new NewVersion(PROCESS, Jars.of(scratch, """
+            @SharedType("box") interface Face { String show(); }
+            class Code implements Face { %s public String show() { return String.valueOf(f); } }
+            """.formatted(fields)), ++version);
+        if (version > 1) {
+            next.replace("box", jar);
+        }
+        jar = next.jar();
+    }
+
+    /** Returns the field as text, or why the call failed. */
+    private String call() {
+        Program.Run run = new TypeJar(jar).run("box", state, "show", new ByteReader(new byte[0]));
+        state = run.state();
+        ByteReader result = new ByteReader(run.result());
+        return result.u8() == Status.OK.code()
+                ? (String) Values.read(result)
+                : new String(result.raw(result.remaining()), UTF_8);
+    }
+}
