@@ -3,7 +3,9 @@ from conftest import fails_with
 
 import muster
 from muster import ChainBrokenError, Status
+from muster._chain import Chain, Links
 from muster._engine.progress import ChainProgress
+from muster._engine.request import Options
 from muster._wire.frames import Result
 
 
@@ -38,6 +40,23 @@ def test_a_read_and_a_change_of_one_object_keep_their_order(run):
         calls = [chain.counter("a").get(), chain.counter("b").add(), chain.counter("a").add(), chain.counter("b").get()]
     assert [link.beside_next for link in chain._runner._links] == [True, False, True, False]
     assert [pending.result() for pending in calls] == [0, 1, 1, 1]
+
+
+def test_a_deployed_method_that_may_read_keeps_its_order_with_every_call_of_its_object():
+    options = Options()
+    links = Links(options)
+    chain = Chain(links, options)
+    a, b = chain.object("tally", "a"), chain.object("tally", "b")
+    with chain.side_by_side():
+        a.call("vote"), b.call("vote"), a.call("votes"), a.read("votes"), a.read("votes")
+    assert [link.beside_next for link in links.as_request().links] == [True, False, False, True, False]
+
+
+def test_a_read_by_name_gives_a_rerun_its_original_result(run, client):
+    for _ in range(2):
+        with muster.Client(namespace=run, name="ada") as ada:
+            assert ada.object("counter", "votes").read("get") == 0
+        client.counter("votes").add()
 
 
 def test_only_those_that_have_no_recorded_answer_are_sent_again():

@@ -75,15 +75,21 @@ class Links:
         return self._whole
 
     def _keep_reads_apart_from_changes(self) -> None:
-        """An object's reads stay in order with its changes."""
-        is_changed: dict[str, bool] = {}
+        """An object's reads stay in order with its changes. A deployed method that is given to `call` may be either."""
+        read: set[str] = set()
+        changed: set[str] = set()
         for place, link in enumerate(self._links):
-            changes = link.effect not in READS
+            name, changes = link.object_name, link.effect not in READS
+            reads = not changes or link.effect == "unknown"
             before = self._links[place - 1]
-            if place and (not before.beside_next or is_changed.get(link.object_name, changes) != changes):
+            if place and (not before.beside_next or (changes and name in read) or (reads and name in changed)):
                 before.beside_next = False
-                is_changed.clear()
-            is_changed[link.object_name] = changes
+                read.clear()
+                changed.clear()
+            if reads:
+                read.add(name)
+            if changes:
+                changed.add(name)
 
     def cancel(self, error: BaseException) -> None:
         self._ended = True

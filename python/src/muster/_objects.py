@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 
-from ._engine.effect import is_wait
+from ._engine.effect import is_wait, may_only_read
 from ._engine.request import Kind, Request
 from ._errors import DidNotHappenError
 from ._handle import Form, Handle, Target, checked_deadline, given, millis, remote
@@ -66,8 +66,9 @@ class Object(SharedObject[Form]):
 
     @remote
     def read(self, method: str, *arguments: object) -> Request[Any]:
-        """Calls a method that only reads, and keeps no record: it uses none of a named client's numbers."""
-        return self._request("unrecorded", method, *arguments)
+        """Calls a method that only reads. Like any read, it is recorded only for a named client."""
+        # A node refuses an unrecorded call of a method that does more.
+        return self._request("read" if may_only_read(self.type, method) else "unrecorded", method, *arguments)
 
     @remote
     def wait(self, method: str, *arguments: object, limit: float | None = None) -> Request[Any]:

@@ -93,6 +93,11 @@ def effect_of(type_name: str, method: str, arguments: tuple[object, ...], kind: 
     return effect
 
 
+def may_only_read(type_name: str, method: str) -> bool:
+    """Whether it is a built-in read, or a deployed method."""
+    return effect_of(type_name, method, (), "change") in ("read", "unknown")
+
+
 def is_wait(type_name: str, method: str) -> bool:
     """Whether it is one of the built-in waits that programs make."""
     return method in _WAITS.get(type_name, ())

@@ -115,14 +115,15 @@ public final class Muster implements AutoCloseable {
         return caller.submit(caller.request(Kind.of(type, method), Decoding::anything, type, name, method, arguments));
     }
 
-    /** Calls a method that only reads, and keeps no record: it uses none of a named client's numbers. */
+    /** Calls a method that only reads. Like any read, it is recorded only for a named client. */
     public @Nullable Object read(String type, String name, String method, @Nullable Object... arguments) {
         return caller.block(() -> readAsync(type, name, method, arguments));
     }
 
     public CompletableFuture<@Nullable Object> readAsync(
             String type, String name, String method, @Nullable Object... arguments) {
-        return caller.submit(caller.request(Kind.UNRECORDED, Decoding::anything, type, name, method, arguments));
+        return caller.submit(
+                caller.request(Kind.ofRead(type, method), Decoding::anything, type, name, method, arguments));
     }
 
     /** Calls a method that may wait. It has no deadline unless one is asked for. */

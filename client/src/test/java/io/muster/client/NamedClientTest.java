@@ -31,7 +31,7 @@ class NamedClientTest {
 
     @Test
     void onlyCallsThatHaveNoOtherIdentityAreNumbered() {
-        ada.readAsync("counter", "trees", "get");
+        ada.unrecorded().readAsync("counter", "trees", "get");
         ada.step("claim").counter("trees").incrementAndGetAsync();
         ada.withSequence(40).callAsync("counter", "trees", "add", 1);
         ada.namespaces().dropAsync("old");
@@ -43,6 +43,16 @@ class NamedClientTest {
         sent.get(1).answer(1);
         trees.getAsync();
         assertThat(cluster.next().call().identity()).isEqualTo("ada#1");
+    }
+
+    @Test
+    void aReadByNameIsNumberedLikeAnyOther() {
+        ada.readAsync("tally", "colour", "votes");
+        ada.readAsync("counter", "trees", "get");
+        Received deployed = cluster.next();
+        assertThat(deployed.call().identity()).isEqualTo("ada#1");
+        deployed.answer(5);
+        assertThat(cluster.next().call().identity()).isEqualTo("ada#2");
     }
 
     @Test

@@ -147,4 +147,18 @@ class SideBySideTest {
                 .hasMessageContaining("waits");
         cluster.assertNothingSent();
     }
+
+    @Test
+    void aDeployedMethodThatIsCalledByNameKeepsItsOrderWithEveryCallOfItsObject() {
+        ada.chainAsync(next -> {
+            next.sideBySide(() -> {
+                next.callAsync("tally", "a", "vote");
+                next.callAsync("tally", "b", "vote");
+                next.callAsync("tally", "a", "votes");
+                next.callAsync("tally", "a", "delete");
+            });
+            return next.counter("c").getAsync();
+        });
+        assertSent("a+", "b", "a", "a", "c");
+    }
 }

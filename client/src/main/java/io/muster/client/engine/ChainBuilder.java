@@ -4,9 +4,9 @@ import io.muster.client.DidNotHappenException;
 import io.muster.client.engine.Request.Kind;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +71,8 @@ public final class ChainBuilder {
         boolean mixesReadsAndChanges = false;
         for (int i = 0; i < chain.count(); i++) {
             chain.link(i).collected = false;
-            mixesReadsAndChanges |= chain.isBesideNext(i) && isChange(i) != isChange(i + 1);
+            mixesReadsAndChanges |=
+                    chain.isBesideNext(i) && (isChange(i) != isChange(i + 1) || mayBeEither(i) || mayBeEither(i + 1));
         }
         Request<T> request = new ChainRequest<>(owner, options, kind, chain, result);
         request.failure = refusal == null ? sizeRefusal() : refusal;
@@ -83,16 +84,30 @@ public final class ChainBuilder {
 
     /** Reads of an object stay in order with its changes. */
     private void keepReadsApartFromChanges() {
-        Map<String, Boolean> isChanged = new HashMap<>();
+        Set<String> read = new HashSet<>();
+        Set<String> changed = new HashSet<>();
         for (int i = 0; i < chain.count(); i++) {
             String object = chain.operation(i).object;
             boolean changes = isChange(i);
-            if (i > 0 && (!chain.isBesideNext(i - 1) || isChanged.getOrDefault(object, changes) != changes)) {
+            boolean reads = !changes || mayBeEither(i);
+            boolean clashes = (changes && read.contains(object)) || (reads && changed.contains(object));
+            if (i > 0 && (!chain.isBesideNext(i - 1) || clashes)) {
                 chain.setBesideNext(i - 1, false);
-                isChanged.clear();
+                read.clear();
+                changed.clear();
             }
-            isChanged.put(object, changes);
+            if (reads) {
+                read.add(object);
+            }
+            if (changes) {
+                changed.add(object);
+            }
         }
+    }
+
+    /** A deployed method that is called by name counts as both a read and a change. */
+    private boolean mayBeEither(int index) {
+        return chain.link(index).kind == Kind.DEPLOYED;
     }
 
     private boolean isChange(int index) {

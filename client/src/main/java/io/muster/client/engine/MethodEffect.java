@@ -1,5 +1,6 @@
 package io.muster.client.engine;
 
+import io.muster.protocol.BuiltInMethods;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ enum MethodEffect {
         READ.isOf("latch", "count");
         READ.isOf("barrier", "status");
         READ.isOf("allreduce", "status");
-        READ.isOf("tasks", "status");
+        READ.isOf("tasks", "status", "failures");
         READ.isOf("value", "get");
         READ.isOf("queue", "size", "peek");
         READ.isOf("semaphore", "available");
@@ -74,6 +75,10 @@ enum MethodEffect {
             case ANONYMOUS_ARRIVAL -> namesParty ? CHANGE : effect;
             default -> effect;
         };
+    }
+
+    static boolean mayOnlyRead(String type, String method) {
+        return BuiltInMethods.isDeployed(type) ? !method.equals("delete") : of(type, method, new Object[0]) == READ;
     }
 
     boolean arrives() {

@@ -56,6 +56,11 @@ public class Request<T> extends CompletableFuture<T> {
             return BuiltInMethods.isWait(type, method) ? BOUNDED_WAIT : CHANGE;
         }
 
+        /** The kind of a generic read. A node refuses an unrecorded call of a method that does more. */
+        public static Kind ofRead(String type, String method) {
+            return MethodEffect.mayOnlyRead(type, method) ? READ : UNRECORDED;
+        }
+
         boolean waits() {
             return this == WAIT || this == BOUNDED_WAIT;
         }

@@ -1,0 +1,13 @@
+# A named worker's read of a deployed object was not recorded
+
+**Found by** the independent test of the Redis port and deployed types (`ports/rerun-rereads-deployed-object`).
+
+**How it showed.** A worker read a tally, cleared it and was killed. Its rerun read the present 0, so five confirmed votes were in no object.
+
+**Cause.** Both clients' `read`, which calls a method by name, was built for tools and never kept a record. The manual shows it as Python's way to read a deployed object.
+
+**Fix.** It is a read like any other: numbered for a named client, and allowed in a chain. The system's objects stay unrecorded. So does a built-in method that is no read, so that the node still refuses it.
+
+**Cost.** Such reads take numbers and room, unless they go through `unrecorded()`. A client cannot tell a deployed method's kind, so a named worker's `read` of one that changes its object now runs it, once.
+
+**Tests.** `NamedClientTest.aReadByNameIsNumberedLikeAnyOther`, and `test_a_read_by_name_gives_a_rerun_its_original_result`.
