@@ -321,7 +321,12 @@ public abstract class UserCalls implements CallHook {
                         check(outcome, object, code);
                     }
                     NamespaceState space = namespaces.change(address.generation);
-                    host.change(space, address.key(), stored, replies, context -> object.apply(outcome, context));
+                    host.change(space, address.key(), stored, replies, context -> {
+                        if (host.rules().deletesEndOnlyWaits()) {
+                            object.noteWaiters(outcome);
+                        }
+                        object.apply(outcome, context);
+                    });
                     if (object.isBlank()) {
                         host.delete(space, address.key(), stored, replies);
                     }

@@ -12,6 +12,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import io.muster.protocol.ValueWalk;
+import io.muster.protocol.Values;
 import io.muster.state.core.Bytes;
 import io.muster.state.core.Room;
 import java.util.ArrayDeque;
@@ -37,6 +38,7 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
     private static final int PART_BYTES = 256 << 10;
     private static final int HEAD = 0;
     private static final int CALL = 1;
+    private static final int WAITED = 2;
 
     private record Queued(long number, Bytes request, boolean overdue) {}
 
@@ -48,6 +50,10 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
     private long triedThrough = -1;
 
     private long triedWith;
+
+    /** The calls up to this number have waited, though perhaps on an earlier state. */
+    private long waitedThrough = -1;
+
     private @Nullable Calls calls;
 
     /** Since the last outcome. Like the rest of what {@code OldOutcome} goes by, it is not replicated. */
@@ -134,6 +140,10 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
 
     @Override
     public void apply(Invocation call) {
+        if (call.method().equals("delete")) {
+            delete(call);
+            return;
+        }
         ByteReader arguments = call.arguments();
         if (ValueWalk.unpackedSize(arguments) > Limits.MODEST_PAYLOAD_BYTES) {
             throw new Refusal(Status.TOO_LARGE, "a call of a deployed type takes 16 MiB at most");
@@ -147,6 +157,33 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
         }
         ByteWriter request = new ByteWriter().text(call.method());
         add(call.park(), request.raw(arguments).toArray());
+    }
+
+    /** Leaves a new object, with the calls that have yet to be tried. No outcome that is on its way fits that. */
+    private void delete(Invocation call) {
+        List<Long> waiters = List.copyOf(numbers().headSet(lastWaiter(), true));
+        call.complete(Values.result(state.length > 0 || !waiters.isEmpty()));
+        state = Program.BLANK;
+        revision++;
+        byte[] deleted = Status.DELETED.result("the object was deleted");
+        waiters.forEach(waiter -> end(waiter, deleted, call));
+    }
+
+    @Override
+    public boolean hasUntriedCalls() {
+        return lastCall() > lastWaiter();
+    }
+
+    private long lastWaiter() {
+        return Math.max(waitedThrough, triedThrough);
+    }
+
+    /** Before the outcome is applied. Calls are tried in order, so any that is left below one that ran has waited. */
+    void noteWaiters(UserOutcome outcome) {
+        waitedThrough = outcome.endings().stream()
+                .filter(UserOutcome.Ending::checkable)
+                .mapToLong(UserOutcome.Ending::call)
+                .reduce(lastWaiter(), Math::max);
     }
 
     @Override
@@ -185,13 +222,13 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
 
     @Override
     public Saved save() {
-        byte[] head = new ByteWriter()
+        ByteWriter fields = new ByteWriter()
                 .u8(HEAD)
                 .blob(state)
                 .varint(revision)
                 .signed(triedThrough)
-                .i64(triedWith)
-                .toArray();
+                .i64(triedWith);
+        byte[] head = (waitedThrough > triedThrough ? fields.u8(WAITED).varint(waitedThrough) : fields).toArray();
         Deque<Queued> queued = new ArrayDeque<>(0);
         if (calls != null) {
             calls.requests.forEach((number, request) ->
@@ -213,7 +250,10 @@ public final class UserObject implements LiveObject, LiveObject.Deferring {
     @Override
     public void restore(ByteReader part) {
         while (part.hasMore()) {
-            if (part.upTo(CALL) == HEAD) {
+            int kind = part.upTo(WAITED);
+            if (kind == WAITED) {
+                waitedThrough = part.varint();
+            } else if (kind == HEAD) {
                 state = part.blob();
                 revision = part.varint();
                 triedThrough = part.signed();

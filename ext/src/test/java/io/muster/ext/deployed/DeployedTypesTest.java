@@ -39,6 +39,7 @@ class DeployedTypesTest {
                     "reads"));
 
     private long rolls;
+    private long nanosPerCall;
     private final GroupStates states =
             new GroupStates(BuiltInTypes.all(), Replica.FORGET_MILLIS, new Extensions(jar -> this::run));
     private Replica primary = new Replica(states);
@@ -58,7 +59,10 @@ class DeployedTypesTest {
                 ? state
                 : new ByteWriter().signed(after).toArray();
         return new Program.Run(
-                after < 0 || (method.equals("watch") && held == 0) ? null : Values.result(after), next, true, 0);
+                after < 0 || (method.equals("watch") && held == 0) ? null : Values.result(after),
+                next,
+                true,
+                nanosPerCall);
     }
 
     private Object range(String method, Object... arguments) {
@@ -86,7 +90,7 @@ class DeployedTypesTest {
     }
 
     @Test
-    void theGroupGoesOnWhileDeployedCodeRunsAndADeleteEndsTheCall() {
+    void theGroupGoesOnWhileDeployedCodeRunsAndTheCallComesAfterADelete() {
         Queue<Runnable> codeThread = new ArrayDeque<>();
         primary = new Replica(new GroupStates(
                 BuiltInTypes.all(),
@@ -99,15 +103,37 @@ class DeployedTypesTest {
         assertThat(primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> woken.set(true)))
                 .isNull();
         assertThat(primary.call(Caller.named("bob", 1).call("pot", "p", "delete")))
-                .isEqualTo(true);
+                .isEqualTo(false);
 
         codeThread.forEach(Runnable::run);
         assertThat(woken).isTrue();
         codeThread.clear();
         settle(1);
         assertThat(primary.answer(read)).isEqualTo(0L);
-        assertThat(primary.answer(add)).isEqualTo(Status.DELETED);
-        assertThat(primary.state.view().objectCount()).isZero();
+        codeThread.forEach(Runnable::run);
+        settle(1);
+        assertThat(primary.answer(add)).isEqualTo(5L);
+    }
+
+    @Test
+    void aDeleteEndsAWaitThatIsDueAnotherTryButNotACallThatNeverHadOne() {
+        deploy(1);
+        long take = primary.send(Caller.named("ada", 1).call("pot", "p", "take"));
+        settle(1);
+        primary.send(Caller.named("bob", 1).call("pot", "p", "add", 7));
+        long add = primary.send(Caller.named("cyd", 1).call("pot", "p", "add", 5));
+        nanosPerCall = Integer.MAX_VALUE; // So that the outcome ends after one call.
+        primary.state.applyOutcomes(
+                new ByteReader(primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {})), primary.inbox);
+        Replica reloaded = primary.restored();
+
+        CallView delete = Caller.named("dan", 1).call("pot", "p", "delete");
+        assertThat(primary.call(delete)).isEqualTo(true);
+        reloaded.call(delete);
+        assertThat(reloaded.digest()).isEqualTo(primary.digest());
+        settle(1);
+        assertThat(primary.answer(take)).isEqualTo(Status.DELETED);
+        assertThat(primary.answer(add)).isEqualTo(5L);
     }
 
     @Test

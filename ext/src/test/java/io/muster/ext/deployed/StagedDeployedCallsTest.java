@@ -107,4 +107,20 @@ class StagedDeployedCallsTest extends StagingStory {
         assertThat(applyAll(ticket)).isNull();
         assertThat(replica.call(write("pot", "get"))).isEqualTo(200_000L);
     }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriteThatHasYetToBeTriedComesAfterADelete(boolean isOutcomeOnItsWay) {
+        applyAll(stage(write("pot", "fill")));
+        Object ticket = stage(write("pot", "add"));
+        apply(ticket);
+        byte[] outcomes = isOutcomeOnItsWay ? replica.state.proposeOutcomes(1, Room.UNLIMITED, () -> {}) : new byte[0];
+        assertThat(replica.call(Caller.named("ada", 1).call("pot", NAME, "delete")))
+                .isEqualTo(true);
+        assertThat(replica.restored().digest()).isEqualTo(replica.digest());
+        replica.state.applyOutcomes(new ByteReader(outcomes), replica.inbox);
+
+        assertThat(applyAll(ticket)).isNull();
+        assertThat(replica.call(write("pot", "get"))).isEqualTo(1L);
+    }
 }

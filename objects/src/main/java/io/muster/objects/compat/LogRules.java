@@ -327,11 +327,6 @@ public enum LogRules {
 
     // Since version 5.
 
-    /** Older outcomes came from a release that stored fields and results otherwise, so running them again would seem to differ. */
-    public boolean hasCheckableOutcomes() {
-        return isSince(5);
-    }
-
     /** Before, a set had no job or tracebacks, and failed attempts aborted it for good. */
     public boolean reopensSets() {
         return isSince(5);
@@ -373,4 +368,14 @@ public enum LogRules {
     }
 
     // Since version 6.
+
+    /** Older outcomes came from a release that stored fields and results otherwise, so running them again would seem to differ. */
+    public boolean hasCheckableOutcomes() {
+        return isSince(6);
+    }
+
+    /** Before, a delete ended every call of a deployed object, even one that had yet to be tried. */
+    public boolean deletesEndOnlyWaits() {
+        return isSince(6);
+    }
 }

@@ -79,6 +79,9 @@ public interface LiveObject {
 
         /** Whether the call has been tried on the present state, and must wait. */
         boolean isKnownToWait(long waiter);
+
+        /** If so, it outlives deletion, so that those calls come after the delete. */
+        boolean hasUntriedCalls();
     }
 
     /** An object whose callers wait for each other, and must hear if one of them is turned away. */

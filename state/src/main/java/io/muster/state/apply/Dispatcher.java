@@ -289,7 +289,7 @@ public final class Dispatcher {
         if (call.argumentsLength() > 0) {
             throw new Refusal(Status.BAD_ARGUMENT, "'delete' takes no arguments");
         }
-        if (object != null && object.live.outlivesDeletion()) {
+        if (object != null && outlivesDeletion(object.live)) {
             host.update(space, key, object, "delete", call, replies);
             space.objects.reweigh(key, object);
             return;
@@ -298,6 +298,12 @@ public final class Dispatcher {
             host.delete(space, key, object, replies);
         }
         host.complete(Values.result(object != null));
+    }
+
+    private boolean outlivesDeletion(LiveObject object) {
+        return object instanceof LiveObject.Deferring deployed
+                ? deployed.hasUntriedCalls() && host.rules().deletesEndOnlyWaits()
+                : object.outlivesDeletion();
     }
 
     private @Nullable StoredObject find(NamespaceState space, long key, CallView call, ObjectType wanted) {
