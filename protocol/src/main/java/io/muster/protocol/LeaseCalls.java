@@ -25,6 +25,9 @@ public final class LeaseCalls {
     /** In place of a lease, it has a named confirm record that the queue was deleted while its client waited. */
     public static final String DELETED = "deleted";
 
+    /** Releases a lease unless it has a term, which another client may have given it. */
+    public static final String LET_GO = "let-go";
+
     public static final String NAMED_ACQUIRE = "a named client cannot acquire, because its rerun would mix reads from "
             + "one lease with writes under another: use compare-and-set for shared state, or an unnamed client for "
             + "permits";
@@ -32,7 +35,7 @@ public final class LeaseCalls {
     private static final byte[] QUEUE_BYTES = QUEUE.getBytes(UTF_8);
     private static final byte[] SEMAPHORE_BYTES = SEMAPHORE.getBytes(UTF_8);
     private static final Set<String> REQUESTS = Set.of("receive", "try-receive", "acquire");
-    private static final Set<String> OF_HOLDERS = Set.of("confirm", "renew", "release");
+    private static final Set<String> OF_HOLDERS = Set.of("confirm", "renew", "release", LET_GO);
     private static final Set<String> NAMED_CONFIRMS = Set.of("confirm-take", "confirm-poll");
 
     private LeaseCalls() {}

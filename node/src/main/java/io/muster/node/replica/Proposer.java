@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** Makes log entries of the writes that a primary has taken: small ones in batches, and bulk as there is room for it. */
 final class Proposer implements BulkWindow.Source {
 
+    /** A group that has committed nothing for so long, though it had something to commit, cannot hear renewals. */
+    private static final long STALL_MILLIS = 1000;
+
     private final NodeView view;
     private final ReplicaView group;
     private final Leader leader;
@@ -33,6 +36,10 @@ final class Proposer implements BulkWindow.Source {
     private final List<Runnable> awaitingGathered = new ArrayList<>(0);
 
     private long lastProposalAt;
+    private long lastProposedIndex;
+    private long knownCommit;
+    /** From when on the group counts as stalled, if it still awaits a commit then. */
+    private long stallsAt;
 
     private record Logged(
             long index, int bulkBytes, @Nullable Runnable applied) {}
@@ -112,8 +119,27 @@ final class Proposer implements BulkWindow.Source {
         lastProposalAt = view.now();
     }
 
-    void onApplied() {
+    /** A stall never reaches the group's clock either, or leases would expire while their renewals wait to be logged. */
+    private void skipStall() {
+        long now = view.now();
+        boolean wasAwaiting = knownCommit < lastProposedIndex;
+        if (wasAwaiting && now > stallsAt) {
+            lastProposalAt = Math.min(now, lastProposalAt + now - stallsAt);
+            stallsAt = now;
+        }
+        if (!wasAwaiting || group.raft().commit() > knownCommit) {
+            knownCommit = group.raft().commit();
+            stallsAt = now + STALL_MILLIS;
+        }
+    }
+
+    private void noteCommits() {
         inFlight.onCommitted(group.raft().commit(), view.clock()::nanos);
+        skipStall();
+    }
+
+    void onApplied() {
+        noteCommits();
         while (!logged.isEmpty() && logged.element().index <= group.appliedIndex()) {
             Runnable applied = logged.remove().applied;
             if (applied != null) {
@@ -129,7 +155,7 @@ final class Proposer implements BulkWindow.Source {
     }
 
     void propose() {
-        inFlight.onCommitted(group.raft().commit(), view.clock()::nanos);
+        noteCommits();
         if (leader.acceptsProposals() && inFlight.hasRoom() && !gathered.isEmpty()) {
             proposeGathered();
         }
@@ -197,6 +223,8 @@ final class Proposer implements BulkWindow.Source {
     }
 
     private long takeElapsedMillis() {
+        skipStall();
+        lastProposedIndex = group.raft().log().lastIndex() + 1;
         long before = lastProposalAt;
         skipTime();
         return lastProposalAt - before;

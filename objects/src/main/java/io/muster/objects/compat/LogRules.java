@@ -378,4 +378,19 @@ public enum LogRules {
     public boolean deletesEndOnlyWaits() {
         return isSince(6);
     }
+
+    /** Before, a queue or semaphore could not tell a lease that had ended from one whose object had been deleted. */
+    public boolean knowsDeletedLeases() {
+        return isSince(6);
+    }
+
+    /** Before, a semaphore's leases took no room, and so passed any quota. */
+    public boolean chargesPermitLeases() {
+        return isSince(6);
+    }
+
+    /** Before, checkpoints at one number were ordered only by how many their runs had saved there. */
+    public boolean ordersCheckpointsByKeys() {
+        return isSince(6);
+    }
 }

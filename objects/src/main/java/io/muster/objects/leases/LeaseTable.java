@@ -19,10 +19,12 @@ final class LeaseTable {
     static final int LAST_NUMBER = 16;
 
     static final int LEASE = 17;
+    /** Above the tags that queues and semaphores add. */
+    static final int LAST_DELETED = 24;
 
     private static final int EMPTY_HEAP_BYTES = 40;
     private static final int HEAP_BYTES_OF_TABLES = 288;
-    private static final int HEAP_BYTES_PER_LEASE = 240;
+    static final int HEAP_BYTES_PER_LEASE = 240;
 
     private static final Comparator<LeaseEntry> BY_EXPIRY = Comparator.comparingLong(LeaseEntry::expiry)
             .thenComparingLong(LeaseEntry::number)
@@ -34,6 +36,8 @@ final class LeaseTable {
     private NavigableMap<Long, LeaseEntry> waiting = Collections.emptyNavigableMap();
     private NavigableSet<LeaseEntry> byExpiry = Collections.emptyNavigableSet();
     private long lastNumber;
+    /** The numbers up to this one were given out by objects that had been deleted when this one was made. */
+    long lastDeleted;
 
     int size() {
         return byExpiry.size();
@@ -142,6 +146,7 @@ final class LeaseTable {
         LeaseEntry[] all = byExpiry.toArray(LeaseEntry[]::new);
         return new RecordRuns()
                 .add(LAST_NUMBER, new long[] {lastNumber})
+                .add(LAST_DELETED, lastDeleted == 0 ? new long[0] : new long[] {lastDeleted})
                 .add(LEASE, all.length, (out, index) -> all[index].write(out));
     }
 

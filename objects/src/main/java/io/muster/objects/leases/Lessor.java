@@ -37,6 +37,10 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
                 Status.LEASE_LOST, "the lease has expired or has been ended, so another client may have what it held");
     }
 
+    public static Refusal deleted() {
+        return new Refusal(Status.DELETED, "the object was deleted");
+    }
+
     /** Whether these arguments begin with a lease that it has. Throws {@link Refusal} if they name no lease. */
     public final boolean hasLease(Arguments arguments) {
         return find(arguments) != null;
@@ -44,7 +48,15 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
 
     /** The answer to a copy of the request that was given this number. A grant is never repeated once it has ended. */
     public final byte[] answerAgain(long number) {
+        if (number <= leases.lastDeleted) {
+            return deleted().result();
+        }
         return leases.withNumber(number) == null ? leaseLost().result() : resultOfGrant(number);
+    }
+
+    /** For one that has just been made: the numbers that it skips are those of deleted objects. */
+    public final void rememberStart() {
+        leases.lastDeleted = leases.lastNumber();
     }
 
     abstract boolean hasFree(long amount);
@@ -66,6 +78,16 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
                     Status.TOO_LARGE, "a " + type().name() + " has at most " + MAX_LEASES + " leases and waiters");
         }
         return key;
+    }
+
+    /** Reads a request's optional last argument. Its caller has waited since that grant, so a delete since then ends the wait. */
+    final void endAfterLostGrant(Arguments arguments, Invocation call) {
+        boolean isRepeat = call.rules().knowsDeletedLeases() && arguments.hasMore();
+        long lost = isRepeat ? arguments.integer("LOST", 1, Long.MAX_VALUE) : 0;
+        arguments.end();
+        if (isRepeat && lost <= leases.lastDeleted) {
+            throw deleted();
+        }
     }
 
     final void request(UUID key, long amount, Invocation call) {
@@ -101,6 +123,15 @@ public abstract sealed class Lessor implements LiveObject permits LiveQueue, Liv
     final void release(Arguments arguments, Invocation call) {
         end(onlyArgument(arguments), call);
         serve(call);
+        call.complete(CommonResults.of(true));
+    }
+
+    final void letGo(Arguments arguments, Invocation call) {
+        LeaseEntry lease = onlyArgument(arguments);
+        if (!lease.hasTerm()) {
+            end(lease, call);
+            serve(call);
+        }
         call.complete(CommonResults.of(true));
     }
 

@@ -42,6 +42,7 @@ public final class LiveQueue extends Lessor {
                     Map.entry("try-receive", SHRINKS),
                     Map.entry("renew", SHRINKS),
                     Map.entry("release", SHRINKS),
+                    Map.entry(LeaseCalls.LET_GO, SHRINKS),
                     Map.entry("confirm", SHRINKS),
                     Map.entry("confirm-take", SHRINKS),
                     Map.entry("confirm-poll", SHRINKS)));
@@ -117,6 +118,7 @@ public final class LiveQueue extends Lessor {
             case "try-receive" -> receive(false, arguments, call);
             case "renew" -> renew(arguments, call);
             case "release" -> release(arguments, call);
+            case LeaseCalls.LET_GO -> letGo(arguments, call);
             case "confirm" -> {
                 confirm(grantIn(arguments), call);
                 call.complete(CommonResults.of(true));
@@ -148,7 +150,7 @@ public final class LiveQueue extends Lessor {
 
     private void receive(boolean mayWait, Arguments arguments, Invocation call) {
         UUID key = newKey(arguments);
-        arguments.end();
+        endAfterLostGrant(arguments, call);
         Object item = oldestFree();
         if (item != null) {
             call.reserveLoan(StoredValues.resultLength(item), !leases.hasGrants());
@@ -175,9 +177,7 @@ public final class LiveQueue extends Lessor {
         if (arguments.at("LEASE").peek() == Values.TEXT) {
             boolean wasDeleted = arguments.text("LEASE").equals(LeaseCalls.DELETED);
             arguments.end();
-            throw wasDeleted
-                    ? new Refusal(Status.DELETED, "the object was deleted")
-                    : arguments.bad("LEASE must not be text");
+            throw wasDeleted ? deleted() : arguments.bad("LEASE must not be text");
         }
         LeaseEntry lease = grantIn(arguments);
         byte[] result = call.reserveResult(resultOfGrant(lease.number()));
@@ -247,6 +247,7 @@ public final class LiveQueue extends Lessor {
         RecordRuns.read(part, tag -> {
             switch (tag) {
                 case LeaseTable.LAST_NUMBER -> startAbove(part.varint());
+                case LeaseTable.LAST_DELETED -> leases.lastDeleted = part.varint();
                 case LeaseTable.LEASE -> leases.add(LeaseEntry.read(part));
                 case RETURNED -> returned.add(readItem(part));
                 case LEASED -> leased.put(part.varint(), readItem(part));

@@ -24,7 +24,19 @@ public final class LiveSemaphore extends Lessor {
     public static final DeclaredType TYPE = new DeclaredType(
             LeaseCalls.SEMAPHORE,
             () -> new LiveSemaphore(0),
-            Map.of("init", UPDATES, "available", READS, "acquire", UPDATES, "renew", SHRINKS, "release", SHRINKS));
+            Map.of(
+                    "init",
+                    UPDATES,
+                    "available",
+                    READS,
+                    "acquire",
+                    UPDATES,
+                    "renew",
+                    SHRINKS,
+                    "release",
+                    SHRINKS,
+                    LeaseCalls.LET_GO,
+                    SHRINKS));
 
     private static final int PERMITS = LeaseTable.LEASE + 1;
 
@@ -58,6 +70,7 @@ public final class LiveSemaphore extends Lessor {
             case "acquire" -> acquire(arguments, call);
             case "renew" -> renew(arguments, call);
             case "release" -> release(arguments, call);
+            case LeaseCalls.LET_GO -> letGo(arguments, call);
             default -> throw TYPE.noSuchMethod(call);
         }
     }
@@ -85,9 +98,12 @@ public final class LiveSemaphore extends Lessor {
     private void acquire(Arguments arguments, Invocation call) {
         UUID key = newKey(arguments);
         long wanted = arguments.integer("N", 1, Long.MAX_VALUE);
-        arguments.end();
+        endAfterLostGrant(arguments, call);
         if (permits != 0 && wanted > permits) {
             throw tooMany(wanted);
+        }
+        if (leases.size() > 0 && call.rules().chargesPermitLeases()) { // The first may guard what frees room.
+            call.reserveFootprint(LeaseTable.HEAP_BYTES_PER_LEASE);
         }
         request(key, wanted, call);
     }
@@ -126,6 +142,7 @@ public final class LiveSemaphore extends Lessor {
         RecordRuns.read(part, tag -> {
             switch (tag) {
                 case LeaseTable.LAST_NUMBER -> startAbove(part.varint());
+                case LeaseTable.LAST_DELETED -> leases.lastDeleted = part.varint();
                 case LeaseTable.LEASE -> restoreLease(LeaseEntry.read(part));
                 case PERMITS -> permits = part.varint();
                 default -> throw RecordRuns.unknown(tag);

@@ -3,6 +3,7 @@ package io.muster.objects.simple;
 import static io.muster.objects.core.ObjectType.Effect.GROWS;
 import static io.muster.objects.core.ObjectType.Effect.READS;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.compat.OldCheckpoints;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.DeclaredType;
@@ -90,7 +91,7 @@ public final class LiveCheckpoint implements LiveObject {
         if (keys.length % Long.BYTES != 0) {
             throw arguments.bad("KEYS must have 8 bytes for each key");
         }
-        if (number < floor() || (number == floor() && offeredSerial < serial)) {
+        if (number < floor() || (number == floor() && isLaterThan(keys, offeredSerial, call.rules()))) {
             return false;
         }
         ByteWriter all = CommonResults.begin(keys.length + state.length + 48)
@@ -106,6 +107,22 @@ public final class LiveCheckpoint implements LiveObject {
         serial = offeredSerial;
         stored = StoredValues.of(all.toArray());
         return true;
+    }
+
+    /** At one number, the run with more keys has made more steps, or finished more loops. */
+    private boolean isLaterThan(byte[] offeredKeys, long offeredSerial, LogRules rules) {
+        int keyBytes = serial > 0 && rules.ordersCheckpointsByKeys() ? storedKeyBytes() : offeredKeys.length;
+        return keyBytes == offeredKeys.length ? serial > offeredSerial : keyBytes > offeredKeys.length;
+    }
+
+    private int storedKeyBytes() {
+        ByteReader list = CommonResults.valueOf(StoredValues.result(stored));
+        list.u8();
+        list.varint();
+        Values.read(list); // NUMBER
+        Values.read(list); // SERIAL
+        list.u8();
+        return list.natural();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.muster.state.apply;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.leases.Lessor;
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.Status;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Answers a copy of a request for a lease. Its record holds only the number of the grant, so that an item which passes
  * from one dead waiter to the next is not kept once for each. The object has the rest for as long as the lease lasts.
  */
-record GrantReplay(@Nullable StoredObject object, Replies replies) implements Replies {
+record GrantReplay(@Nullable StoredObject object, LogRules rules, Replies replies) implements Replies {
     @Override
     public void send(int origin, long tag, byte[] result) {
         if (result[0] == Status.OK.code() && Values.read(CommonResults.valueOf(result)) instanceof Long number) {
@@ -26,7 +27,7 @@ record GrantReplay(@Nullable StoredObject object, Replies replies) implements Re
     public void send(int origin, long tag, long number) {
         byte[] answer = object != null && object.live instanceof Lessor lessor
                 ? lessor.answerAgain(number)
-                : Lessor.leaseLost().result();
+                : (rules.knowsDeletedLeases() ? Lessor.deleted() : Lessor.leaseLost()).result();
         replies.send(origin, tag, answer);
     }
 }

@@ -30,12 +30,14 @@ final class KnownCalls {
             Status.NOT_YOURS.result("the call is new, and its run does not have the turn");
 
     private final GroupNamespaces namespaces;
+    private final ObjectHost host;
     private final OldCalls old;
     private final CallRecord record = new CallRecord();
 
     KnownCalls(GroupNamespaces namespaces, ObjectHost host) {
         old = new OldCalls(namespaces, host);
         this.namespaces = namespaces;
+        this.host = host;
     }
 
     boolean include(@Nullable Client client, Envelope envelope) {
@@ -164,7 +166,7 @@ final class KnownCalls {
         } else if (waiter != null) {
             waiter.attach(copy.origin(), copy.tag(), replies);
         } else if (LeaseCalls.isRequest(call) && !old.include(call)) {
-            record.answer(copy, client.results, new GrantReplay(objectOf(copy), replies));
+            record.answer(copy, client.results, new GrantReplay(objectOf(copy), host.rules(), replies));
         } else {
             record.answer(
                     copy, client.results, old.include(call) ? old.repliesOf(client, record, call, replies) : replies);

@@ -7,6 +7,7 @@ import io.muster.objects.core.Invocation;
 import io.muster.objects.core.Latecomers;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
+import io.muster.objects.leases.Lessor;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
@@ -331,6 +332,9 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     LiveObject create(ObjectType type) {
         LiveObject created = type.create();
         created.startAbove(clocks.retiredNumber);
+        if (created instanceof Lessor lessor && rules().knowsDeletedLeases()) {
+            lessor.rememberStart();
+        }
         return created;
     }
 

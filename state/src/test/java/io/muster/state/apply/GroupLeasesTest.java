@@ -52,7 +52,43 @@ class GroupLeasesTest {
         long next = group.send(taker(2).receive());
         put("new");
         assertThat(group.answer(next)).isEqualTo(List.of(2L, "new"));
-        assertThat(group.call(old)).isEqualTo(Status.LEASE_LOST);
+        assertThat(group.call(old)).isEqualTo(Status.DELETED);
+    }
+
+    @Test
+    void aRequestThatLostItsGrantToADeleteEndsThoughTheQueueIsMadeAgain() {
+        put("old");
+        CallView first = taker(1).receive();
+        group.send(first);
+        group.send(producer.call("delete"));
+
+        assertThat(group.call(first)).isEqualTo(Status.DELETED);
+        assertThat(group.call(taker(2).call("receive", LeaseHolder.key(2), 1))).isEqualTo(Status.DELETED);
+        assertThat(group.state.view().objectCount()).isZero();
+
+        put("new");
+        group.reload();
+        assertThat(group.call(taker(3).call("receive", LeaseHolder.key(3), 1))).isEqualTo(Status.DELETED);
+        assertThat(group.call(taker(4).receive())).isEqualTo(List.of(2L, "new"));
+        group.pass(TERM_MILLIS);
+        assertThat(group.call(taker(5).call("receive", LeaseHolder.key(5), 2))).isEqualTo(List.of(3L, "new"));
+    }
+
+    @Test
+    void lettingGoEndsOnlyALeaseWithoutATerm() {
+        put("kept");
+        put("freed");
+        LeaseHolder withTerm = taker(1);
+        LeaseHolder without = taker(2);
+        group.send(withTerm.receive());
+        group.send(without.receive());
+        group.send(producer.call("renew", 1, 600_000));
+
+        assertThat(group.call(withTerm.onLease("let-go"))).isEqualTo(true);
+        assertThat(group.call(without.onLease("let-go"))).isEqualTo(true);
+
+        assertThat(group.call(taker(3).receive())).isEqualTo(List.of(3L, "freed"));
+        assertThat(group.call(producer.call("confirm", 1))).isEqualTo(true);
     }
 
     @Test
@@ -170,6 +206,20 @@ class GroupLeasesTest {
 
         assertThat(group.call(taker.receive())).isEqualTo(List.of(1L, "job"));
         assertThat(group.call(taker.onLease("confirm"))).isEqualTo(true);
+    }
+
+    @Test
+    void overAQuotaASemaphoreGivesOnlyOneLeaseAtATime() {
+        LeaseHolder first = LeaseHolder.ofSemaphore("gpus", 1).in(7);
+        LeaseHolder second = LeaseHolder.ofSemaphore("gpus", 2).in(7);
+        group.send(first.call("init", 1000));
+        group.send(Caller.logged().call("$range", "0", "over-quota", new long[] {7, 7, 7}));
+
+        assertThat(group.call(first.acquire(1))).isEqualTo(1L);
+        assertThat(group.call(second.acquire(1))).isEqualTo(Status.FULL);
+        assertThat(group.call(first.onLease("renew"))).isEqualTo(true);
+        assertThat(group.call(first.onLease("release"))).isEqualTo(true);
+        assertThat(group.call(second.acquire(1))).isEqualTo(2L);
     }
 
     @Test
