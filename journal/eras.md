@@ -19,7 +19,7 @@ The options below were weighed on paper, and only the chosen ones were built.
 | Who compares | The client, since shortcuts give it several connections. A relay does it for Redis clients, with the same class. | The home, from bytes that the client hands back. It misses what came by another connection. |
 | On the client's wire | A frame before results: 9 bytes, or none if the last result came from the same entry. A label stands for the range and era. | About 17 bytes in every `REPLY`, which every reader of replies would have had to skip. |
 | A failover's questions | A range names the era before its own, and that one's end, so one failover needs none. For sleepers, each relay reads the table once for each new era. | A read for each client. Or always asking, which was built first and [slowed every failover](failover.md#slower-than-040-and-why). |
-| An era that the table of 256 has forgotten | Counts as whole. | An alarm, which would stop a sound client that had slept. |
+| An era that the table of 256 has forgotten | Counted as whole, [until 0.6.0](bugs/sleeper-misses-going-back.md). | An alarm, which would stop a sound client that had slept. |
 | The default namespace | Is closed like any other, and `namespace reopen` opens it. | Never closing it, since it cannot be dropped. |
 
 A node answers a worker's call of tasks from several calls of its own, so that answer names the latest entry of each group that the call touches.

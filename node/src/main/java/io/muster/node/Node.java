@@ -27,6 +27,7 @@ import io.muster.node.relay.Relay;
 import io.muster.node.relay.RelayBudget;
 import io.muster.node.relay.RelayNode;
 import io.muster.node.relay.Role;
+import io.muster.node.relay.WitnessedEras;
 import io.muster.node.replica.GroupReplica;
 import io.muster.node.replica.NodeBudget;
 import io.muster.node.replica.NodeView;
@@ -92,6 +93,7 @@ public final class Node {
     private final Junctions junctions;
     private final Relays relays;
     private final RelayBudget relayBudget;
+    private final WitnessedEras witnessedEras = new WitnessedEras();
     private final SharedResults sharedResults;
     private final ResultCache resultCache;
     private final PathCounters counters = new PathCounters();
@@ -300,6 +302,7 @@ public final class Node {
                 relayBudget,
                 homePiles,
                 taskBatchers,
+                witnessedEras,
                 counters,
                 settings.forgetAfterMillis() / 2,
                 random,

@@ -32,10 +32,16 @@ public final class TurnCalls {
 
     private static final byte[] TYPE_BYTES = TYPE.getBytes(UTF_8);
 
+    private static final byte[] STORE_BYTES = STORE.getBytes(UTF_8);
+
     private TurnCalls() {}
 
     public static boolean include(CallView call) {
         return call.isSystem() && call.type().is(TYPE_BYTES);
+    }
+
+    public static boolean storesCheckpoint(CallView call) {
+        return call.method().is(STORE_BYTES) && call.type().toString().equals(CHECKPOINT_TYPE);
     }
 
     public static long keyOfStep(String step) {

@@ -10,7 +10,7 @@ public record Entry(long term, Payload bytes) {
     /** The command that splits the group. A replica that holds it must apply it, and never skip it by a snapshot. */
     public static final int SPLIT = FIRST_COMMAND + 1;
 
-    /** A leader's first entry. Since version 5 a random i32 follows, which names its era. */
+    /** A leader's first entry. Since version 5 a random i32 follows, which names its era, and since version 6 a true. */
     public static final int NEW_TERM = 0;
 
     static final int MEMBERSHIP = 1;

@@ -48,8 +48,10 @@ public final class Leader {
         fitAt = unhamperedAt = state.host.now();
         matchProgressToMembership();
         // Entries of earlier terms commit only under one of this term (Raft, section 5.4.2).
-        ByteWriter first =
-                new ByteWriter().u8(Entry.NEW_TERM).i32(state.host.random().nextInt());
+        ByteWriter first = new ByteWriter()
+                .u8(Entry.NEW_TERM)
+                .i32(state.host.random().nextInt())
+                .bool(true);
         state.append(new Entry(state.term(), first.toArray()));
         firstIndex = log.lastIndex();
     }

@@ -10,6 +10,7 @@ import io.muster.node.relay.Relay;
 import io.muster.node.relay.RelayBudget;
 import io.muster.node.relay.RelayNode;
 import io.muster.node.relay.Role;
+import io.muster.node.relay.WitnessedEras;
 import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.wire.CallSection;
@@ -85,6 +86,7 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
                 new RelayBudget(1 << 20),
                 new HomePiles(0, new PileMemory(0), 0, System::nanoTime, () -> {}, 0),
                 new AttemptBatchers(System::nanoTime, new PileMemory(0), null),
+                new WitnessedEras(),
                 new PathCounters(),
                 1000,
                 new SplittableRandom(1),

@@ -103,6 +103,16 @@ class RestoreTest {
     }
 
     @Test
+    void aNamespaceThatWentBackInTimeStaysClosedAndKeepsItsData() {
+        source.call(Caller.named("ada", 1).add("n"));
+        range(source, "gone-back", 0);
+        restore(source.state);
+        assertThat(target.call(Caller.reader().call("counter", "n", "get"))).isEqualTo(Status.NO_NAMESPACE);
+        range(target, "reopen", 0);
+        assertThat(target.call(Caller.reader().call("counter", "n", "get"))).isEqualTo(1L);
+    }
+
+    @Test
     void aPauseLiftsByItselfAndThenDoesNotCountAsHeld() {
         range(source, "pause", 7);
         Replica restarted = source.restored();

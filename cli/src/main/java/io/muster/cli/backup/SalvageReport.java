@@ -37,6 +37,11 @@ record SalvageReport(SalvageFindings findings) {
                     "May be missing: acknowledged calls in " + describe(unsure)
                             + ", where an earlier release's log does not show which calls it means. Prefer a backup that it took.");
         }
+        if (findings.goneBackNamespaces() > 0) {
+            lines.add("Missing: acknowledged calls in namespaces that have gone back in time ("
+                    + findings.goneBackNamespaces()
+                    + "). They stay closed after a restore, until `muster namespace reopen`.");
+        }
         if (directory.verdict() == Verdict.NO_COPY) {
             lines.add("Missing: the directory, which has the namespaces' names and times to live."
                     + whereElse(List.of(directory)));
@@ -49,7 +54,11 @@ record SalvageReport(SalvageFindings findings) {
                     + String.join(", ", findings.renamedNamespaces()) + ".");
         }
         lines.add(
-                lost.isEmpty() && old.isEmpty() && disputed.isEmpty() && unsure.isEmpty()
+                lost.isEmpty()
+                                && old.isEmpty()
+                                && disputed.isEmpty()
+                                && unsure.isEmpty()
+                                && findings.goneBackNamespaces() == 0
                         ? "No acknowledged call to an object is missing, if these are the folders that the nodes last ran on."
                         : "Start unfinished runs afresh: a missing call can run again, and a checkpoint can be ahead of the objects.");
         lines.add("A call that got no answer is either in the backup, with its record, or not at all.");

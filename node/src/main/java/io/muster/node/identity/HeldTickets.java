@@ -5,8 +5,10 @@ import io.muster.node.identity.Handshake.TicketHonoured;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.storage.Store;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * The tickets that stopped peers have left here, as {@link LocalTicket} describes. One is used up in the very write that
@@ -53,13 +55,18 @@ final class HeldTickets {
     }
 
     /** Comes just before the write that accepts this history, in the same flush. */
-    void onAccepting(KnownPeer owner, DiskHistory history) {
+    void onAccepting(KnownPeer owner, DiskHistory history, List<Watermark> known) {
         Watermark ticket = byOwner.get(owner.id);
         if (ticket != null && !ticket.epoch().equals(history.current())) {
             byOwner.remove(owner.id);
             save();
-            // After a run in between, this could be an old copy of what that run wrote.
-            if (!history.past().isEmpty() && history.past().getLast().reaches(ticket)) {
+            // Runs in between that are unknown here leave the ticket good for a copy from before them, and this folder
+            // has all that such a copy has. After a known one, it could be an old copy of what that run wrote.
+            boolean knowsOfRunBetween = LongStream.concat(
+                            known.stream().mapToLong(run -> run.epoch().number()), LongStream.of(owner.trustedIn))
+                    .anyMatch(run ->
+                            ticket.isBefore(run) && run < history.current().number());
+            if (history.includes(ticket) && !knowsOfRunBetween) {
                 redemptions.put(history.current().nonce(), new Redemption(owner, REPEATS));
             }
         }

@@ -144,7 +144,7 @@ final class PeerVerifier {
     void record(KnownPeer peer) {
         if (!peer.isRecorded && peer.history != null) {
             peer.isRecorded = true;
-            tickets.onAccepting(peer, peer.history);
+            tickets.onAccepting(peer, peer.history, watermarks.of(peer.id));
             peer.acceptingWrite = watermarks.replace(peer.id, peer.history);
             awaitsDisk = true;
         }

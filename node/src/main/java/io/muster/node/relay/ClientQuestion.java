@@ -34,6 +34,11 @@ record ClientQuestion(Sessions sessions, Session session, EraQuestion.Pair eras)
     }
 
     @Override
+    public void onTooOld() {
+        dismiss(Status.CONFLICT, EraJudge.TOO_OLD);
+    }
+
+    @Override
     public void onNoVerdict() {
         dismiss(Status.NOT_SENT, EraJudge.CANNOT_TELL);
     }

@@ -24,9 +24,12 @@ import java.util.SequencedMap;
 final class EraJudge {
     static final String WENT_BACK = "the cluster has gone back in time: its nodes run on older disks than this client"
             + " has seen, such as snapshots, so calls that were confirmed may be lost";
+    static final String TOO_OLD = "a group has had over " + EraTable.MOST_ERAS
+            + " primaries since this client last called it," + " so nobody can tell whether it has gone back in time";
     static final String CANNOT_TELL = "the node could not check that a new primary has all that the last one confirmed";
 
     private static final int TABLES_KEPT = 64;
+    private static final int ROWS_KEPT = 16 << 10;
     private static final int MOST_WAITING = 1 << 16;
 
     private final BatcherPort port;
@@ -41,7 +44,7 @@ final class EraJudge {
 
     private int waiting;
 
-    /** Gets one of the three answers. */
+    /** Gets one answer. */
     interface Asker {
         /** Nothing is lost, and the earlier era ended at this index. */
         void onWhole(long end);
@@ -49,7 +52,18 @@ final class EraJudge {
         /** The namespace has been marked as gone back. */
         void onLoss();
 
+        /** The group no longer knows the earlier era. */
+        void onTooOld();
+
         void onNoVerdict();
+
+        /** The cluster time at which the state in question was last seen, if a later reopening excuses its loss. */
+        default long seenAt() {
+            return Long.MAX_VALUE;
+        }
+
+        /** It is lost, but the namespace has been reopened since {@link #seenAt}. */
+        default void onAcceptedLoss() {}
 
         /** This node cannot reach the group, though another might. The answer is still to come. */
         default void onStuck() {}
@@ -121,7 +135,8 @@ final class EraJudge {
 
     private void keep(Era later, EraTable table) {
         tables.put(later, table);
-        if (tables.size() > TABLES_KEPT) {
+        while (tables.size() > TABLES_KEPT
+                || tables.values().stream().mapToInt(kept -> kept.rows().size()).sum() > ROWS_KEPT) {
             tables.pollFirstEntry();
         }
     }
@@ -129,7 +144,10 @@ final class EraJudge {
     private void judge(Asked asked, EraTable table) {
         EraQuestion.Pair eras = asked.question.eras();
         long end = table.endOf(eras.earlier());
-        if (end >= asked.question.index() && table.endOf(eras.later()) != EraTable.UNKNOWN) {
+        boolean knowsLater = table.endOf(eras.later()) != EraTable.UNKNOWN;
+        if (knowsLater && end == EraTable.FORGOTTEN) {
+            asked.asker.onTooOld();
+        } else if (knowsLater && end >= asked.question.index()) {
             asked.asker.onWhole(end);
         } else {
             sweep.begin(asked.namespace, asked.question.slot(), asked.asker);

@@ -1,90 +1,108 @@
 package io.muster.node.relay;
 
+import io.muster.node.tasks.BatcherPort;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
-import io.muster.protocol.eras.EraQuestion;
-import io.muster.protocol.eras.EraRange;
-import io.muster.protocol.eras.SeenEras;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Follows eras for a relay's Redis clients, which cannot do that themselves. Those of one namespace count as one. */
+/** Follows eras for a relay's Redis clients, which cannot do that themselves. A node's clients of one namespace count as one. */
 final class EraWitness {
-    private static final int NAMESPACES_KEPT = 64;
-
     private final EraJudge judge;
-    private final Long2ObjectLinkedOpenHashMap<SeenEras> byNamespace = new Long2ObjectLinkedOpenHashMap<>();
+    private final WitnessedEras witnessed;
+    private final RelayNode home;
+    private final BatcherPort port;
+    private final LongConsumer check = this::forgetIfGone;
 
-    EraWitness(EraJudge judge) {
+    EraWitness(EraJudge judge, WitnessedEras witnessed, RelayNode home, BatcherPort port) {
         this.judge = judge;
+        this.witnessed = witnessed;
+        this.home = home;
+        this.port = port;
     }
 
     /** Returns whether it has taken the result, to answer the call once the result's era has been judged. */
     boolean holds(ClientRequest request, CallResult result) {
-        SeenEras seen = seenIn(request.namespace);
-        for (CallResult.Source source : result.sources) {
-            if (seen.note(source.range(), source.index()) != null) {
-                new Held(request, seen, source.range(), source.index(), result.keep().bytes).askOrAnswer();
-                return true;
-            }
+        if (doubtOf(request.namespace, result.sources) == null) {
+            return false;
         }
-        return false;
+        Session session = request.session;
+        long requestId = request.id;
+        byte[] kept = result.keep().bytes;
+        review(request.namespace, result.sources, refusal -> session.turnBack(requestId, refusal.orElse(kept)));
+        return true;
     }
 
-    private SeenEras seenIn(long namespace) {
-        SeenEras seen = byNamespace.getAndMoveToLast(namespace);
-        if (seen == null) {
-            seen = new SeenEras();
-            byNamespace.put(namespace, seen);
-            if (byNamespace.size() > NAMESPACES_KEPT) {
-                byNamespace.removeFirst();
-            }
+    /** Passes on the refusal, if any, of a call that rests on these entries. */
+    void review(long namespace, List<CallResult.Source> sources, Consumer<Optional<byte[]>> then) {
+        WitnessedEras.Doubt doubt = doubtOf(namespace, sources);
+        if (doubt == null) {
+            then.accept(Optional.empty());
+            return;
         }
-        return seen;
+        judge.ask(namespace, doubt.question(), new EraJudge.Asker() {
+            @Override
+            public void onWhole(long end) {
+                witnessed.learn(namespace, doubt, end);
+                review(namespace, sources, then);
+            }
+
+            /** The namespace now refuses calls by itself, until an operator opens it again. */
+            @Override
+            public void onLoss() {
+                witnessed.forget(namespace, doubt.kept());
+                then.accept(Optional.of(Status.DROPPED.result(EraJudge.WENT_BACK)));
+            }
+
+            /** Unlike an old worker, a node is not stopped before a reopening. */
+            @Override
+            public long seenAt() {
+                return doubt.seenAt();
+            }
+
+            @Override
+            public void onAcceptedLoss() {
+                witnessed.forget(namespace, doubt.kept());
+                review(namespace, sources, then);
+            }
+
+            @Override
+            public void onTooOld() {
+                witnessed.forget(namespace, doubt.kept());
+                then.accept(Optional.of(Status.NO_ANSWER.result(EraJudge.TOO_OLD)));
+            }
+
+            @Override
+            public void onNoVerdict() {
+                then.accept(Optional.of(Status.NO_ANSWER.result(EraJudge.CANNOT_TELL)));
+            }
+        });
     }
 
-    private final class Held {
-        private final Session session;
-        private final long requestId;
-        private final long namespace;
-        private final SeenEras seen;
-        private final EraRange range;
-        private final long index;
-        private final byte[] result;
-
-        Held(ClientRequest request, SeenEras seen, EraRange range, long index, byte[] result) {
-            session = request.session;
-            requestId = request.id;
-            namespace = request.namespace;
-            this.seen = seen;
-            this.range = range;
-            this.index = index;
-            this.result = result;
-        }
-
-        void askOrAnswer() {
-            EraQuestion question = seen.note(range, index);
-            if (question == null) {
-                session.turnBack(requestId, result);
-                return;
+    private WitnessedEras.@Nullable Doubt doubtOf(long namespace, List<CallResult.Source> sources) {
+        for (CallResult.Source source : sources) {
+            WitnessedEras.Doubt doubt =
+                    witnessed.note(namespace, source.range(), source.index(), home.clusterTime(), check);
+            if (doubt != null) {
+                return doubt;
             }
-            judge.ask(namespace, question, new EraJudge.Asker() {
-                @Override
-                public void onWhole(long end) {
-                    seen.learn(question.eras(), end);
-                    askOrAnswer();
-                }
-
-                /** The namespace now refuses calls by itself, until an operator opens it again. */
-                @Override
-                public void onLoss() {
-                    byNamespace.remove(namespace, seen);
-                    session.turnBack(requestId, Status.DROPPED.result(EraJudge.WENT_BACK));
-                }
-
-                @Override
-                public void onNoVerdict() {
-                    session.turnBack(requestId, Status.NO_ANSWER.result(EraJudge.CANNOT_TELL));
-                }
-            });
         }
+        return null;
+    }
+
+    /** Any read will tell. */
+    private void forgetIfGone(long namespace) {
+        ByteWriter read = new ByteWriter();
+        CallHeader.unrecorded(read, 0, namespace);
+        port.call(Operation.begin(read, "counter", "any", "get"), () -> {}, result -> {
+            if (Status.of(result[0]) == Status.NO_NAMESPACE) {
+                witnessed.forget(namespace);
+            }
+        });
     }
 }

@@ -2,8 +2,10 @@ package io.muster.node.relay;
 
 import io.muster.node.tasks.BatcherPort;
 import io.muster.node.wire.SystemCall;
+import io.muster.placement.directory.SystemTypes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
@@ -14,9 +16,8 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,8 @@ final class GoneBackSweep {
 
     private final BatcherPort port;
     private final Set<Long> underWay = new HashSet<>();
+
+    private record Mark(long namespace, long seenAt) {}
 
     GoneBackSweep(BatcherPort port) {
         this.port = port;
@@ -43,39 +46,66 @@ final class GoneBackSweep {
      * The directory is never marked, so that namespaces can still be dropped and created.
      */
     void begin(long namespace, int slot, EraJudge.Asker witness) {
-        mark(namespace, slot % Slots.COUNT, witness::onStuck, _ -> {
+        Mark mark = new Mark(namespace, witness.seenAt());
+        mark(mark, slot % Slots.COUNT, witness::onStuck, answer -> {
+            if (answer.containsKey(GoneBackMethods.ACCEPTED)) {
+                witness.onAcceptedLoss();
+                return;
+            }
             witness.onLoss();
             if (underWay.add(namespace)) {
                 LOG.error(
                         "A client has seen later calls than the group of slot {} holds. Namespace {} is closed",
                         slot,
                         namespace);
-                goOn(namespace, 0);
+                goOn(mark, 0);
+                if (namespace != CallHeader.DEFAULT_NAMESPACE) {
+                    tellDirectory(namespace);
+                }
             }
         });
     }
 
-    private void goOn(long namespace, int slot) {
+    /** It may have lost the namespace too. */
+    private void tellDirectory(long namespace) {
+        call(
+                new SystemCall(
+                        SystemTypes.NAMESPACES,
+                        SystemTypes.NAMESPACES_OBJECT,
+                        SystemTypes.ADOPT,
+                        List.of(namespace),
+                        true),
+                () -> {},
+                _ -> {});
+    }
+
+    private void goOn(Mark mark, long slot) {
         if (slot < Slots.COUNT) {
-            mark(namespace, slot, () -> {}, end -> goOn(namespace, end));
+            mark(mark, slot, () -> {}, answer -> goOn(mark, answer.get("end") instanceof Long end ? end : Slots.COUNT));
         } else {
-            underWay.remove(namespace);
+            underWay.remove(mark.namespace);
         }
     }
 
-    /** Passes on the group's end, or the last group's if this node is stopping. */
-    private void mark(long namespace, int slot, Runnable stuck, IntConsumer then) {
-        var call = new SystemCall(
-                Operation.RANGE_TYPE, Integer.toString(slot), GoneBackMethods.MARK, List.of(namespace), true);
+    private void mark(Mark mark, long slot, Runnable stuck, Consumer<Map<?, ?>> then) {
+        List<Long> arguments = List.of(mark.namespace, mark.seenAt);
+        call(
+                new SystemCall(Operation.RANGE_TYPE, Long.toString(slot), GoneBackMethods.MARK, arguments, true),
+                stuck,
+                then);
+    }
+
+    /** Passes on the answer, which is empty if this node is stopping. */
+    private void call(SystemCall call, Runnable stuck, Consumer<Map<?, ?>> then) {
         port.call(call.write(new ByteWriter()), stuck, result -> {
             ByteReader in = new ByteReader(result);
             Status status = Status.of(in.u8());
             if (status == Status.OK && Values.read(in) instanceof Map<?, ?> answer) {
-                then.accept(Math.toIntExact((Long) Objects.requireNonNull(answer.get("end"))));
+                then.accept(answer);
             } else if (status == Status.LATER) {
-                mark(namespace, slot, stuck, then);
+                call(call, stuck, then);
             } else {
-                then.accept(Slots.COUNT);
+                then.accept(Map.of());
             }
         });
     }

@@ -75,7 +75,7 @@ final class PendingCall extends Charged {
     /** The combined call that has its arguments, which its own bytes then lack. */
     private @Nullable HomePile memberOf;
 
-    /** For a call of tasks, which the node answers from several groups: the slots that it touches, in rising order. */
+    /** For a call of tasks or turns, which the node answers from several groups: the slots that it touches, in rising order. */
     int @Nullable [] taskSlots;
 
     /** The cohort that its total is held for. */

@@ -46,6 +46,7 @@ public final class Relay {
     final RelayEras eras;
 
     final EraJudge eraJudge;
+    final EraChecks eraChecks;
     final ReplyWriter replyWriter;
 
     private final ReplyQueue replies;
@@ -61,6 +62,7 @@ public final class Relay {
             RelayBudget budget,
             HomePiles piles,
             AttemptBatchers batchers,
+            WitnessedEras witnessed,
             PathCounters counters,
             long staleStampMillis,
             RandomGenerator random,
@@ -87,9 +89,12 @@ public final class Relay {
         eras = new RelayEras(batchers.sources);
 
         eraJudge = new EraJudge(tasks, counters);
-        replyWriter = new ReplyWriter(new EraWitness(eraJudge));
+        EraWitness witness = new EraWitness(eraJudge, witnessed, home, tasks);
+        eraChecks = new EraChecks(tasks, home, eras, witness, sender);
+        replyWriter = new ReplyWriter(witness);
         runner = new CallRunner(this, admission);
-        resender = new Resender(home, pending, shares, handedBack, sender, runner.requests, combiner::onAbandoned);
+        resender = new Resender(
+                home, pending, shares, handedBack, sender, runner.requests, eraChecks, combiner::onAbandoned);
         replies = new ReplyQueue(runner::onReply, eras, pending);
         frames = new ClientFrames(this);
     }

@@ -32,6 +32,13 @@ final class RelayEras {
         return new CallResult(result.bytes, result.offset, result.length, sources);
     }
 
+    /** The era of the group's latest answer to the node, for a client that has been shown none of its entries. */
+    List<CallResult.Source> beginningOf(int group) {
+        List<CallResult.Source> sources = new ArrayList<>();
+        taskSources.forEachOwning(new int[] {group}, (range, _) -> sources.add(sourceOf(range, 0)));
+        return sources;
+    }
+
     /** Groups that share a label only cost their clients more frames. */
     CallResult.Source sourceOf(EraRange range, long index) {
         CallResult.Source known = knownByGroup.get(range.start());

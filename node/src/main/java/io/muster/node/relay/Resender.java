@@ -34,6 +34,7 @@ final class Resender {
     private final CallSender sender;
     private final RequestRunner requests;
     private final WaitingCalls waiting;
+    private final EraChecks eraChecks;
     private final Consumer<PendingCall> onAbandoned;
     private final LateRefusals lateRefusals = new LateRefusals();
     private final Object2LongMap<Session> refetched = new Object2LongOpenHashMap<>();
@@ -53,7 +54,9 @@ final class Resender {
             HandedBack handedBack,
             CallSender sender,
             RequestRunner requests,
+            EraChecks eraChecks,
             Consumer<PendingCall> onAbandoned) {
+        this.eraChecks = eraChecks;
         this.onAbandoned = onAbandoned;
         this.home = home;
         this.pending = pending;
@@ -190,6 +193,9 @@ final class Resender {
         sender.hasPutOff |= call.deferred;
         if (due) {
             sender.sendAgain(call);
+            if (!mayHaveResult) {
+                eraChecks.onSentAgain(call);
+            }
         }
         return due;
     }

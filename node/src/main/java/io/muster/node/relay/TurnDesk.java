@@ -12,9 +12,11 @@ import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
 import io.muster.state.apply.Turns;
+import io.muster.state.core.Slots;
 import io.muster.state.records.NamedWorker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -87,6 +89,13 @@ final class TurnDesk {
         } catch (MalformedException e) {
             answer(tag, Refusal.ofMalformed(method, e).result());
         }
+    }
+
+    /** A slot of each group that answers the call, so that a worker which takes over notices any that has gone back. */
+    int[] slotsOf(CallView call) {
+        return call.method().toString().equals(TurnCalls.TAKE_OVER)
+                ? Arrays.stream(groupIds.get()).filter(id -> id < Slots.COUNT).toArray()
+                : new int[0];
     }
 
     /** Has the name of a call with a chosen number kept for such calls, and passes on the answer. */

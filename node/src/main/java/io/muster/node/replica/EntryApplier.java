@@ -11,6 +11,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.Payload;
 import io.muster.replication.Entry;
 import io.muster.state.core.Replies;
+import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -123,7 +124,7 @@ final class EntryApplier {
             unnoticedBytes += entry.length();
             pieces.dropUnlessOfTerm(entry.term());
             switch (entry.kind()) {
-                case Entry.NEW_TERM -> group.eras.onNewTerm(entry, index);
+                case Entry.NEW_TERM -> applyNewTerm(entry);
                 case Commands.PIECE -> pieces.add(entry);
                 case Commands.LAST_PIECE -> applyPieces(pieces.take(entry));
                 case Commands.CALLS -> applyCalls(entry);
@@ -152,6 +153,15 @@ final class EntryApplier {
             group.state();
             isWatched = false;
             groups.countLoaded(group);
+        }
+    }
+
+    private void applyNewTerm(Entry first) {
+        group.eras.onNewTerm(first, index);
+        ByteReader body = first.body();
+        // Up to version 5, these entries were shorter and left the state alone.
+        if (group.id == Slots.DIRECTORY && body.remaining() > Integer.BYTES) {
+            group.state().beginEra(body.i32());
         }
     }
 

@@ -107,7 +107,7 @@ public final class Salvage {
             sink.accept(state);
             ranges.add(judge(start, end, best, Reconciliation.restsOnGuess(state)));
         }
-        return new SalvageFindings(map, remarks, ranges, renamed);
+        return new SalvageFindings(map, remarks, ranges, renamed, reconciliation.goneBackCount());
     }
 
     private void identify(String name, Disk disk) throws IOException {

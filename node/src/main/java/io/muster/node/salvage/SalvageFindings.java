@@ -10,9 +10,14 @@ import java.util.List;
  * @param remarks on folders that are blank, damaged or old
  * @param ranges in order, with the directory last
  * @param renamedNamespaces those that have data, but whose own names were lost
+ * @param goneBackNamespaces how many are closed, since a client saw calls that the folders lack
  */
 public record SalvageFindings(
-        ClusterMap map, List<String> remarks, List<Range> ranges, List<String> renamedNamespaces) {
+        ClusterMap map,
+        List<String> remarks,
+        List<Range> ranges,
+        List<String> renamedNamespaces,
+        int goneBackNamespaces) {
     /** How much of a range is in the backup. */
     public enum Verdict {
         /** Every acknowledged call, if no folder was an old copy. */

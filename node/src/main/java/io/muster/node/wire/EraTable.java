@@ -14,13 +14,16 @@ import java.util.List;
 /** The latest eras of a group's slots, oldest first, and where each ended. It begins with those of the group's parent. */
 public record EraTable(List<Row> rows) {
     public static final EraTable EMPTY = new EraTable(List.of());
-    public static final int MOST_ERAS = 256;
+    public static final int MOST_ERAS = 2048;
 
-    /** The end of an era that is still running, or is too old to be judged. */
+    /** The end of an era that is still running. */
     public static final long ENDLESS = Long.MAX_VALUE;
 
     /** The end of an era that is no part of this history. */
     public static final long UNKNOWN = -1;
+
+    /** The end of an era that is too old to be judged. */
+    public static final long FORGOTTEN = -2;
 
     private static final String METHOD = "eras";
     private static final byte[] METHOD_BYTES = METHOD.getBytes(UTF_8);
@@ -87,13 +90,12 @@ public record EraTable(List<Row> rows) {
         return rows.stream().anyMatch(row -> row.era.equals(era));
     }
 
-    /** An era that may have been forgotten counts as whole, since a false alarm would stop a sound run. */
     public long endOf(Era era) {
         for (Row row : rows.reversed()) {
             if (row.era.equals(era)) {
                 return row.end;
             }
         }
-        return rows.size() == MOST_ERAS && era.isBefore(rows.getFirst().era) ? ENDLESS : UNKNOWN;
+        return rows.size() == MOST_ERAS && era.isBefore(rows.getFirst().era) ? FORGOTTEN : UNKNOWN;
     }
 }

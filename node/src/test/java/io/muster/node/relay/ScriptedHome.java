@@ -34,6 +34,7 @@ final class ScriptedHome implements RelayNode {
                 new RelayBudget(budgetBytes),
                 Totals.newHome(0, 0),
                 new AttemptBatchers(() -> 0, new PileMemory(0), null),
+                new WitnessedEras(),
                 new PathCounters(),
                 1000,
                 new SplittableRandom(1),

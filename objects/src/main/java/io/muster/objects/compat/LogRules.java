@@ -374,6 +374,11 @@ public enum LogRules {
         return isSince(6);
     }
 
+    /** Before, a restore opened a namespace that had gone back in time, and a group forgot that it had reopened one. */
+    public boolean keepsVerdictsOfGoingBack() {
+        return isSince(6);
+    }
+
     /** Before, a delete ended every call of a deployed object, even one that had yet to be tried. */
     public boolean deletesEndOnlyWaits() {
         return isSince(6);

@@ -17,6 +17,11 @@ public interface Invocation extends Context {
         return LogRules.CURRENT;
     }
 
+    /** In the directory, a random number that each primary draws anew, even after going back in time. Elsewhere 0. */
+    default int era() {
+        return 0;
+    }
+
     /** Whether it is a task's write. If that is a combined call, its members will not come again one by one. */
     default boolean isStaged() {
         return false;

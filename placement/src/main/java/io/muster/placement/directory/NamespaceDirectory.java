@@ -16,6 +16,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.SlowRound;
+import io.muster.state.core.IntervalSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +62,7 @@ final class NamespaceDirectory implements LiveObject {
                     Map.entry(QUOTAS, READS),
                     Map.entry(SEALED, UPDATES),
                     Map.entry(DROPPED, UPDATES),
+                    Map.entry(SystemTypes.ADOPT, UPDATES),
                     Map.entry(SystemTypes.RECONCILE, UPDATES)));
 
     /** A quota that has been taken away. It is still watched, in case a group hears late that it was passed. */
@@ -77,6 +79,9 @@ final class NamespaceDirectory implements LiveObject {
 
     /** Likewise, for the runs' histories. */
     private static final long HISTORIES = Long.MAX_VALUE;
+
+    /** Likewise, for the last era and the known generations, unless those are all up to the last. */
+    private static final long KNOWN = Long.MAX_VALUE - 1;
 
     /** A drop under way, and the calls that wait for it, the one that caused it first. */
     private static final class Drop {
@@ -96,7 +101,14 @@ final class NamespaceDirectory implements LiveObject {
     private final Map<Long, Long> quotas = new TreeMap<>();
     private final DroppedNames droppedNames = new DroppedNames();
     private final RunHistories histories = new RunHistories();
+
+    /** The generations that have ever had a name here. */
+    private IntervalSet known = new IntervalSet();
+
     private long lastGeneration;
+
+    /** In which that was given out. */
+    private int lastEra;
 
     @Override
     public ObjectType type() {
@@ -127,6 +139,7 @@ final class NamespaceDirectory implements LiveObject {
             case QUOTAS -> call.complete(Values.result(List.of(toArray(quotas.keySet()), toArray(quotas.values()))));
             case SEALED -> sealed(generations(in, "GENERATIONS"), call);
             case DROPPED -> dropped(generations(in, "GENERATIONS"), call);
+            case SystemTypes.ADOPT -> adopt(in.integer("GENERATION", 1, KNOWN - 1), call);
             case SystemTypes.RECONCILE -> reconcile(generations(in, "USED"), generations(in, "RETIRED"), call);
             default -> throw TYPE.noSuchMethod(call);
         }
@@ -168,6 +181,9 @@ final class NamespaceDirectory implements LiveObject {
         if (!droppedNames.isEmpty()) {
             droppedNames.write(saved.varint(DROPPED_NAMES));
         }
+        if (lastEra != 0 || !known.isFilledThrough(lastGeneration)) {
+            known.write(saved.varint(KNOWN).i32(lastEra));
+        }
         if (!histories.isEmpty()) {
             histories.write(saved.varint(HISTORIES));
         }
@@ -180,6 +196,7 @@ final class NamespaceDirectory implements LiveObject {
     @Override
     public void restore(ByteReader part) {
         lastGeneration = part.varint();
+        known.fillThrough(lastGeneration);
         for (int left = part.count(); left > 0; left--) {
             put(new Namespace(part.text(), part.varint(), part.varint()));
         }
@@ -193,6 +210,10 @@ final class NamespaceDirectory implements LiveObject {
             long generation = part.varint();
             if (generation == DROPPED_NAMES) {
                 droppedNames.restore(part);
+            } else if (generation == KNOWN) {
+                lastEra = part.i32();
+                known = new IntervalSet();
+                known.restore(part);
             } else if (generation == HISTORIES) {
                 histories.restore(part);
             } else {
@@ -239,12 +260,44 @@ final class NamespaceDirectory implements LiveObject {
         if (byName.size() >= MAX_NAMESPACES) {
             throw new Refusal(Status.TOO_LARGE, "a cluster may have " + MAX_NAMESPACES + " namespaces; drop one first");
         }
-        put(new Namespace(name, ++lastGeneration, after(ttlMillis, call)));
+        put(new Namespace(name, nextGeneration(call.era()), after(ttlMillis, call)));
         if (quota != LIFTED) {
             quotas.put(lastGeneration, quota);
         }
         wakeForNextExpiry(call);
         call.complete(lastGeneration);
+    }
+
+    /**
+     * A directory that has gone back in time has forgotten its latest generations, so each era begins with a random leap.
+     * Within an era they are consecutive, since every group keeps the dropped ones as intervals.
+     */
+    private long nextGeneration(int era) {
+        if (era != lastEra) {
+            lastEra = era;
+            lastGeneration += Integer.toUnsignedLong(era);
+        }
+        do {
+            lastGeneration++;
+        } while (known.contains(lastGeneration));
+        known.add(lastGeneration);
+        return lastGeneration;
+    }
+
+    private void adopt(long generation, Invocation call) {
+        if (!known.contains(generation) && byName.size() < MAX_NAMESPACES) {
+            giveName("lost-", generation);
+            known.add(generation);
+        }
+        call.complete(Values.result(null));
+    }
+
+    private String giveName(String prefix, long generation) {
+        String name = prefix + generation;
+        while (byName.putIfAbsent(name, new Namespace(name, generation, NEVER)) != null) {
+            name += "+";
+        }
+        return name;
     }
 
     /** A caller that wants the time left must go through the log, as only that moves the group's clock. */
@@ -391,19 +444,16 @@ final class NamespaceDirectory implements LiveObject {
      */
     private void reconcile(NavigableSet<Long> used, NavigableSet<Long> retired, Invocation call) {
         Set<Long> named = byName.values().stream().map(Namespace::generation).collect(Collectors.toSet());
-        NavigableSet<Long> known = new TreeSet<>(used);
-        known.addAll(retired);
+        NavigableSet<Long> found = new TreeSet<>(used);
+        found.addAll(retired);
         List<String> given = new ArrayList<>();
-        for (long generation : known) {
-            if (generation > lastGeneration && !retired.contains(generation)) {
-                String name = "salvaged-" + generation;
-                while (byName.putIfAbsent(name, new Namespace(name, generation, NEVER)) != null) {
-                    name += "+";
-                }
-                given.add(name);
+        for (long generation : found) {
+            if (!known.contains(generation) && !retired.contains(generation)) {
+                given.add(giveName("salvaged-", generation));
             } else if (named.contains(generation) ? retired.contains(generation) : used.contains(generation)) {
                 drops.putIfAbsent(generation, new Drop());
             }
+            known.add(generation);
             lastGeneration = Math.max(lastGeneration, generation);
         }
         wakeForNextExpiry(call);

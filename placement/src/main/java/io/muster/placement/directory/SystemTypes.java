@@ -24,6 +24,9 @@ public final class SystemTypes {
     /** {@code USED RETIRED}: makes a salvaged registry agree with the generations that the salvaged groups know of. */
     public static final String RECONCILE = "$reconcile";
 
+    /** {@code GENERATION}: names a namespace that the registry lost by going back in time, so that it can be dropped. */
+    public static final String ADOPT = "$adopt";
+
     private SystemTypes() {}
 
     public static List<ObjectType> all() {

@@ -4,7 +4,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +77,31 @@ public final class SeenEras {
         if (ends.size() > ENDS_KEPT) {
             ends.remove(ends.keySet().iterator().next());
         }
+    }
+
+    /** The latest that has been seen in the slot, if any has. */
+    public @Nullable Era eraAt(int slot) {
+        Map.Entry<Integer, @Nullable Seen> piece = bySlot.floorEntry(slot);
+        Seen seen = piece == null ? null : piece.getValue();
+        return seen == null ? null : seen.range.era();
+    }
+
+    /** Those that are the latest in some slot. */
+    public Set<Era> eras() {
+        return bySlot.values().stream()
+                .filter(Objects::nonNull)
+                .map(seen -> seen.range.era())
+                .collect(Collectors.toSet());
+    }
+
+    public void forget(Era era) {
+        bySlot.replaceAll((slot, seen) -> {
+            if (seen == null || !seen.range.era().equals(era)) {
+                return seen;
+            }
+            outdate(seen.range);
+            return null;
+        });
     }
 
     private void cutAt(int slot) {

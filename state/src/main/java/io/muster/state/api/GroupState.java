@@ -55,6 +55,9 @@ public interface GroupState {
     /** The highest cluster time that {@link #advance} has been given. */
     long clusterTime();
 
+    /** Gives objects the random number that a new primary has logged. */
+    void beginEra(int random);
+
     /** Runs a committed call at most once. With {@code full}, a call that could add data is refused. */
     void apply(Envelope call, boolean full, Replies replies);
 

@@ -497,6 +497,11 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     }
 
     @Override
+    public int era() {
+        return clocks.era;
+    }
+
+    @Override
     public long now() {
         return clocks.now;
     }

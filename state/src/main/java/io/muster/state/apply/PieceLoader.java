@@ -79,11 +79,15 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
             namespaces.inherit(source);
         } else if (tag == SnapshotFormat.RETIRED_NUMBER) {
             namespaces.clocks.retire(SnapshotFormat.readNumber(in));
+        } else if (tag == SnapshotFormat.GONE_BACK && host.rules().keepsVerdictsOfGoingBack()) {
+            namespaces.markGoneBack(SnapshotFormat.readNumber(in), Replies.NONE);
         } else if (tag == SnapshotFormat.TYPE) {
             types.install(in);
         } else {
             long generation = SnapshotFormat.readNumber(in);
-            if (namespaces.refusal(generation) != null) {
+            if (host.rules().keepsVerdictsOfGoingBack()
+                    ? namespaces.isRetired(generation)
+                    : namespaces.refusal(generation) != null) {
                 return; // Its drop had begun, and the directory will finish it.
             }
             NamespaceState space = namespaces.change(generation);

@@ -65,7 +65,7 @@ record RangeMethods(GroupNamespaces spaces, int slot, int end, OperatorMethods o
                 case "seal", "drop", "over-quota" -> restrict(method, generations(in), logged);
                 case GoneBackMethods.MARK, GoneBackMethods.REOPEN ->
                     logged != null && others.loader().host().rules().hasEras()
-                            ? GoneBackMethods.run(method, lastNumber(in), spaces, end, logged)
+                            ? closeOrReopen(method, in, logged)
                             : others.run(call, full);
                 case "usage" ->
                     Values.result(new Usage(spaces, end).byNamespace(in.hasMore() ? generations(in) : null));
@@ -78,6 +78,13 @@ record RangeMethods(GroupNamespaces spaces, int slot, int end, OperatorMethods o
         } catch (MalformedException e) {
             return Refusal.ofMalformed(method, e).result();
         }
+    }
+
+    private byte[] closeOrReopen(String method, ByteReader in, Replies logged) {
+        return method.equals(GoneBackMethods.MARK)
+                ? GoneBackMethods.mark(number(in), in.hasMore() ? lastNumber(in) : Long.MAX_VALUE, spaces, end, logged)
+                : GoneBackMethods.reopen(
+                        lastNumber(in), spaces, end, others.loader().host().rules());
     }
 
     private byte[] restrict(String method, long[] generations, @Nullable Replies logged) {

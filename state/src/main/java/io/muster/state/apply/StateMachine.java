@@ -331,6 +331,11 @@ public final class StateMachine implements GroupState {
     }
 
     @Override
+    public void beginEra(int random) {
+        clocks.era = random;
+    }
+
+    @Override
     public long clusterTime() {
         return clocks.clusterTime;
     }

@@ -47,6 +47,9 @@ public final class GroupClocks {
     /** Whether a call has taken {@link #charged} past its entry's ceiling, and no ceiling has been seen to cover it. */
     public boolean overdrawn;
 
+    /** See {@link io.muster.objects.core.Invocation#era}. */
+    public int era;
+
     public OldNumbers oldNumbers = new OldNumbers();
 
     public GroupClocks(long forgetAfterMillis) {
@@ -79,6 +82,7 @@ public final class GroupClocks {
         copy.retiredNumber = retiredNumber;
         copy.charged = charged;
         copy.faults = faults;
+        copy.era = era;
         copy.overdrawn = overdrawn;
         copy.oldNumbers = oldNumbers.copy();
         return copy;

@@ -27,6 +27,18 @@ public final class IntervalSet {
                 lastAbove != null ? lastAbove : number);
     }
 
+    /** For an empty set. */
+    public void fillThrough(long last) {
+        if (last > 0) {
+            lastByFirst.put(1L, last);
+        }
+    }
+
+    /** Whether it has just the numbers from 1 to this. */
+    public boolean isFilledThrough(long last) {
+        return lastByFirst.equals(last == 0 ? Map.of() : Map.of(1L, last));
+    }
+
     public void forEach(LongConsumer action) {
         lastByFirst.forEach((first, last) -> LongStream.rangeClosed(first, last).forEach(action));
     }

@@ -65,6 +65,12 @@ public final class SnapshotFormat {
     /** Before any object, if there are any: the generations that have gone back in time. */
     public static final int GONE_BACK = 30;
 
+    /** Before any object, for each generation that has been reopened: its number, and the cluster time of that. */
+    public static final int REOPENED = 31;
+
+    /** Before any object, unless it is 0: {@link GroupClocks#era}. */
+    public static final int ERA = 32;
+
     private SnapshotFormat() {}
 
     /** Checks how a chunk starts, and returns its entries. */

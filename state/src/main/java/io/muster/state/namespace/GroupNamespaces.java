@@ -10,6 +10,7 @@ import io.muster.state.core.Replies;
 import io.muster.state.core.SnapshotFormat;
 import io.muster.state.table.CopyOnWrite;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -28,6 +29,9 @@ public final class GroupNamespaces {
             "the namespace has gone back in time: a client saw calls confirmed that the nodes'"
                     + " disks no longer hold. Start the run again in a new namespace, or accept the loss with `muster namespace reopen`";
 
+    /** In place of the time of a reopening. */
+    public static final long NOT_NOTED = -1;
+
     /** As many as a cluster may have, and the default one. */
     private static final int MOST_GONE_BACK = 10_001;
 
@@ -37,6 +41,7 @@ public final class GroupNamespaces {
     private final Long2ObjectOpenHashMap<NamespaceState> byGeneration = new Long2ObjectOpenHashMap<>();
     private final IntervalSet dropped = new IntervalSet();
     private final SortedSet<Long> goneBack = new TreeSet<>();
+    private final SortedMap<Long, Long> reopenedAt = new TreeMap<>();
     private final TreeSet<NamespaceState> schedule =
             new TreeSet<>(Comparator.<NamespaceState>comparingLong(space -> space.scheduledAt)
                     .thenComparingLong(space -> space.generation));
@@ -108,8 +113,22 @@ public final class GroupNamespaces {
         }
     }
 
-    public void reopen(long generation) {
+    public void reopen(long generation, long clusterTime) {
         goneBack.remove(generation);
+        if (clusterTime != NOT_NOTED) {
+            reopenedAt.put(generation, clusterTime);
+        }
+    }
+
+    /** The cluster time at which each was last reopened. */
+    public SortedMap<Long, Long> reopenings() {
+        return Collections.unmodifiableSortedMap(reopenedAt);
+    }
+
+    /** Whether its drop has begun. */
+    public boolean isRetired(long generation) {
+        NamespaceState space = find(generation);
+        return space == null ? dropped.contains(generation) : space.sealed;
     }
 
     public boolean hasGoneBack(long generation) {
@@ -137,6 +156,7 @@ public final class GroupNamespaces {
         settle();
         dropped.add(generation);
         goneBack.remove(generation);
+        reopenedAt.remove(generation);
         quotaSteps.remove(generation);
         NamespaceState space = byGeneration.remove(generation);
         if (space != null) {
@@ -190,6 +210,7 @@ public final class GroupNamespaces {
         GroupNamespaces upper = new GroupNamespaces(clocks.copy(), snapshots.forChild());
         dropped.copyTo(upper.dropped);
         upper.goneBack.addAll(goneBack);
+        upper.reopenedAt.putAll(reopenedAt);
         upper.quotaSteps.putAll(quotaSteps);
         for (NamespaceState space : all()) {
             change(space.generation).splitOff(firstSlot, upper.change(space.generation));

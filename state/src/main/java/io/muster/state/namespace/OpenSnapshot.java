@@ -110,6 +110,13 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
         if (namespaces.goneBack().length > 0) {
             PackedLongs.write(out.u8(SnapshotFormat.GONE_BACK), namespaces.goneBack());
         }
+        namespaces
+                .reopenings()
+                .forEach((generation, time) ->
+                        out.u8(SnapshotFormat.REOPENED).varint(generation).varint(time));
+        if (namespaces.clocks.era != 0) {
+            out.u8(SnapshotFormat.ERA).i32(namespaces.clocks.era);
+        }
         if (namespaces.clocks.retiredNumber > 0) {
             out.u8(SnapshotFormat.RETIRED_NUMBER).varint(namespaces.clocks.retiredNumber);
         }

@@ -7,6 +7,7 @@ import io.muster.state.core.Slots;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.types.StoredType;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -17,6 +18,7 @@ public final class Reconciliation {
     private final Map<String, StoredType> newestTypes = new TreeMap<>();
     private final NavigableSet<Long> used = new TreeSet<>();
     private final NavigableSet<Long> retired = new TreeSet<>();
+    private final NavigableSet<Long> goneBack = new TreeSet<>();
 
     /** Whether the replay that gave this state could not tell what some entry of an earlier release meant. */
     public static boolean restsOnGuess(GroupState state) {
@@ -40,6 +42,7 @@ public final class Reconciliation {
     public void noteNamespacesOf(GroupState state) {
         GroupNamespaces namespaces = ((StateMachine) state).namespaces();
         namespaces.forEachDropped(retired::add);
+        Arrays.stream(namespaces.goneBack()).forEach(goneBack::add);
         for (NamespaceState space : namespaces.all()) {
             if (space.generation != CallHeader.DEFAULT_NAMESPACE) {
                 used.add(space.generation);
@@ -58,5 +61,10 @@ public final class Reconciliation {
     /** The generations that some group has sealed or dropped. */
     public long[] retiredGenerations() {
         return retired.stream().mapToLong(Long::longValue).toArray();
+    }
+
+    /** How many namespaces some group has closed, for having gone back in time. */
+    public int goneBackCount() {
+        return goneBack.size();
     }
 }

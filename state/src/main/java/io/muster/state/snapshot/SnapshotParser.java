@@ -35,6 +35,8 @@ final class SnapshotParser {
 
         default void retiredNumber(long number) {}
 
+        default void goneBack(long generation) {}
+
         default void object(long generation, ByteReader type, byte[] name, long key) {}
 
         default void part(ByteReader part) {}
@@ -106,9 +108,14 @@ final class SnapshotParser {
                 case SnapshotFormat.FAULTS -> namespaces.clocks.faults = readNumber(in);
                 case SnapshotFormat.OVERDRAWN -> namespaces.clocks.overdrawn = true;
                 case SnapshotFormat.OVER_QUOTA -> namespaces.setOverQuota(PackedLongs.read(in));
-                case SnapshotFormat.GONE_BACK ->
-                    Arrays.stream(PackedLongs.read(in))
-                            .forEach(generation -> namespaces.markGoneBack(generation, Replies.NONE));
+                case SnapshotFormat.GONE_BACK -> {
+                    for (long generation : PackedLongs.read(in)) {
+                        namespaces.markGoneBack(generation, Replies.NONE);
+                        visitor.goneBack(generation);
+                    }
+                }
+                case SnapshotFormat.REOPENED -> namespaces.reopen(readNumber(in), readNumber(in));
+                case SnapshotFormat.ERA -> namespaces.clocks.era = in.i32();
                 case SnapshotFormat.RETIRED_NUMBER -> {
                     namespaces.clocks.retire(readNumber(in));
                     visitor.retiredNumber(namespaces.clocks.retiredNumber);

@@ -161,6 +161,12 @@ public final class Unpacker {
         }
 
         @Override
+        public void goneBack(long generation) {
+            body.u8(SnapshotFormat.GONE_BACK).varint(generation);
+            emit(0, Slots.COUNT); // The verdict may not have reached every group yet.
+        }
+
+        @Override
         public void retiredNumber(long number) {
             body.u8(SnapshotFormat.RETIRED_NUMBER).varint(number);
             emit(reader.start(), reader.end());

@@ -202,7 +202,7 @@ class BackupIT {
             assertThat(muster.namespaces().list())
                     .extracting(Namespace::generation)
                     .containsExactly(oldRun.generation());
-            assertThat(muster.namespaces().create("gone").generation()).isEqualTo(3);
+            assertThat(muster.namespaces().create("gone").generation()).isGreaterThan(oldRun.generation() + 1);
             assertThatThrownBy(() -> cluster.client()
                             .namespace(oldRun)
                             .deadline(Duration.ofSeconds(2))

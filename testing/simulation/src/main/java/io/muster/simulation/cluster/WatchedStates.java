@@ -350,6 +350,12 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
+        public void beginEra(int random) {
+            onTwin(other -> other.beginEra(random));
+            state.beginEra(random);
+        }
+
+        @Override
         public long clusterTime() {
             return state.clusterTime();
         }

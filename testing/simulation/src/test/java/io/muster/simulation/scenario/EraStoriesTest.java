@@ -4,6 +4,7 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
@@ -11,10 +12,9 @@ import io.muster.node.relay.Connection;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Role;
 import io.muster.node.status.PathEvent;
-import io.muster.node.wire.EraTable;
-import io.muster.node.wire.SystemCall;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
@@ -25,14 +25,18 @@ import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.state.apply.GoneBackMethods;
 import io.muster.state.core.Slots;
 import io.muster.storage.memory.MemoryDisk;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups go back in time, or only change their primaries, while the clients' home runs on. */
@@ -174,8 +178,7 @@ class EraStoriesTest extends Story {
 
     @Test
     void aNodeIsTheWitnessForItsRedisClients() {
-        RunningNode node = Objects.requireNonNull(home.running());
-        Relay relay = node.node().newRelay(node::execute);
+        Relay relay = newRelay();
         assertThat(readThrough(relay)).isEqualTo(Status.OK);
         restart(primary());
         assertThat(readThrough(relay)).isEqualTo(Status.OK);
@@ -190,6 +193,128 @@ class EraStoriesTest extends Story {
     }
 
     @Test
+    void allOfANodesRelaysKnowWhatOneHasSeenHoweverManyNamespacesCameSince() {
+        Relay relay = newRelay();
+        lose(() -> {
+            valueOf(client(null).counter(TREES).addAndGetAsync(1));
+            LongStream.range(0, 100).forEach(namespace -> callThrough(relay, namespace, "counter", TREES, "get"));
+        });
+        assertThat(readThrough(newRelay())).isEqualTo(Status.DROPPED);
+    }
+
+    @Test
+    void aNodeLeavesAReopenedNamespaceOpen() {
+        Relay relay = newRelay();
+        Muster witness = client(null);
+        lose(() -> {
+            valueOf(witness.counter(TREES).addAndGetAsync(1));
+            readThrough(relay);
+        });
+        assertGoneBack(witness.counter(TREES).getAsync());
+        world.runFor(5 * SECOND);
+        for (int group : List.of(0, groupOfObjects())) {
+            valueOf(client(null).callAsync(Operation.RANGE_TYPE, "" + group, GoneBackMethods.REOPEN, 0));
+        }
+        replaceTheHolders();
+        assertThat(readThrough(relay)).isEqualTo(Status.OK);
+        assertThat(valueOf(client(null).counter(TREES).getAsync())).isZero();
+    }
+
+    @Test
+    void aReopeningExcusesNoLaterLoss() {
+        Relay relay = newRelay();
+        for (int i = 0; i < 2; i++) {
+            lose(() -> {
+                valueOf(client(null).counter(TREES).addAndGetAsync(1));
+                assertThat(readThrough(relay)).isEqualTo(Status.OK);
+            });
+            assertThat(readThrough(relay)).isEqualTo(Status.DROPPED);
+            untilHealthy();
+            valueOf(client(null).callAsync(Operation.RANGE_TYPE, "" + groupOfObjects(), GoneBackMethods.REOPEN, 0));
+        }
+    }
+
+    @Test
+    void aClientWhoseNextCallWaitsIsAWitness() {
+        Muster witness = client(null);
+        lose(() -> valueOf(witness.value(TAG + "model").setAsync(1)));
+        assertGoneBack(witness.value(TAG + "model").awaitAsync());
+    }
+
+    @Test
+    void soIsANodeWhoseRedisClientWaits() {
+        Relay relay = newRelay();
+        lose(() -> {
+            valueOf(client(null).value(TAG + "model").setAsync(1));
+            readThrough(relay);
+        });
+        assertThat(callThrough(relay, 0, "value", TAG + "model", "await")).isEqualTo(Status.DROPPED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, true"})
+    void soIsAWorkerThatSavesACheckpointOrTakesOverInAnotherGroup(boolean saves, boolean reconnects) {
+        Muster worker = cluster.connect("ada", builder().clientName(ELSEWHERE + "ada"), null)
+                .muster();
+        valueOf(worker.counter(ELSEWHERE).getAsync());
+        world.runFor(SECOND);
+        lose(() -> valueOf(worker.counter(TREES).addAndGetAsync(1)));
+        untilHealthy();
+        if (reconnects) {
+            restart(home);
+            untilHealthy();
+        }
+        assertGoneBack(
+                saves
+                        ? worker.checkpointAsync(new byte[1])
+                        : worker.counter(ELSEWHERE).getAsync());
+    }
+
+    @Test
+    void aCheckpointGoesAheadWithoutAGroupThatIsDown() {
+        Muster worker = cluster.connect("ada", builder().clientName(ELSEWHERE + "ada"), null)
+                .muster();
+        valueOf(worker.counter(TREES).addAndGetAsync(1));
+        List<Integer> needed = cluster.newestMap().nodesOf(0);
+        List<Machine> down = holders.stream()
+                .sorted(Comparator.comparing(one -> needed.contains(one.id())))
+                .limit(2)
+                .toList();
+        down.forEach(Machine::crash);
+        assertThatNoException().isThrownBy(() -> valueOf(worker.checkpointAsync(new byte[1])));
+        down.forEach(Machine::start);
+    }
+
+    @Test
+    void aNamespaceThatTheDirectoryLostKeepsItsGenerationAndGetsANameToDropItBy() {
+        List<Namespace> lost = new ArrayList<>();
+        List<Muster> witness = new ArrayList<>();
+        lose(() -> {
+            lost.add(valueOf(client(null).namespaces().createAsync("night")));
+            witness.add(client(lost.getFirst()));
+            valueOf(witness.getFirst().counter(TREES).addAndGetAsync(1));
+        });
+        long generation = lost.getFirst().generation();
+        assertGoneBack(witness.getFirst().counter(TREES).getAsync());
+
+        Namespace next = valueOf(client(null).namespaces().createAsync("night"));
+        assertThat(next.generation()).isNotEqualTo(generation);
+        assertThat(valueOf(client(next).counter(TREES).addAndGetAsync(1))).isEqualTo(1);
+        assertThat(valueOf(client(null).namespaces().dropAsync("lost-" + generation)))
+                .isTrue();
+    }
+
+    @Test
+    void aSalvageReportsANamespaceThatHasGoneBack() {
+        Muster witness = client(null);
+        lose(() -> valueOf(witness.counter(TREES).addAndGetAsync(1)));
+        assertGoneBack(witness.counter(TREES).getAsync());
+        Salvaged salvaged = new Salvaged(
+                holders.stream().map(one -> one.drive().disk().copy()).toList());
+        assertThat(salvaged.findings.goneBackNamespaces()).isOne();
+    }
+
+    @Test
     void aClientThatSleepsThroughFailoversSplitsAndMovesIsNotAlarmed() {
         Muster sleeper = client(null);
         valueOf(sleeper.counter(TREES).addAndGetAsync(1));
@@ -201,17 +326,15 @@ class EraStoriesTest extends Story {
         assertThat(counted(PathEvent.ERA_QUESTIONS)).isEqualTo(1);
     }
 
-    /** This is the price of a bounded table. */
     @Test
-    void aLossIsMissedByAClientThatSleepsThroughMoreErasThanAGroupRemembers() {
+    void aLossIsSeenByAClientThatSleepsThroughHundredsOfPrimaries() {
         Muster sleeper = client(null);
         lose(() -> valueOf(sleeper.counter(TREES).addAndGetAsync(1)));
-        for (int i = 0; i < EraTable.MOST_ERAS; i++) {
+        for (int i = 0; i < 256; i++) {
             restart(primary());
             world.runFor(SECOND);
         }
-
-        assertThat(valueOf(sleeper.counter(TREES).getAsync())).isZero();
+        assertGoneBack(sleeper.counter(TREES).getAsync());
     }
 
     @Test
@@ -270,8 +393,17 @@ class EraStoriesTest extends Story {
         assertThat(groupOfObjects()).as("a split has moved the objects").isNotEqualTo(group);
     }
 
-    /** As the Redis port does. */
+    private Relay newRelay() {
+        RunningNode node = Objects.requireNonNull(home.running());
+        return node.node().newRelay(node::execute);
+    }
+
     private Status readThrough(Relay relay) {
+        return callThrough(relay, 0, "counter", TREES, "get");
+    }
+
+    /** As the Redis port does. */
+    private Status callThrough(Relay relay, long namespace, String type, String name, String method) {
         CompletableFuture<Status> status = new CompletableFuture<>();
         Connection connection = new Connection() {
             @Override
@@ -284,8 +416,13 @@ class EraStoriesTest extends Story {
             @Override
             public void close() {}
         };
-        ByteWriter frame = new SystemCall("counter", TREES, "get", List.of(), false)
-                .write(new ByteWriter().u8(Frames.CALL).varint(0));
+        ByteWriter frame = new ByteWriter().u8(Frames.CALL).varint(0);
+        if (method.equals("get")) {
+            CallHeader.unrecorded(frame, 0, namespace);
+        } else {
+            CallHeader.generated(frame, 0, namespace, CallHeader.NO_WAIT_LIMIT, 1, 1, 1, 1, relay.clusterTime());
+        }
+        Operation.begin(frame, type, name, method);
         relay.openTrusted(connection, Role.CLIENT).take(frame.toArray());
         within(MINUTE, () -> !relay.turn() && status.isDone());
         return status.resultNow();

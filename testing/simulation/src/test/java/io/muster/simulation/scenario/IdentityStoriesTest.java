@@ -457,6 +457,20 @@ class IdentityStoriesTest extends Story {
     }
 
     @Test
+    void aTicketOutlastsARunThatNeverReachedItsHolder() {
+        a.cutPower();
+        add(1);
+        stopCleanly(b);
+        Cut cut = network.drop(around(b));
+        b.start();
+        world.runFor(4 * SECOND);
+        b.crash();
+        cut.heal();
+        b.start();
+        assertReturns(send(ADD), 2);
+    }
+
+    @Test
     void aTicketIsAlsoLeftWithAPeerThatIsSlowToAnswer() {
         a.cutPower();
         add(1);

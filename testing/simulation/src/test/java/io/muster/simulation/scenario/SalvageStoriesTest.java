@@ -238,9 +238,10 @@ class SalvageStoriesTest extends Story {
         add(300);
 
         Salvaged salvaged = salvage(oldDirectory, without(folderOf(b), name -> name.startsWith(DIRECTORY_SNAPSHOT)));
-        assertThat(salvaged.findings.renamedNamespaces()).containsExactly("salvaged-2");
-        assertThat(askRegistry(salvaged, "find", "salvaged-2")).isEqualTo(ModelResult.ok(unheardOf.generation()));
-        assertThat(askRegistry(salvaged, "create", "day")).isEqualTo(ModelResult.ok(3));
+        String name = "salvaged-" + unheardOf.generation();
+        assertThat(salvaged.findings.renamedNamespaces()).containsExactly(name);
+        assertThat(askRegistry(salvaged, "find", name)).isEqualTo(ModelResult.ok(unheardOf.generation()));
+        assertThat(askRegistry(salvaged, "create", "day")).isEqualTo(ModelResult.ok(unheardOf.generation() + 1));
         assertThat(pendingDrops(salvaged)).containsExactly(dropped.generation());
     }
 
