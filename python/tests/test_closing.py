@@ -172,7 +172,7 @@ def test_what_a_named_client_confirmed_and_never_heard_of_is_its_reruns(run, cli
 
 def test_an_item_whose_reply_was_lost_is_put_back_after_an_outage(run, client, proxy):
     hasty = muster.Client(proxy.address, namespace=run, nodes="only-given")
-    assert give_up_after_the_confirm(hasty, client, proxy, "job").items == ("job",)
+    assert give_up_after_the_confirm(hasty, client, proxy, "job").items == ()
     threading.Timer(3, proxy.cut).start()
     hasty.close()
     assert client.queue("jobs").poll() == "job"
@@ -206,12 +206,22 @@ def test_an_item_that_cannot_be_put_back_is_handed_to_the_closer(run, client, pr
     assert raised.value.items == (["job", 1],)
 
 
-def test_a_give_back_that_fails_is_reported_and_hides_no_other_error(run, client, proxy, caplog):
+def test_a_block_that_is_raising_still_gets_the_items_that_could_not_be_put_back(run, client, proxy):
     hasty = muster.Client(proxy.address, namespace=run, nodes="only-given", deadline=2)
     give_up_after_the_confirm(hasty, client, proxy, "job")
-    with pytest.raises(KeyError), hasty:
+    with pytest.raises(muster.OutcomeUnknownError) as raised, hasty:
         raise KeyError
-    assert "may be lost" in caplog.text
+    assert raised.value.items == ("job",)
+    assert isinstance(raised.value.__context__, KeyError)
+
+
+def test_a_release_that_fails_is_reported_and_hides_no_other_error(run, client, proxy, caplog):
+    client.semaphore("lock").init(1)
+    hasty = muster.Client(proxy.address, namespace=run, nodes="only-given", deadline=2)
+    with pytest.raises(KeyError), hasty, hasty.semaphore("lock").hold(ttl=3600):  # noqa: PT012
+        proxy.lose_replies = True
+        raise KeyError
+    assert "may be lost or still held" in caplog.text
 
 
 def test_a_lease_that_comes_as_its_client_closes_is_released(run, client, proxy):

@@ -64,6 +64,22 @@ def test_a_late_write_still_aborts_its_set(moved):
         moved.tasks("t", 1).wait()
 
 
+@pytest.mark.parametrize("heals", [False, True])
+def test_an_abort_that_got_no_answer_is_seen_through_or_reported(run, client, door, heals):
+    worker, kept = muster.Client(door.address, namespace=run, nodes="only-given", deadline=2), []
+    worker.tasks("t", 1).run(kept.append)
+    door.lose_replies = True
+    with pytest.raises(RuntimeError, match="was lost"):
+        kept[0].counter("c").add()
+    if heals:
+        door.cut()
+        eventually(lambda: "aborted" in client.tasks("t", 1).status())
+        worker.close()
+    else:
+        with pytest.raises(muster.OutcomeUnknownError, match="abort"):
+            worker.close()
+
+
 def test_a_pickle_brings_its_news_to_the_earlier_copy_whose_place_it_takes(run, door):
     with muster.Client(door.address, namespace=run) as client:
         copied(client)

@@ -92,6 +92,34 @@ def test_a_lease_with_a_time_to_live_outlasts_its_client_and_can_be_handed_over(
             lock.release(lease)
 
 
+def test_closing_leaves_a_lease_to_which_another_client_has_given_a_time_to_live(run, client):
+    client.semaphore("lock").init(2)
+    with muster.Client(namespace=run) as launcher:
+        launcher.semaphore("lock").acquire()
+        assert client.semaphore("lock").renew(launcher.semaphore("lock").acquire(), ttl=600)
+    eventually(client.semaphore("lock").available)
+    assert client.semaphore("lock").try_acquire(2, limit=0.3) is None
+
+
+@pytest.mark.parametrize("way", ["take", "named take", "receive", "acquire"])
+def test_a_delete_just_after_the_grant_ends_the_wait(run, client, way):
+    source = client.semaphore("source") if way == "acquire" else client.queue("source")
+    source.init(1) if way == "acquire" else source.put("last")
+    with muster.Client(namespace=run, name="ada" if way == "named take" else None) as waiter:
+        engine = waiter._session.driver().engine
+
+        def delete_at_grant(call, result, now):
+            if not call.may_change_number and not result.status:
+                source.delete()
+            type(engine)._answered(engine, call, result, now)
+
+        engine._answered = delete_at_grant
+        wait = getattr(getattr(waiter.with_deadline(20), source.type)("source"), way.split()[-1])
+        with fails_with(DidNotHappenError, Status.DELETED):
+            wait() if way.endswith("take") else wait(ttl=60)
+    assert not source.delete()
+
+
 def test_a_block_whose_lease_expired_says_so(client):
     client.queue("jobs").put("a")
     client.semaphore("lock").init(1)

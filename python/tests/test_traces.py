@@ -90,6 +90,8 @@ def describe(call):
         identity = f"{name}[{number - above_floor} {number} {turn >> 2}{context}]{'+' * (turn & 1)}"
     elif kind == frames.STEP:
         identity = f"{call.text()}/{call.text()}"
+    elif kind == frames.CHOSEN:
+        identity, _again = f"{call.text()}#{call.varint()}", call.varint()
     elif kind == frames.GENERATED:
         identity = f"id{call.raw(16)[0]}#{call.varint()}"
         _above_floor, stamp, _nonce = call.varint(), call.varint(), call.raw(4)

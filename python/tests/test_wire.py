@@ -10,7 +10,7 @@ from conftest import ROOT, fails_with
 from muster import DidNotHappenError, Sparse, Status
 from muster._engine.addresses import Addresses
 from muster._engine.calls import Call, GeneratedId
-from muster._engine.program import key_of
+from muster._engine.keys import key_of
 from muster._engine.settings import Settings
 from muster._wire import frames, primitives, values
 from muster._wire.primitives import MalformedError, Reader

@@ -265,7 +265,8 @@ class AsyncClient(BaseClient[Asyncio]):
 
 
 def _raise_unless_it_hides(error: BaseException | None, failure: MusterError) -> None:
-    if error is None:
+    """Items must reach the program, so their error takes the place of the block's, which becomes its context."""
+    if error is None or getattr(failure, "items", None):
         raise failure
     from ._net.driver import report
 

@@ -89,4 +89,5 @@ class OutcomeUnknownError(MusterError):
     """
 
     #: From `take`, `poll` or `close`: the items that may be gone from their queues, though no caller got them.
+    #: The client does not put these back.
     items: tuple[object, ...] = ()

@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 
     P = ParamSpec("P")
 
-#: A block that is raising waits no longer for its release, since the lease expires anyway.
+#: A block that is raising waits no longer for its release, which its client then sees through.
 _HASTY = Options(deadline=1.0)
 
 

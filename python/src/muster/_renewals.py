@@ -74,8 +74,10 @@ class LeaseKeeper:
         """Passes on a grant, whose lease is held by now."""
         if isinstance(grant, Delivery):
             name = LeaseName.in_call(grant._source._request("change", "release", grant._lease))
-            if (lease := self._held.get(name)) is not None:
-                lease.is_left = partial(grant._custody.is_over, weakref.ref(grant))
+            program = self._own.engine.tracker.program
+            for held in self._held.get(name), None if program is None else program.items.get(name):
+                if held is not None:
+                    held.is_left = partial(grant._custody.is_over, weakref.ref(grant))
         if self._held and not self._claim:
             _thread.start_new_thread(self._run, ())  # Unlike a `Thread`, it starts in one step.
         return grant

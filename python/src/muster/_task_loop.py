@@ -7,7 +7,7 @@ import threading
 from collections.abc import Generator
 from contextlib import suppress
 
-from ._engine.program import TASKS_DONE, TASKS_FAILED
+from ._engine.keys import TASKS_DONE, TASKS_FAILED
 from ._engine.request import Request
 from ._errors import DidNotHappenError, MisuseError, MusterError, Status
 from ._task import FORM, Task
@@ -36,7 +36,7 @@ class Loop:
         self._pid = os.getpid()
         self._program = session.driver().engine.tracker.program
         if self._program is not None:
-            self._program.scopes[worker] = None
+            self._program.begin_loop(worker)
         self._renewals = session.renewals()
         self._renewals.add(worker)
         self._lock = threading.Lock()
@@ -122,8 +122,13 @@ class Loop:
         logging.getLogger("muster").error("Aborting the tasks: %s", reason)
         if self._lost_write is None:
             self._lost_write = reason
-            with self._session.spare_driver() as driver, suppress(MusterError):
-                driver.run(self.worker.abort(reason))
+            abort = self.worker.abort(reason)
+            try:
+                with self._session.spare_driver() as driver, suppress(MusterError):
+                    driver.run(abort)
+            finally:
+                if abort.error is not None or not abort.done:
+                    self._session.driver().take_on(self.worker.abort(reason))
 
     def drive(self, steps: Generator[Request[Any], Any, T]) -> T:
         try:

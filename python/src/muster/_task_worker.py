@@ -8,7 +8,7 @@ from collections.abc import Generator
 from contextlib import suppress
 
 from ._engine.effect import effect_of
-from ._engine.program import key_of
+from ._engine.keys import key_of
 from ._engine.request import Kind, Options, Request
 from ._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status
 from ._task_history import Trail

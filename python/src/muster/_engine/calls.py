@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections import OrderedDict
+from collections.abc import Sequence
 
 from .._errors import Status
 from .._typing import Any, Literal
@@ -121,16 +122,16 @@ class Call:
     def frame(self, namespace: int, now: float) -> tuple[bytes, bytes]:
         """In two parts, so that a large operation is not copied."""
         if self.id is None:
-            header = self._header(self.flags, self._identity, namespace, now)
+            header = self._header(self.flags, self._identity, namespace, self.wait_limit_at - now)
         else:
             identity = frames.sequenced(self.id.encoded, self.sequence, self.id.floor) + varint(self.stamp) + self.nonce
-            header = self._header(frames.GENERATED | frames.NONCE, identity, namespace, now)
+            header = self._header(frames.GENERATED | frames.NONCE, identity, namespace, self.wait_limit_at - now)
         return frames.call_head(self.request_id, header, len(self.operation)), self.operation
 
-    def _header(self, flags: int, identity: bytes, namespace: int, now: float) -> bytes:
+    def _header(self, flags: int, identity: bytes, namespace: int, seconds_left: float) -> bytes:
         limit = frames.NO_WAIT_LIMIT
-        if self.wait_limit_at != NEVER:
-            limit = math.ceil(max(0.0, self.wait_limit_at - now) * 1000)
+        if seconds_left != NEVER:
+            limit = math.ceil(max(0.0, seconds_left) * 1000)
         namespace = frames.DEFAULT_NAMESPACE if self.system else namespace
         return frames.header(flags | frames.RETRY if self.retry else flags, namespace, limit, identity)
 
@@ -139,12 +140,17 @@ class ChainCall(Call):
     """A named client's calls that travel together. Each copy leaves out those that have a recorded answer."""
 
     progress: ChainProgress
+    _whole_limit = NEVER
+    _may_wait: Sequence[bool] = ()
 
     def __init__(self, operations: list[bytes], flags: int, identities: list[bytes], progress: ChainProgress) -> None:
         super().__init__(operations[0], flags)
         self.progress = progress
         self._operations = operations
         self._identities = identities
+
+    def limit_waits(self, may_wait: Sequence[bool], seconds: float) -> None:
+        self._may_wait, self._whole_limit = may_wait, seconds
 
     def is_bulk(self) -> bool:
         return sum(map(len, self._unanswered())) >= frames.BULK_BYTES
@@ -153,10 +159,15 @@ class ChainCall(Call):
         return sum(len(operation) + _MOST_HEADER_BYTES for operation in self._unanswered())
 
     def frame(self, namespace: int, now: float) -> tuple[bytes, bytes]:
-        calls = [
-            (self._header(self.flags, self._identities[place], namespace, now), self._operations[place], beside_next)
-            for place, beside_next in self.progress.restart()
-        ]
+        """Only the wait that may be under way has used up any of the limit."""
+        calls, left = [], NEVER
+        if self._whole_limit != NEVER:
+            left = max(self.wait_limit_at, self.progress.moved_at + self._whole_limit) - now
+        for place, beside_next in self.progress.restart():
+            header = self._header(self.flags, self._identities[place], namespace, min(left, self._whole_limit))
+            calls.append((header, self._operations[place], beside_next))
+            if self._may_wait and self._may_wait[place]:
+                left = self._whole_limit
         return frames.chain(self.request_id, calls)
 
     def labels(self) -> bytes:

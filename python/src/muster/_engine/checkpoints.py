@@ -5,10 +5,13 @@ from __future__ import annotations
 from .._errors import OutcomeUnknownError, Status
 from .._typing import Any
 from .._wire import frames, primitives
+from . import outcomes
 from .calls import Call
+from .keys import Keys
 from .numbered import RecordOfItem
 from .procedures import Course, RequestFailedError, misuse
 from .program import CheckpointPlace, InLine
+from .steps import record_unconfirmed_steps
 
 #: More than the other arguments of a checkpoint take, apart from its keys.
 _OVERHEAD_BYTES = 64
@@ -32,29 +35,35 @@ class Checkpoint(_OnCheckpoint):
         """It only copies them, and so has none to give back."""
         self.is_settled = True
         if self.keys is None:
-            self.keys = set(self.program.keys)
+            self.keys = self.program.keys.copy()
 
     def work(self) -> Course[None]:
         yield from self.queue()
         program, (state,) = self.program, self.request.arguments
-        keys = b"".join(key.to_bytes(8, "little") for key in sorted(self.keys or ()))
+        assert self.keys is not None
+        yield from self._record_unconfirmed()
+        keys = self.keys.encode(program.spent_attempts)
         if (size := len(state) + len(keys) + _OVERHEAD_BYTES) > primitives.MAX_PAYLOAD_BYTES:
             raise RequestFailedError(primitives.too_large("a checkpoint's size", size, primitives.MAX_PAYLOAD_BYTES))
-        yield from self._record_unconfirmed()
-        last = (
-            program.last_checkpoint
-            if program.last_checkpoint.number == program.next
-            else CheckpointPlace(program.next, 0)
-        )
+        last = program.last_checkpoint
+        if last[:2] != (program.next, len(keys)):
+            last = CheckpointPlace(program.next, len(keys), 0)
         program.moves += 1
         # A repeat keeps its serial. Otherwise its late copy would pass for a later checkpoint than a rerun's equal one.
-        if program.unanswered_store != (last, keys, state):
+        is_repeat = program.unanswered_store == (last, keys, state)
+        if not is_repeat:
             program.last_checkpoint = last._replace(serial=last.serial + 1)
             program.unanswered_store = program.last_checkpoint, keys, bytes(state)
-        call = Call(self.operation("store", *program.last_checkpoint, keys, state))
-        result = yield from self.make(call)
+        number, _, serial = program.last_checkpoint
+        while True:  # A second copy of one store changes nothing.
+            call = Call(self.operation("store", number, serial, keys, state))
+            if (result := (yield from self.make(call))).status is not Status.EXPIRED:
+                break
+            is_repeat = program.left_in_doubt = True
         if result.status is Status.FULL:
             raise RequestFailedError(OutcomeUnknownError(Status.NO_ROOM, result.value))
+        if result.status and is_repeat and program.left_in_doubt:
+            raise RequestFailedError(outcomes.unknown(result))
         if not self.value_of(call):
             message = f"another run of client '{program.name}' has saved a later checkpoint: stop, or resume"
             raise RequestFailedError(OutcomeUnknownError(Status.SUPERSEDED, message))
@@ -63,17 +72,20 @@ class Checkpoint(_OnCheckpoint):
     def _record_unconfirmed(self) -> Course[None]:
         program = self.program
         try:
+            yield from record_unconfirmed_steps(self)
             if program.unconfirmed is not None:
                 yield from RecordOfItem(self, program.unconfirmed).work()
         except RequestFailedError as failed:
             if getattr(failed.error, "status", None) is not Status.NO_ROOM:
                 raise
-            program.unconfirmed = (
-                None  # Only a checkpoint makes room, and no run that resumes from it comes to that item.
-            )
+            # Only a checkpoint makes room, and no run that resumes from it comes to those items.
+            program.unconfirmed = None
+            program.unconfirmed_steps.clear()
 
     def wind_up(self) -> None:
-        if self.request.error is None and not self.is_abandoned:
+        if self.is_in_doubt():
+            self.program.left_in_doubt = True
+        elif self.request.error is None:
             self.program.unanswered_store = None
         self.step_out()
 
@@ -84,8 +96,8 @@ class Checkpoint(_OnCheckpoint):
 
 class Resume(_OnCheckpoint):
     def check(self) -> None:
-        if self.program.scopes:
-            end = "item has been confirmed or released" if self.program.holds_item() else "loop over tasks has ended"
+        if not self.program.numbers_calls():
+            end = "item has been confirmed or released" if self.program.items else "loop over tasks has ended"
             raise misuse(f"resume must wait until the {end}")
         super().check()
 
@@ -98,10 +110,14 @@ class Resume(_OnCheckpoint):
         self.is_settled = True
         program.moves += 1
         program.next = program.floor = number
-        program.last_checkpoint = CheckpointPlace(number, serial)
-        self._hand_on({int.from_bytes(keys[at : at + 8], "little") for at in range(0, len(keys), 8)})
+        program.last_checkpoint = CheckpointPlace(number, len(keys), serial)
+        loaded, program.spent_attempts = Keys.decode(keys)
+        self._hand_on(loaded)
         program.doubt, program.is_lost = None, False
         program.unanswered_store = program.unconfirmed = None
+        program.unconfirmed_steps.clear()
+        for passed in [place for place in self.procedures.owed if isinstance(place, int) and place < number]:
+            del self.procedures.owed[passed]  # Another run has had the item of that take.
         program.given_up_steps.clear()
         program.drop_turn()
         return state
@@ -113,10 +129,11 @@ class Resume(_OnCheckpoint):
             self.fail_those_behind()
         self.step_out()
 
-    def _hand_on(self, keys: set[int]) -> None:
+    def _hand_on(self, keys: Keys) -> None:
         """As if the program had had them when the requests behind it were asked for."""
         for later in self.queued_behind():
-            later.keys = keys.union(later.keys or ())
+            assert later.keys is not None
+            later.keys.update(keys)
             if not isinstance(later, Checkpoint):
                 return
-        self.program.keys |= keys
+        self.program.keys.update(keys)

@@ -8,6 +8,7 @@ from .._wire import frames
 from .._wire.frames import Result
 from .calls import Call, Calls, GeneratedId
 from .channel import Channel
+from .debts import Errand, report_of
 from .eras import SeenEras
 from .home import Home
 from .procedures import Procedures
@@ -15,7 +16,6 @@ from .receipts import LEAST_BYTES, Receipts
 from .renewal import Renewal
 from .request import Request
 from .settings import Settings
-from .takes import report_of
 from .timing import NEVER, backoff, nonce
 from .tracker import RequestTracker
 
@@ -53,6 +53,8 @@ class Engine:
         self.left_over: MusterError | None = None
         #: While it closes: the requests whose callers could still give up.
         self.callers: list[Request[Any]] = []
+        #: Calls that it must see through with no caller. Any thread may add one.
+        self.errands: list[Request[Any]] = []
         self._namespace = settings.namespace
         self._namespace_lookup: Call | None = None
         self._sending_on: Channel | None = None
@@ -116,6 +118,7 @@ class Engine:
         self.procedures.start_over([request for request in requests if request not in self._closers])
         if self.tracker.program is not None:
             self.tracker.program.drop_turn()
+            self.tracker.program.recorders.clear()
         if self.refusal is not None:
             self.refuse_all(self.refusal.status, self.refusal.value)
         elif self.procedures.is_closing:
@@ -131,7 +134,7 @@ class Engine:
 
     def is_winding_up(self) -> bool:
         """Whether it needs turns, with no caller there, to release a lease or to put an item back."""
-        return self.refusal is None and self.tracker.is_giving_back()
+        return self.refusal is None and (bool(self.errands) or self.tracker.is_giving_back())
 
     def doubt_connection(self) -> None:
         """No new call takes the connection's id until the node has been heard from again."""
@@ -196,12 +199,12 @@ class Engine:
     def part_replied(self, request_id: int, place: int, result: Result, now: float) -> None:
         call = self.calls.by_request_id.get(request_id)
         if call is not None and call.stage == "sent" and call.progress is not None:
-            self._answered(call, call.progress.on_part(place, result), now)
+            self._answered(call, call.progress.on_part(place, result, now), now)
 
     def replied(self, request_id: int, result: Result, now: float, frame_bytes: int = 0) -> None:
         call = self.calls.by_request_id.get(request_id)
         if call is not None and call.stage == "sent" and result.status is not Status.PARKED:
-            self._answered(call, result if call.progress is None else call.progress.on_reply(result), now)
+            self._answered(call, result if call.progress is None else call.progress.on_reply(result, now), now)
             if frame_bytes >= LEAST_BYTES and not result.status:
                 self._receipts.note(call, frame_bytes)
 
@@ -210,6 +213,9 @@ class Engine:
         home, calls, procedures = self.home, self.calls, self.procedures
         if self.refusal is not None:
             return
+        while self.errands:
+            procedures.begin(Errand(self.errands[0], procedures))
+            del self.errands[0]
         if now >= self.due:
             home.tick(now - self.due > _LATE, calls.include_bulk, now)
         if procedures.woken:

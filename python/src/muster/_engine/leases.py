@@ -4,17 +4,18 @@ from __future__ import annotations
 
 import os
 import time
+from collections import OrderedDict
 
 from .._errors import DidNotHappenError, Status
 from .._typing import Any, Callable, NamedTuple
 from .._wire import frames
 from .._wire.primitives import bad_argument
 from .calls import Call
-from .outcomes import NAMESPACE_IS_GONE, had_no_effect
-from .procedures import Course, Procedure, Procedures, RequestFailedError
+from .debts import Debtor
+from .outcomes import had_no_effect
+from .procedures import Course, Debt, Procedures, RequestFailedError
 from .request import Request
 from .timing import NEVER
-from .unnamed import SingleCall
 
 TERM = 10.0
 RENEW_EVERY = 3.0
@@ -22,6 +23,7 @@ RENEW_EVERY = 3.0
 RENEWAL_TICK = 0.25
 _LONGEST_TTL_MILLIS = 1 << 40
 _TRIES_FOR_TTL = 3
+_MOST_LONG_TERMS = 1 << 16
 _USAGE = {"acquire": "PERMITS [TTL_MILLIS]", "receive": "[TTL_MILLIS]"}
 _LOST = (Status.LEASE_LOST, Status.EXPIRED)
 
@@ -45,6 +47,7 @@ class Lease:
     confirm: Call | None = None
     #: Whether it may have been given a term that nobody would want to wait out.
     has_long_term = False
+    is_released = False
     #: Whether its holder can no longer end it.
     is_left: Callable[[], bool] | None = None
 
@@ -73,6 +76,11 @@ class Lease:
         grant = self.grant()
         return LeaseName(self.target, grant[0] if isinstance(grant, list) else grant)
 
+    def debt(self, call: Call) -> Debt:
+        """For its item, which may have left its queue."""
+        number, item = self.grant()
+        return Debt(call, f"lease {number}", (item,))
+
 
 class LeaseName(NamedTuple):
     target: bytes
@@ -85,14 +93,47 @@ class LeaseName(NamedTuple):
         return LeaseName(frames.target_of(request.operation), number if is_number else None)
 
 
-#: The leases that callers have been given, and that their client renews.
-HeldLeases = dict[LeaseName, Lease]
+class HeldLeases(dict[LeaseName, Lease]):
+    """The leases that callers have been given, and that their client renews."""
+
+    def __init__(self) -> None:
+        #: The latest that may have a long time to live. Another client may end them, so they cannot all be kept.
+        self.long_terms: OrderedDict[LeaseName, None] = OrderedDict()
+        #: By operation, the procedures of the confirms and releases that are under way without their callers.
+        self.endings: dict[bytes, Any] = {}
+
+    def is_own(self, name: LeaseName) -> bool:
+        return name in self or name in self.long_terms
+
+    def hand_out(self, lease: Lease) -> None:
+        if lease.renews_at == NEVER:
+            self.note_term(lease.name(), lease.has_long_term)
+        else:
+            self[lease.name()] = lease
+
+    def note_term(self, name: LeaseName, is_long: bool) -> None:
+        if is_long:
+            self.note_long_term(name)
+            self.pop(name, None)
+        else:
+            self.forget(name)
+
+    def note_long_term(self, name: LeaseName) -> None:
+        self.long_terms[name] = None
+        if len(self.long_terms) > _MOST_LONG_TERMS:
+            self.long_terms.popitem(last=False)
+
+    def forget(self, name: LeaseName) -> None:
+        self.pop(name, None)
+        self.long_terms.pop(name, None)
 
 
-class Leasing(Procedure):
+class Leasing(Debtor):
     """Renews its lease for as long as its caller waits."""
 
     lease: Lease | None = None
+    #: The number of the latest grant that it has lost, by which its object's delete is told from an expiry.
+    _lost: tuple[int | None, ...] = ()
 
     def ask(self) -> Course[Lease]:
         """Returns a lease whose request has ended. One that is lost meanwhile is asked for again."""
@@ -101,7 +142,12 @@ class Leasing(Procedure):
             status = (yield from self.make(lease.request)).status
             if status not in _LOST and status is not Status.CONFLICT:
                 return lease
-            self.lease = None
+            self.forget_lease()
+
+    def forget_lease(self) -> None:
+        if self.lease is not None and self.lease.grant() is not None and self.request.effect != "poll":
+            self._lost = (self.lease.name().number,)
+        self.lease = None
 
     def ask_for_sure_grant(self) -> Course[Lease]:
         """The same, but a grant is known to last: for the caller's time to live, or else until its next renewal."""
@@ -118,7 +164,7 @@ class Leasing(Procedure):
                     message = f"the time to live of {ttl_millis} ms is shorter than a call takes: give a longer one"
                     raise RequestFailedError(DidNotHappenError(Status.LEASE_LOST, message))
                 self.send(Call(lease.operation("release")))
-            self.lease = None
+            self.forget_lease()
 
     def before_waiting(self) -> None:
         self.renew_if_due()
@@ -133,7 +179,7 @@ class Leasing(Procedure):
     def may_have_happened(self) -> bool:
         return self.lease is not None and (self.lease.grant() is not None or self.lease.request.may_have_happened())
 
-    def release(self) -> Course[None]:
+    def release(self, method: str = "release") -> Course[None]:
         """Only makes things prompt, since the lease would expire, unless it has a long term."""
         lease, limit = self.lease, self.procedures.now + TERM
         for call in list(self.calls):
@@ -142,25 +188,18 @@ class Leasing(Procedure):
         if lease is None or had_no_effect(lease.request) or lease.request.result == (Status.OK, None):
             return
         if lease.has_long_term:
-            yield from self._insist_on_release(lease)
+            yield from self.insist(Call(lease.operation("release")), lease, f"lease {lease.name().number}")
             return
         while True:
-            was_granted, release = lease.grant() is not None, Call(lease.operation("release"))
+            was_granted, release = lease.grant() is not None, Call(lease.operation(method))
             self.send(release)
             while was_granted == (lease.grant() is not None):  # Or the release may have overtaken the request.
+                lease.is_released |= release.result is not None and not release.result.status
                 if (release.result and (lease.request.result or self.procedures.is_closing)) or not self.is_before(
                     limit
                 ):
                     return
                 yield
-
-    def _insist_on_release(self, lease: Lease) -> Course[None]:
-        status = Status.EXPIRED
-        while status is Status.EXPIRED:
-            release = self.procedures.owed[lease] = Call(lease.operation("release"))
-            status = (yield from self.make(release)).status
-        if not status or status in (Status.LEASE_LOST, Status.WRONG_TYPE, *NAMESPACE_IS_GONE):
-            del self.procedures.owed[lease]
 
     def check_arguments(self) -> None:
         effect = self.request.effect
@@ -174,13 +213,13 @@ class Leasing(Procedure):
         request = self.request
         method = {"acquire": "acquire", "poll": "try-receive"}.get(request.effect, "receive")
         permits = request.arguments[:1] if method == "acquire" else ()
-        lease = Lease(frames.target_of(request.operation), method, permits, self.procedures.now)
+        lease = Lease(frames.target_of(request.operation), method, permits + self._lost, self.procedures.now)
         lease.request.wait_limit_at = request.wait_limit_at
         return lease
 
     def _ttl_millis(self) -> int | None:
         ttl = next(iter(self.request.arguments[self.request.effect == "acquire" :]), None)
-        if ttl is None or _is_term(ttl):
+        if ttl is None or is_term(ttl):
             return ttl
         message = f"TTL_MILLIS must be an integer from 1 to {_LONGEST_TTL_MILLIS}, not {ttl!r}"
         raise RequestFailedError(bad_argument(message))
@@ -227,24 +266,23 @@ class HandOut(Leasing):
     def work(self) -> Course[Any]:
         lease = yield from self.ask_for_sure_grant()
         grant = self.value_of(lease.request)
-        if lease.renews_at != NEVER:
-            self._held[lease.name()] = lease
+        self._held.hand_out(lease)
         return grant
 
     def wind_up(self) -> Course[None]:
         if self.lease is not None and (self.is_abandoned or self.request.error is not None):
-            self._held.pop(self.lease.name(), None)
+            self._held.forget(self.lease.name())
             yield from self.release()
 
 
-class OnLease(SingleCall):
-    """A caller's `confirm`, `release` or `renew`, of a lease that this client may or may not be renewing."""
+class LettingGo(Leasing):
+    """Ends a lease that is held as its client closes, unless any client has given it a time to live."""
 
-    def __init__(self, request: Request[Any], procedures: Procedures, held: HeldLeases) -> None:
-        super().__init__(request, procedures)
-        if request.effect != "renew" or any(map(_is_term, request.arguments[1:])):
-            held.pop(LeaseName.in_call(request), None)
+    is_abandoned = True
+
+    def wind_up(self) -> Course[None]:
+        return self.release("let-go")
 
 
-def _is_term(millis: object) -> bool:
+def is_term(millis: object) -> bool:
     return isinstance(millis, int) and 0 < millis <= _LONGEST_TTL_MILLIS

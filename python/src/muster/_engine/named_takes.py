@@ -2,16 +2,18 @@
 
 from __future__ import annotations
 
-from .._errors import DidNotHappenError, OutcomeUnknownError, Status
-from .._typing import Any, NamedTuple
+from .._errors import FIRST_UNKNOWN, DidNotHappenError, MisuseError, MusterError, OutcomeUnknownError, Status
+from .._typing import Any
 from .._wire import frames
 from .._wire.frames import Result
-from .calls import Call
-from .leases import TERM, HeldLeases, LeaseName, Leasing
+from .calls import CUT_OFF, Call
+from .debts import Debtor
+from .items import Received, Unconfirmed
+from .leases import HeldLeases, LeaseName, Leasing
 from .numbered import Numbered
-from .procedures import Course, Procedures, RequestFailedError
-from .program import Program, Recorded, Unconfirmed
-from .request import Options, Request
+from .procedures import Course, Debt, Procedures, RequestFailedError
+from .program import Program, Recorded
+from .request import Request
 from .steps import Step
 from .timing import NEVER
 
@@ -30,22 +32,13 @@ _TWINS_ITEM = Result(
 )
 
 
-class Received(NamedTuple):
-    """An item whose confirm must have the identity that its `receive` had."""
-
-    options: Options
-    #: Whether it is from an earlier run's record, and so has no lease.
-    is_recorded: bool
-    #: None for a step, whose key can just be used again.
-    if_unconfirmed: Unconfirmed | None
-
-    def identity(self) -> tuple[object, object]:
-        return self.options.step, self.options.sequence
-
-
 class _NamedTake(Recorded, Leasing):
     #: The lease whose item its caller gets, which may be another run's.
     _given: LeaseName | None = None
+    #: The operation that confirms its lease's item.
+    _removal: bytes | None = None
+    #: What was owed for an earlier request in its place.
+    _paid: Debt | None = None
 
     def __init__(self, request: Request[Any], procedures: Procedures, program: Program, held: HeldLeases) -> None:
         super().__init__(request, procedures, program)
@@ -53,6 +46,13 @@ class _NamedTake(Recorded, Leasing):
         self._target = frames.target_of(request.operation)
 
     def work(self) -> Course[Any]:
+        try:
+            return (yield from self._take())
+        except RequestFailedError as failed:
+            self._add_item(failed.error)
+            raise
+
+    def _take(self) -> Course[Any]:
         self.check_arguments()
         yield from self.enter()
         result: Result | None = _NO_RECORD if self.cannot_have_record() else (yield from self._confirm(0))
@@ -60,14 +60,14 @@ class _NamedTake(Recorded, Leasing):
             result = yield from self._try_lease()
         if result is None:
             assert self.lease is not None
-            return self._hand_out(self.lease.grant(), False)
+            return self._hand_out(self.lease.grant(), None)
         if result.status:
             return self.settle(result)
         if result.value is None:
             is_poll = self.request.effect == "poll"
             return self.settle(result if is_poll else Result(Status.WAIT_LIMIT, "no item came within the wait limit"))
         if self.request.effect == "receive":
-            return self._hand_out(result.value[:2], True)
+            return self._hand_out(result.value[:2], result.value)
         if Unconfirmed.is_record(result.value):
             message = f"an earlier run made a receive in place of {self.request.describe()}"
             raise RequestFailedError(DidNotHappenError(Status.DIVERGED, message))
@@ -78,10 +78,49 @@ class _NamedTake(Recorded, Leasing):
         has_outcome = not self.is_abandoned and (self.is_settled or self.request.error is None)
         self.leave(has_failed=not has_outcome)
         if not has_outcome and self._given is not None:
-            self.program.scopes.pop(self._given, None)
-            self._held.pop(self._given, None)
+            self.program.items.pop(self._given, None)
+            self._held.forget(self._given)
+        # A caller that has left gets no error, so the closer is told of the item unless a repeat has fetched it.
+        owed, options = self.procedures.owed, self.request.options
+        place = self._first if isinstance(self, Numbered) else (options.step, options.sequence)
+        if has_outcome:
+            self._paid = self._paid or owed.get(place)
+            owed.pop(place, None)
+        elif self.is_abandoned and (debt := self._item_at_stake() or self._paid) is not None:
+            owed[place] = debt
         if self.lease is not None and not (has_outcome and self.lease.name() == self._given):
             yield from self.release()
+            if self.lease.is_released and (debt := owed.get(place)) and debt.call is self.lease.confirm:
+                del owed[place]
+
+    def send(self, call: Call) -> None:
+        if self.lease is not None and call.operation is self._removal:
+            self.lease.confirm = call
+        super().send(call)
+
+    def unanswered(self, why: str) -> MusterError:
+        error = super().unanswered(why)
+        self._add_item(error)
+        return error
+
+    def _add_item(self, error: Exception) -> None:
+        if isinstance(error, OutcomeUnknownError) and (debt := self._item_at_stake()) is not None:
+            error.items = debt.items
+
+    def _item_at_stake(self) -> Debt | None:
+        """Its lease's item, if that may have left its queue."""
+        if self.lease is None or self.lease.is_released or (confirm := self.lease.confirm) is None:
+            return None
+        result = confirm.result
+        if result is None or result is CUT_OFF:
+            is_at_stake = confirm.may_have_happened()
+        elif result.status in (Status.NO_ROOM, Status.SUPERSEDED):
+            is_at_stake = False
+        elif result.status >= FIRST_UNKNOWN or result.status in (Status.DENIED, Status.MALFORMED):
+            is_at_stake = confirm.retry or result.status in (Status.NO_ANSWER, Status.EXPIRED)
+        else:
+            is_at_stake = not result.status and (result.value or [0])[0] == self.lease.name().number
+        return self.lease.debt(confirm) if is_at_stake else None
 
     def operations(self) -> object:
         return self._operation()
@@ -107,36 +146,40 @@ class _NamedTake(Recorded, Leasing):
             raise RequestFailedError(OutcomeUnknownError(Status.NO_ROOM, message))
         if status not in _WITHOUT_ITEM:
             self.value_of(self.lease.request)
-        result = yield from self._confirm(*(grant[:1] if grant else _WITHOUT_ITEM[status]))
+        self._removal = self._operation(grant[0]) if grant else None
+        result = yield from self.record(self._removal or self._operation(*_WITHOUT_ITEM[status]))
         if result.status is Status.LEASE_LOST:
-            self.lease = None
+            self.forget_lease()
         return result
 
-    def _hand_out(self, grant: list[Any], is_recorded: bool) -> list[Any]:
+    def _hand_out(self, grant: list[Any], record: list[Any] | None) -> list[Any]:
         """Even a recorded item is settled only by its confirm, so a checkpoint before that is alike in all runs."""
         self.request.good_until = NEVER  # It has left the line for good. Its confirm is its check.
         name = self._given = LeaseName(self._target, grant[0])
-        received = self.program.scopes[name] = Received(self.request.options, is_recorded, self._if_unconfirmed(grant))
+        if isinstance(self, Numbered):
+            self.program.numbered_item = name
+        received = self.program.items[name] = Received(self.request.options, record, self._if_unconfirmed(grant))
         for earlier, item in list(self.program.unanswered_confirms.items()):
             if item.identity() == received.identity():  # This one's confirm takes its place.
                 del self.program.unanswered_confirms[earlier]
-        if is_recorded and isinstance(self, Numbered):
+        if record is not None and isinstance(self, Numbered):
             self.program.drop_turn()  # The record is still unseen.
-        if not is_recorded and self.lease is not None and self.lease.renews_at != NEVER:
-            self._held[name] = self.lease
+        if record is None and self.lease is not None:
+            self._held.hand_out(self.lease)
         return grant
 
     def _if_unconfirmed(self, grant: list[Any]) -> Unconfirmed | None:
         """Encodes the item before its caller can change it."""
-        if not isinstance(self, Numbered):
+        if self.request.options.sequence:
             return None
         try:
-            operation = self._operation([*grant[:2], False])
+            operation = self._operation([*grant, False])
         except DidNotHappenError as error:
             if error.status is not Status.TOO_LARGE:
                 raise
             return None
-        return Unconfirmed(self.program.next, set(self.keys or ()), grant[0], operation)
+        number = self.attempt or 0 if isinstance(self, Step) else self.program.next
+        return Unconfirmed(number, self.keys and self.keys.copy(), grant[0], operation)
 
     def _confirm(self, *arguments: object) -> Course[Result]:
         """The number 0 only asks for the record."""
@@ -148,18 +191,22 @@ class _NamedTake(Recorded, Leasing):
         )
 
 
-class _NamedConfirm(Recorded):
-    """The caller's confirm of an item that it has received."""
+class _NamedConfirm(Recorded, Debtor):
+    """The caller's confirm of an item that it has received. Until it has been admitted, the caller keeps the item."""
 
     _is_lost = False
 
-    def __init__(self, request: Request[Any], procedures: Procedures, program: Program, received: Received) -> None:
+    def __init__(
+        self, request: Request[Any], procedures: Procedures, program: Program, held: HeldLeases, received: Received
+    ) -> None:
         super().__init__(request, procedures, program)
         request.options = request.options._replace(step=received.options.step, sequence=received.options.sequence)
-        self._lease = LeaseName.in_call(request)
-        self._received = program.unanswered_confirms[self._lease] = received
+        self._held, self._lease, self._received = held, LeaseName.in_call(request), received
 
     def work(self) -> Course[bool]:
+        if isinstance(self, Numbered) and self not in self.program.line:
+            self.check()
+        self._take_from_caller()
         yield from self.enter()
         target, number = self._lease
         result = yield from self.record(frames.operation(target, "confirm-take", (number,)))
@@ -168,26 +215,34 @@ class _NamedConfirm(Recorded):
         if not result.status and Unconfirmed.is_record(result.value):
             result = _NOT_CONFIRMED_BEFORE
         if result.status is Status.LEASE_LOST:
-            self._is_lost, self.program.doubt = True, None
+            self._is_lost = True
+            if isinstance(self, Numbered):
+                self.program.doubt = None
             raise RequestFailedError(DidNotHappenError(*result))
         self.settle(result)
         return True
 
     def wind_up(self) -> Course[None]:
+        if isinstance(self.request.error, MisuseError):
+            return
+        program, name, received = self.program, self._lease, self._received
+        self._take_from_caller()
         super().wind_up()
-        if self._is_lost:
-            self.program.unconfirmed = None if self.is_in_doubt() else self._received.if_unconfirmed
-        if self.is_in_doubt():
-            self.program.unanswered_confirms[self._lease] = self._received
-        else:
-            self.program.unanswered_confirms.pop(self._lease, None)
+        if self._is_lost and received.if_unconfirmed is not None:
+            received.if_unconfirmed.was_lost = True
+            program.take_up_again(received) if self.is_in_doubt() else program.go_on_without(received)
+        if not self.is_in_doubt():
+            del program.unanswered_confirms[name]
         self.drop_all()
-        if not (self.is_settled or self._is_lost):
-            release = Call(frames.operation(self._lease.target, "release", (self._lease.number,)))
-            self.send(release)
-            limit = self.procedures.now + TERM
-            while release.result is None and self.is_before(limit):
-                yield
+        if not (self.is_settled or self._is_lost or received.is_recorded):
+            release = Call(frames.operation(name.target, "release", (name.number,)))
+            yield from self.insist(release, name if name in self._held.long_terms else None, f"lease {name.number}")
+        self._held.forget(name)
+
+    def _take_from_caller(self) -> None:
+        self.program.unanswered_confirms[self._lease] = self._received
+        self.program.items.pop(self._lease, None)
+        self._held.pop(self._lease, None)
 
     def operations(self) -> object:
         return frames.operation(self._lease.target, "confirm-take", ())

@@ -8,10 +8,12 @@ from .._wire import frames
 from .._wire.frames import Result
 from . import outcomes
 from .calls import CUT_OFF, Call, ChainCall
+from .items import Unconfirmed
 from .procedures import Course, RequestFailedError, misuse
-from .program import InLine, Recorded, Unconfirmed
+from .program import InLine, Recorded
 from .progress import ChainProgress
-from .request import Options, Request
+from .request import WAITS, Options, Request
+from .steps import record_unconfirmed_steps
 from .timing import NEVER, draw
 
 #: A run that has lost its turn lets its twin get on for up to this long, which doubles each time.
@@ -38,6 +40,7 @@ class Numbered(Recorded):
 
     def enter(self) -> Course[None]:
         yield from self.queue()
+        yield from record_unconfirmed_steps(self)
         if self.program.unconfirmed is not None and not self._first:
             yield from RecordOfItem(self, self.program.unconfirmed).work()
         self.program.drop_turn_if_broken(self.procedures.calls.breaks)
@@ -58,7 +61,7 @@ class Numbered(Recorded):
         program, progress = self.program, self.request.progress
         if program.turn is None:
             program.turn = yield from self._ask_for_turn("begin")
-        context = sum(self.keys) % (1 << 64) if self.keys else 0
+        context = self.keys.context() if self.keys else 0
         if self._resumes is None:
             self._become_the_doubt((self.operations(), context))
         retry, connections_left, was_cut_off = bool(self._resumes), 0, False
@@ -118,7 +121,7 @@ class Numbered(Recorded):
             if program.unseen or self._move:
                 program.drop_turn()
             program.next = self._first
-        program.keys.update(self.keys or ())
+        program.keys.update(self.keys)
         self.is_settled = False
 
     def _become_the_doubt(self, fingerprint: object) -> None:
@@ -139,7 +142,10 @@ class Numbered(Recorded):
             frames.numbered(name, self._first + place, floor, turn, link.beside_next, context * (place < first_stage))
             for place, link in enumerate(request.links)
         ]
-        return ChainCall([link.operation for link in request.links], flags, identities, request.progress)
+        chain = ChainCall([link.operation for link in request.links], flags, identities, request.progress)
+        if request.options.wait_limit is not None:
+            chain.limit_waits([link.kind in WAITS for link in request.links], request.options.wait_limit)
+        return chain
 
     def _yield_to_twin(self) -> Course[None]:
         program = self.program
@@ -183,7 +189,7 @@ class RecordOfItem(Numbered):
     """Gives an unconfirmed item its number, as a part of the request that follows it."""
 
     def __init__(self, follower: InLine, item: Unconfirmed) -> None:
-        super().__init__(Request("change", Options(), item.operation), follower.procedures, follower.program)
+        super().__init__(Request("change", Options()), follower.procedures, follower.program)
         self._follower, self._item = follower, item
         self._first, self.keys = item.number, item.keys
 
@@ -196,7 +202,8 @@ class RecordOfItem(Numbered):
     def work(self) -> Course[None]:
         program, item = self.program, self._item
         if program.next == item.number:
-            result = yield from self.record(item.operation)
+            self.request.operation = yield from item.operation(self._follower)
+            result = yield from self.record(self.request.operation)
             if item.is_settled_by(result):
                 self.settle(Result(Status.OK, None))
             else:

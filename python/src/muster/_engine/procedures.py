@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Generator
+from collections.abc import Collection, Generator
 
 from .._errors import DidNotHappenError, MisuseError, MusterError, OutcomeUnknownError, Status
-from .._typing import TYPE_CHECKING, Any, TypeVar
+from .._typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from .._wire.frames import Result
 from . import outcomes
 from .calls import Call, Calls
@@ -39,6 +39,14 @@ def misuse(message: str) -> RequestFailedError:
     return RequestFailedError(MisuseError(message))
 
 
+class Debt(NamedTuple):
+    """The latest call for something that its caller has left to the client, and any item that is at stake."""
+
+    call: Call
+    what: str
+    items: tuple[object, ...] = ()
+
+
 class Procedure:
     """Does one request's `work`, and then a `wind_up`, however the work ended.
 
@@ -52,6 +60,8 @@ class Procedure:
     is_for_named_loop = False
     wakes_at = NEVER
     course: Course[None] | None = None
+    #: They are woken when its caller is done with it.
+    followers: Collection[Procedure] = ()
 
     def __init__(self, request: Request[Any], procedures: Procedures) -> None:
         self.request = request
@@ -134,6 +144,8 @@ class Procedure:
                 request.finish(None, failed.error)
             self.procedures.finished.append(request)
         self.is_winding_up = True
+        if self.followers:
+            self.procedures.woken.extend(self.followers)
         yield from self.wind_up() or ()
 
 
@@ -148,8 +160,8 @@ class Procedures:
         self.woken: deque[Procedure] = deque()
         #: Requests whose callers have yet to be woken.
         self.finished: list[Request[Any]] = []
-        #: The leases whose items or permits may be neither free nor with a caller, each with its latest call.
-        self.owed: dict[Any, Call] = {}
+        #: What the closer would have to be told of, such as items and permits that are neither free nor with a caller.
+        self.owed: dict[Any, Debt] = {}
         self.now = 0.0
         #: No deadline or pause ends before this. One bound for all procedures saves each a timer.
         self.due = NEVER
@@ -164,7 +176,7 @@ class Procedures:
         if options.deadline is not None:
             request.deadline = self.now + options.deadline
         elif request.kind != "wait" or options.wait_limit is not None:
-            request.deadline = self.now + (options.wait_limit or 0) + self.default_deadline
+            request.deadline = self.now + request.longest_wait() + self.default_deadline
         if request.deadline < self.due:
             self.due = request.deadline
         request.procedure = procedure

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from itertools import takewhile
 
 from .._errors import MusterError, OutcomeUnknownError, Status
@@ -10,47 +10,18 @@ from .._typing import Any, NamedTuple
 from .._wire import primitives
 from .._wire.frames import Result
 from . import outcomes
+from .items import Received, Unconfirmed
+from .keys import Keys, key_of
 from .procedures import Course, Procedure, Procedures, RequestFailedError, misuse
 from .request import Request
 from .timing import NEVER
 
-#: What a key stands for.
-STEP, TASKS_DONE, TASKS_FAILED = b"\0", b"\1", b"\2"
-
-
-def key_of(kind: bytes, name: str) -> int:
-    from hashlib import sha256
-
-    return int.from_bytes(sha256(kind + name.encode()).digest()[:8], "little")
-
 
 class CheckpointPlace(NamedTuple):
     number: int
-    #: Counts the checkpoints at that number.
+    key_bytes: int
+    #: Counts the checkpoints at that number with as many keys.
     serial: int
-
-
-class Unconfirmed(NamedTuple):
-    """What a rerun must be given at a receive whose item was released or lost.
-
-    It is recorded only if the run goes on, so that the rerun of a worker which died of an item receives afresh.
-    """
-
-    number: int
-    keys: set[int]
-    lease: int
-    operation: bytes
-
-    @staticmethod
-    def is_record(recorded: list[Any]) -> bool:
-        """Tells such a record, which has False after the lease and the item, from that of a confirm."""
-        return len(recorded) > 2
-
-    def is_settled_by(self, recorded: Result) -> bool:
-        """Not by a confirm of the same lease: that item has left its queue, so to pass it would be to lose it."""
-        if recorded.status:
-            return recorded.status is Status.WRONG_TYPE  # The queue is gone, and its name has another use.
-        return bool(recorded.value) and self.is_record(recorded.value) and recorded.value[0] == self.lease
 
 
 class Program:
@@ -66,10 +37,15 @@ class Program:
         #: Whether a caller missed an outcome that later calls have built on. Only `resume` can find the place again.
         self.is_lost = False
         self.next = self.floor = 1
-        self.last_checkpoint = CheckpointPlace(1, 0)
+        self.last_checkpoint = CheckpointPlace(1, 0, 0)
         #: The place, keys and state of the last checkpoint, unless it is known to be stored.
         self.unanswered_store: object = None
         self.unconfirmed: Unconfirmed | None = None
+        self.unconfirmed_steps: OrderedDict[str, Unconfirmed] = OrderedDict()
+        #: The requests that wait for those to be recorded, which the first of them does.
+        self.recorders: OrderedDict[Procedure, None] = OrderedDict()
+        #: By a step's key, how many unconfirmed items have been recorded under it.
+        self.spent_attempts: Counter[int] = Counter()
         #: How often it has moved on, or has stored or loaded its place.
         self.moves = 0
         #: None until the run has begun. Under turn 0, a call only looks for its record.
@@ -80,7 +56,7 @@ class Program:
         #: How often the connection had broken when the turn came.
         self.breaks_at_turn = 0
         #: Of the steps and loops since the last numbered call. They enter the next one's fingerprint.
-        self.keys: set[int] = set()
+        self.keys = Keys()
         #: The last request that was sent with the next number.
         self.doubt: object = None
         self.given_up_steps: dict[str, None] = {}
@@ -89,9 +65,12 @@ class Program:
         self.waits: OrderedDict[InLine, None] = OrderedDict()
         #: Open loops over tasks, and items that are received but not confirmed. Each run gets other tasks and items,
         #: so the calls that it makes for them can have no numbers.
-        self.scopes: dict[object, Any] = {}
+        self.loops: set[object] = set()
+        self.items: OrderedDict[object, Received] = OrderedDict()
+        #: The latest that was received under a number.
+        self.numbered_item: object = None
         #: Items whose confirms have given their callers no outcome, and so may be repeated.
-        self.unanswered_confirms: dict[object, Any] = {}
+        self.unanswered_confirms: dict[object, Received] = {}
 
     def drop_turn(self) -> None:
         """The take-over before its next new call will fence its own late copies, and count the records afresh."""
@@ -102,21 +81,51 @@ class Program:
         if breaks != self.breaks_at_turn:
             self.drop_turn()
 
-    def holds_item(self) -> bool:
-        return any(self.scopes.values())
+    def numbers_calls(self) -> bool:
+        return not (self.items or self.loops)
+
+    def begin_loop(self, loop: object) -> None:
+        """Any thread may call this. An item's confirm must have the keys that its receive had."""
+        if self.numbered_item not in self.items:
+            self.keys.has_loop = True
+        self.loops.add(loop)
 
     def end_loop(self, loop: object, tasks: str, ending: bytes | None) -> None:
-        """Any thread may call this, more than once. An item's confirm must have the keys that its receive had."""
-        if loop in self.scopes and ending is not None and not self.holds_item():
-            self.keys.add(key_of(ending, tasks))
-        self.scopes.pop(loop, None)
+        """Any thread may call this, more than once."""
+        if loop in self.loops and ending is not None and not self.items:
+            self.keys.loop_ends.add(key_of(ending, tasks))
+        self.loops.discard(loop)
+
+    def go_on_without(self, item: Received) -> None:
+        if item.if_unconfirmed is None:
+            return
+        if item.options.step is None:
+            self.unconfirmed = item.if_unconfirmed
+        else:
+            self.unconfirmed_steps[item.options.step] = item.if_unconfirmed
+
+    def take_up_again(self, item: Received) -> None:
+        """Its caller has missed the news that it was lost."""
+        if item.options.step is not None:
+            self.unconfirmed_steps.pop(item.options.step, None)
+        elif self.unconfirmed is item.if_unconfirmed:
+            self.unconfirmed = None
+
+    def drop_left_items(self) -> None:
+        """Up to the first that is still held, since no call has a number until that has gone too."""
+        while self.items:
+            name, item = next(iter(self.items.items()))
+            if item.is_left is None or not item.is_left():
+                return
+            self.go_on_without(item)
+            del self.items[name]
 
 
 class InLine(Procedure):
     """A request that has a place in its program's order."""
 
     #: Those that it has taken from the program, if it queues. It gives them back unless it is settled.
-    keys: set[int] | None = None
+    keys: Keys | None = None
     is_settled = False
 
     def __init__(self, request: Request[Any], procedures: Procedures, program: Program) -> None:
@@ -153,6 +162,9 @@ class InLine(Procedure):
             "got through: resume, or start the worker again",
         )
 
+    def is_in_doubt(self) -> bool:
+        return self.is_abandoned or isinstance(self.request.error, OutcomeUnknownError)
+
     def join(self) -> None:
         self.program.line[self] = None
         if self.request.may_wait():
@@ -162,7 +174,7 @@ class InLine(Procedure):
         if self.keys is None:
             self.keys = self.program.keys
         if self.keys is self.program.keys:
-            self.program.keys = set()
+            self.program.keys = Keys()
 
     def queued_behind(self) -> list[InLine]:
         behind = takewhile(lambda later: later is not self, reversed(self.program.line))
@@ -178,8 +190,8 @@ class InLine(Procedure):
         program = self.program
         if self not in program.line:
             return
-        if self.keys and not self.is_settled:
-            program.keys |= self.keys
+        if not self.is_settled:
+            program.keys.update(self.keys)
         program.waits.pop(self, None)
         del program.line[self]
         if program.line:
@@ -220,6 +232,3 @@ class Recorded(InLine):
 
     def leave(self, has_failed: bool) -> None:
         self.program.left_in_doubt |= has_failed and self.is_in_doubt()
-
-    def is_in_doubt(self) -> bool:
-        return self.is_abandoned or isinstance(self.request.error, OutcomeUnknownError)

@@ -5,6 +5,7 @@ from __future__ import annotations
 from .._errors import FIRST_SEND_AGAIN, LAST_RECORDED, Status
 from .._wire.frames import Result
 from .._wire.primitives import MalformedError
+from .timing import NEVER
 
 
 class ChainProgress:
@@ -15,6 +16,8 @@ class ChainProgress:
         self.answers: dict[int, Result] = {}
         #: The call that is under way, or has ended the chain.
         self.current = 0
+        #: When one of its calls was last seen to succeed.
+        self.moved_at = -NEVER
         self._beside_next = beside_next
         self._begin_stage(0)
 
@@ -31,17 +34,19 @@ class ChainProgress:
             *((place, self._beside_next[place]) for place in later),
         ]
 
-    def on_reply(self, result: Result) -> Result | None:
+    def on_reply(self, result: Result, now: float) -> Result | None:
         """Returns the answer that ends this sending of the chain, if it has ended."""
-        return self.on_part(0, result) if len(self._running) == 1 else result
+        return self.on_part(0, result, now) if len(self._running) == 1 else result
 
-    def on_part(self, index: int, result: Result) -> Result | None:
+    def on_part(self, index: int, result: Result, now: float) -> Result | None:
         """The same, for one of the calls that were sent side by side."""
         if index >= len(self._running) or self._running[index] in self._heard:
             raise MalformedError("an answer is for no call of its chain")
         self._heard[self._running[index]] = result
         if result.status <= LAST_RECORDED:
             self.answers[self._running[index]] = result
+        if not result.status:
+            self.moved_at = now
         if len(self._heard) < len(self.stage):
             return None
         if len(self.stage) > 1:

@@ -79,6 +79,11 @@ class Request(Generic[T]):
     def may_wait(self) -> bool:
         return any(link.kind in WAITS for link in self.links) if self.links else self.kind in WAITS
 
+    def longest_wait(self) -> float:
+        """Each of a chain's waits may take the whole limit."""
+        limit = self.options.wait_limit
+        return limit * max(1, sum(link.kind in WAITS for link in self.links)) if limit else 0
+
     def current(self) -> Request[Any]:
         """Of a chain, the call that is under way or has failed."""
         return self.links[0 if self.progress is None else self.progress.current] if self.links else self

@@ -9,8 +9,9 @@ from .._wire.primitives import text
 from . import outcomes
 from .calls import Call
 from .effect import BEGINS_LEASE
+from .keys import STEP, key_of
 from .procedures import Course, RequestFailedError, misuse
-from .program import STEP, Recorded, key_of
+from .program import InLine, Program, Recorded
 from .timing import NEVER
 
 _MOST_KEYS = 1 << 20
@@ -19,27 +20,32 @@ _MOST_KEYS = 1 << 20
 class Step(Recorded):
     """It never queues, but later numbered calls wait for it."""
 
+    #: How many attempts its key had spent when it began.
+    attempt: int | None = None
+
     def enter(self) -> Course[None]:
         program, step = self.program, self.request.options.step
         if step is not None and not program.inherited:
-            if not program.scopes and self not in program.line:
-                self._add_key(step)
+            if self not in program.line and program.numbered_item not in program.items:
+                self._note(step)
             self.join()
-        yield from ()
+        yield from record_unconfirmed_steps(self)
+        if step is not None and self.attempt is None:
+            self.attempt = program.spent_attempts[key_of(STEP, step)] if program.spent_attempts else 0
 
     def record(self, operation: bytes, wait_limit_at: float = NEVER) -> Course[Result]:
-        request, name = self.request, self.program.encoded_name
+        request, program = self.request, self.program
         if request.options.step is None:
-            call = Call(operation, frames.CHOSEN, frames.sequenced(name, request.options.sequence, 0))
+            call = Call(operation, frames.CHOSEN, frames.sequenced(program.encoded_name, request.options.sequence, 0))
         else:
-            call = Call(operation, frames.STEP, name + text(request.options.step))
+            call = _call_of_step(operation, program, request.options.step, self.attempt)
         if request.effect == "unknown" or (request.may_wait() and request.effect not in BEGINS_LEASE):
             call.flags |= frames.EXTEND
         call.wait_limit_at = wait_limit_at
         result = yield from self.make(call)
         if result.status <= LAST_RECORDED or result.status in (Status.LEASE_LOST, Status.CONFLICT):
             return result
-        raise RequestFailedError(outcomes.failure(request, result, call.retry))
+        raise RequestFailedError(outcomes.failure(request, result, call.retry or program.left_in_doubt))
 
     def leave(self, has_failed: bool) -> None:
         super().leave(has_failed)
@@ -53,11 +59,48 @@ class Step(Recorded):
             self.fail_those_behind()
         self.step_out()
 
+    def _note(self, step: str) -> None:
+        program, receives = self.program, self.request.effect == "receive"
+        if not program.loops and (receives or not program.items):
+            self._add_key(step)
+        program.keys.has_receive |= receives
+
     def _add_key(self, step: str) -> None:
-        key, keys = key_of(STEP, step), self.program.keys
+        key, keys = key_of(STEP, step), self.program.keys.steps
         if len(keys) >= _MOST_KEYS and key not in keys:
             raise misuse(
                 f"step '{step}' follows {_MOST_KEYS} others, which the client must remember until a numbered call: "
                 "make any call without a key first"
             )
         keys.add(key)
+
+
+def record_unconfirmed_steps(follower: InLine) -> Course[None]:
+    """The run goes on without those items, so its reruns must be given them. Their keys can then be used again."""
+    program = follower.program
+    if not program.unconfirmed_steps:
+        return
+    recorders = program.recorders
+    try:
+        recorders[follower] = None
+        while next(iter(recorders)) is not follower:
+            yield
+        while program.unconfirmed_steps:
+            step, item = next(iter(program.unconfirmed_steps.items()))
+            operation = yield from item.operation(follower)
+            result = yield from follower.make(_call_of_step(operation, program, step, item.number))
+            if result.status > LAST_RECORDED and result.status is not Status.CONFLICT:
+                raise RequestFailedError(outcomes.unknown(result))
+            if program.unconfirmed_steps.get(step) is item:
+                if item.is_settled_by(result):
+                    program.spent_attempts[key_of(STEP, step)] = item.number + 1
+                del program.unconfirmed_steps[step]
+    finally:
+        recorders.pop(follower, None)
+        if recorders:
+            follower.procedures.woken.append(next(iter(recorders)))
+
+
+def _call_of_step(operation: bytes, program: Program, step: str, attempt: int | None) -> Call:
+    name = f"$again/{key_of(STEP, step):x}/{attempt}" if attempt else step
+    return Call(operation, frames.STEP, program.encoded_name + text(name))

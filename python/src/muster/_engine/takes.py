@@ -33,7 +33,7 @@ class Take(Leasing):
                 raise RequestFailedError(self._with_item(outcomes.failure(self.request, result, confirm.retry)))
             if self.procedures.is_closing:
                 raise RequestFailedError(DidNotHappenError(Status.NOT_SENT, "the client was closed"))
-            self.lease = None
+            self.forget_lease()
 
     def wind_up(self) -> Course[None]:
         if not self.is_abandoned and self.request.error is None:
@@ -42,8 +42,7 @@ class Take(Leasing):
         if lease is not None and (confirm := lease.confirm) is not None:
             if not confirm.may_have_happened():
                 self.drop(confirm)
-            has_ended_badly = confirm.result is not None and confirm.result.status
-            is_with_caller = not self.is_abandoned and (has_ended_badly or self.procedures.is_closing)
+            is_with_caller = not self.is_abandoned and getattr(self.request.error, "items", None)
             if lease in self.procedures.owed or not is_with_caller:
                 yield from self._put_back(lease, confirm)
             if not had_no_effect(confirm) or (confirm.result and confirm.result.status is Status.LEASE_LOST):
@@ -54,9 +53,6 @@ class Take(Leasing):
         confirm = None if self.lease is None else self.lease.confirm
         return confirm is not None and not had_no_effect(confirm)
 
-    def unanswered(self, why: str) -> MusterError:
-        return self._with_item(super().unanswered(why))
-
     def _new_lease(self) -> Lease:
         if len(self.procedures.owed) >= _MOST_OWED:
             message = (
@@ -66,33 +62,17 @@ class Take(Leasing):
         return super()._new_lease()
 
     def _put_back(self, lease: Lease, confirm: Call) -> Course[None]:
-        self.procedures.owed[lease] = confirm
+        self.procedures.owed[lease] = lease.debt(confirm)
         status = (yield from self.make(confirm)).status
         if not status:
             self._put = self._put or Call(frames.operation(lease.target, "put", (lease.grant()[1],)))
-            self.procedures.owed[lease] = self._put
+            self.procedures.owed[lease] = lease.debt(self._put)
             status = (yield from self.make(self._put)).status
         if not status or status in outcomes.NAMESPACE_IS_GONE or had_no_effect(confirm):
             del self.procedures.owed[lease]
 
     def _with_item(self, error: MusterError) -> MusterError:
+        """Only for a confirm whose outcome can never be learned. The client itself sees to any other's item."""
         if self.lease is not None and self.may_remove_item() and isinstance(error, OutcomeUnknownError):
             error.items = (self.lease.grant()[1],)
         return error
-
-
-def report_of(owed: dict[Lease, Call], why: str) -> MusterError | None:
-    """What the closer must be told, once nothing more will be sent."""
-    if not owed:
-        return None
-    failures = (
-        f"{frames.describe(call.operation)}, lease {lease.name().number} ({call.result.value if call.result else why})"
-        for lease, call in owed.items()
-    )
-    error = OutcomeUnknownError(
-        Status.NO_ANSWER,
-        "the client is closed, but what it got for callers who had given up may be lost or still held. Any items are "
-        f"in this error's `items`. These calls failed: {'; '.join(failures)}",
-    )
-    error.items = tuple(lease.grant()[1] for lease in owed if lease.confirm)
-    return error

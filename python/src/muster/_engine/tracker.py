@@ -8,9 +8,11 @@ from .._wire import frames
 from .._wire.primitives import MAX_CHAIN_CALLS, MAX_PAYLOAD_BYTES, bad_argument
 from .arrivals import AnonymousArrival, Delete, GivenUpArrivals, NamedArrival
 from .checkpoints import Checkpoint, Resume
+from .debts import Debtor
 from .effect import BEGINS_LEASE, HANDS_OUT_LEASE, ON_LEASE, READS
-from .leases import HandOut, HeldLeases, LeaseName, Leasing, OnLease
-from .named_takes import NumberedConfirm, NumberedTake, Received, StepConfirm, StepTake
+from .holders import on_lease
+from .leases import HandOut, HeldLeases, LeaseName, LettingGo
+from .named_takes import NumberedConfirm, NumberedTake, StepConfirm, StepTake
 from .numbered import Numbered
 from .procedures import Course, Procedure, Procedures, RequestFailedError
 from .program import Program
@@ -26,6 +28,7 @@ _NO_NAMED_ACQUIRE = (
     "a named client cannot acquire, because its rerun would mix reads from one lease with writes under another: "
     "use compare-and-set for shared state, or an unnamed client for permits"
 )
+_LOST_BEFORE = "an earlier run of this client had lost the item here"
 _UNRECORDED = ("unrecorded", "ready")
 
 
@@ -46,7 +49,7 @@ class _Answered(Procedure):
 class RequestTracker:
     def __init__(self, client_name: str | None, procedures: Procedures) -> None:
         self.program = None if client_name is None else Program(client_name)
-        self.held: HeldLeases = {}
+        self.held = HeldLeases()
         self.owed_items = procedures.owed
         self._procedures = procedures
         self._arrivals = GivenUpArrivals()
@@ -91,14 +94,15 @@ class RequestTracker:
         for procedure in reversed(unfinished):  # Or a later one could be served by the release of an earlier.
             if not procedure.may_remove_item():
                 procedures.fail(procedure, procedure.unanswered(_CLOSED))
+        procedures.run(procedures.now)  # A lease that was being confirmed is no longer held, and must not be released.
         for lease in list(self.held.values()):
-            giving_back = HandOut(Request("change", Options()), procedures, self.held)
-            giving_back.lease, giving_back.is_abandoned = lease, True
-            procedures.begin(giving_back)
+            letting_go = LettingGo(Request("change", Options()), procedures)
+            letting_go.lease = lease
+            procedures.begin(letting_go)
         procedures.woken.extend(procedures.live)
 
     def may_lose_item(self) -> bool:
-        is_releasing = any(call.result is None for call in self.owed_items.values())
+        is_releasing = any(debt.call.result is None for debt in self.owed_items.values())
         return is_releasing or any(procedure.may_remove_item() for procedure in list(self._procedures.live))
 
     def owes_items(self) -> bool:
@@ -108,7 +112,7 @@ class RequestTracker:
 
     def is_giving_back(self) -> bool:
         """Any thread may ask."""
-        return any(isinstance(each, Leasing) and each.is_winding_up for each in list(self._procedures.live))
+        return any(isinstance(each, Debtor) and each.is_winding_up for each in list(self._procedures.live))
 
     def _for_unnamed(self, request: Request[Any]) -> Procedure:
         if request.links or request.kind in ("checkpoint", "resume"):
@@ -132,7 +136,7 @@ class RequestTracker:
                 return HandOut(request, procedures, self.held)
             return Take(request, procedures)
         if effect in ON_LEASE:
-            return OnLease(request, procedures, self.held)
+            return on_lease(request, procedures, self.held)
         if effect == "delete":
             return Delete(request, procedures, self._arrivals)
         return (NamedArrival if effect == "named arrival" else AnonymousArrival)(request, procedures, self._arrivals)
@@ -140,6 +144,8 @@ class RequestTracker:
     def _for_named(self, request: Request[Any], program: Program) -> Procedure:
         effect, options, procedures = request.effect, request.options, self._procedures
         is_step = options.step is not None or options.sequence
+        if effect not in ON_LEASE:  # An `async with` lets go of its item just before it ends that.
+            program.drop_left_items()
         if request.kind in ("checkpoint", "resume"):
             return (Checkpoint if request.kind == "checkpoint" else Resume)(request, procedures, program)
         if request.is_clients_own:
@@ -155,7 +161,7 @@ class RequestTracker:
             return self._for_received_item(request, program)
         if effect == "acquire":
             return _Answered(request, procedures, bad_argument(_NO_NAMED_ACQUIRE))
-        has_no_number = bool(program.scopes) and not is_step
+        has_no_number = not (is_step or program.numbers_calls())
         if has_no_number or not options.records_reads:
             if effect in READS or (effect == "unknown" and request.kind in WAITS):
                 return self._without_record(request)
@@ -178,37 +184,45 @@ class RequestTracker:
             limit = f"{MAX_CHAIN_CALLS} calls or {MAX_PAYLOAD_BYTES} bytes"
             message = f"a chain of {len(links)} calls and {size} bytes is over the limit of {limit}"
             return _Answered(request, self._procedures, DidNotHappenError(Status.TOO_LARGE, message))
-        if program.holds_item():
+        if program.items:
             return self._misuse(request, _change_without_key(request, program))
-        if program.scopes:
+        if program.loops:
             return self._misuse(request, "a task cannot make a chain: write through the task")
         return Numbered(request, self._procedures, program)
 
     def _for_received_item(self, request: Request[Any], program: Program) -> Procedure:
         name = LeaseName.in_call(request)
-        received: Received | None = program.scopes.get(name) or program.unanswered_confirms.get(name)
-        if request.effect != "renew":
-            self.held.pop(name, None)
-            program.scopes.pop(name, None)
+        received = program.items.get(name) or program.unanswered_confirms.get(name)
+        if request.options.sequence not in (0, received and received.options.sequence):
+            refusal = bad_argument(f"{request.describe()} is not recorded, so it cannot have a chosen number")
+            return _Answered(request, self._procedures, refusal)
+        if request.effect == "confirm":
+            if received is None:
+                holds = f"it holds no item {name.number} of queue '{request.object_name}': receive again"
+                return self._misuse(request, f"a named client confirms only what it has received itself, and {holds}")
+            kind = StepConfirm if received.options.step is not None or received.options.sequence else NumberedConfirm
+            return kind(request, self._procedures, program, self.held, received)
+        releases = request.effect == "release" and len(request.arguments) == 1
+        if received is not None and received.is_recorded:
+            error = DidNotHappenError(Status.LEASE_LOST, _LOST_BEFORE) if releases and received.was_lost else None
+            procedure: Procedure = _Answered(request, self._procedures, error)
+        else:
+            procedure = on_lease(request, self._procedures, self.held, is_received=received is not None)
+        if releases and received is not None:
+            request.procedure = procedure
+            if received.if_unconfirmed is not None:
+                received.if_unconfirmed.release = request
+            program.go_on_without(received)
+            program.items.pop(name, None)
             program.unanswered_confirms.pop(name, None)
-        if request.effect == "release" and received is not None:
-            program.unconfirmed = received.if_unconfirmed or program.unconfirmed
-        if request.effect != "confirm":
-            if received is not None and received.is_recorded:
-                return _Answered(request, self._procedures)
-            return OnLease(request, self._procedures, self.held)
-        if received is None:
-            holds = f"it holds no item {name.number} of queue '{request.object_name}': receive again"
-            return self._misuse(request, f"a named client confirms only what it has received itself, and {holds}")
-        is_step = received.options.step is not None or received.options.sequence
-        return (StepConfirm if is_step else NumberedConfirm)(request, self._procedures, program, received)
+        return procedure
 
     def _misuse(self, request: Request[Any], message: str) -> Procedure:
         return _Answered(request, self._procedures, MisuseError(message))
 
 
 def _change_without_key(request: Request[Any], program: Program) -> str:
-    if program.holds_item():
+    if program.items:
         return (
             f"{request.describe()} is a change between a receive and its confirm, where a named client numbers no "
             "calls: give the call a step key, or use take"

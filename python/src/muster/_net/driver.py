@@ -82,6 +82,11 @@ class Driver(ABC):
     def keep_in_touch(self) -> None:  # noqa: B027
         """A caller has left, perhaps with something to give back. An event loop gives that its turns anyway."""
 
+    def take_on(self, errand: Request[Any]) -> None:
+        """Makes a call however long that takes, or else tells the closer. Any thread may ask."""
+        self.engine.errands.append(errand)
+        self.keep_in_touch()
+
     def send_ahead(self, requests: list[Request[Any]], caller: Caller) -> None:
         """Sends them all at once. `run` then waits for each, and those that are left when the caller is over end."""
         self._turn(self._begin_all, requests, caller)
@@ -244,7 +249,8 @@ def report(failure: MusterError) -> None:
     """For a failure that cannot be raised."""
     import logging
 
-    logging.getLogger("muster").warning("%s", failure)
+    items = getattr(failure, "items", ())
+    logging.getLogger("muster").warning("%s%s", failure, f" The items: {items!r}" if items else "")
 
 
 _drivers: WeakSet[Driver] = WeakSet()

@@ -74,6 +74,12 @@ class AsyncioDriver(Driver):
             await self.run(Request("closed", Options()))
             self._raise_left_over()
 
+    def take_on(self, errand: Request[Any]) -> None:
+        super().take_on(errand)
+        if self._loop is not None:
+            with contextlib.suppress(RuntimeError):  # The loop is closed, so the next one must do it.
+                self._loop.call_soon_threadsafe(self._called_back)
+
     def watch(self, link: Link) -> None:
         if self._has_open_loop() and link.socket is not None:
             assert self._loop is not None
@@ -211,7 +217,7 @@ class AsyncioDriver(Driver):
             self._cancel_timer()
             if self._closes_unwatched and self.engine.left_over is not None:
                 report(self.engine.left_over)
-                self.engine.left_over = None
+                self._closes_unwatched = False  # A later `aclose` is still told.
         elif self._has_open_loop():
             assert self._loop is not None
             due, now = self.due(), self._last_turn_at

@@ -1,0 +1,67 @@
+"""The items that a named client has received, and those that it has gone on without."""
+
+from __future__ import annotations
+
+from .._errors import Status
+from .._typing import Any, Callable
+from .._wire import values
+from .._wire.frames import Result
+from .keys import Keys
+from .procedures import Course, Procedure
+from .request import Options, Request
+
+
+class Unconfirmed:
+    """What a rerun must be given at a receive whose item was released or lost.
+
+    It is recorded only if the run goes on, so that the rerun of a worker which died of an item receives afresh.
+    """
+
+    #: The caller's, whose answer is recorded too.
+    release: Request[Any] | None = None
+    was_lost = False
+
+    def __init__(self, number: int, keys: Keys | None, lease: int, operation: bytes) -> None:
+        #: For a step, the attempts that its key had spent before.
+        self.number = number
+        self.keys = keys
+        self._lease = lease
+        #: It ends with False.
+        self._operation = operation
+
+    @staticmethod
+    def is_record(recorded: list[Any]) -> bool:
+        """Tells such a record, which adds to the lease and the item whether they were lost, from that of a confirm."""
+        return len(recorded) > 2
+
+    def operation(self, recorder: Procedure) -> Course[bytes]:
+        while self.release is not None and not (self.release.done or self.release.procedure.is_abandoned):
+            self.release.procedure.followers = {*self.release.procedure.followers, recorder}
+            yield
+        if self.was_lost or (self.release and getattr(self.release.error, "status", None) is Status.LEASE_LOST):
+            return self._operation[:-1] + values.encode([True])
+        return self._operation
+
+    def is_settled_by(self, recorded: Result) -> bool:
+        """Not by a confirm of the same lease: that item has left its queue, so to pass it would be to lose it."""
+        if recorded.status:
+            return recorded.status is Status.WRONG_TYPE  # The queue is gone, and its name has another use.
+        return bool(recorded.value) and self.is_record(recorded.value) and recorded.value[0] == self._lease
+
+
+class Received:
+    """An item whose confirm must have the identity that its `receive` had."""
+
+    #: Whether its holder can no longer end it.
+    is_left: Callable[[], bool] | None = None
+
+    def __init__(self, options: Options, record: list[Any] | None, if_unconfirmed: Unconfirmed | None) -> None:
+        self.options = options
+        #: Whether it is from an earlier run's record, and so has no lease.
+        self.is_recorded = record is not None
+        self.was_lost = record is not None and record[2:] == [True]
+        #: None for a chosen number, which can just be used again.
+        self.if_unconfirmed = if_unconfirmed
+
+    def identity(self) -> tuple[object, object]:
+        return self.options.step, self.options.sequence

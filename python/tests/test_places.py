@@ -1,0 +1,236 @@
+"""A named worker's place in its program depends on the program alone, and not on timing or on faults."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import eventually, fails_with
+from test_closing import has_waiter
+from test_traces import ScriptedClient, answer, request
+
+import muster
+from muster import OutcomeUnknownError, Status
+
+
+def worker(run, name="ada"):
+    return muster.Client(namespace=run, name=name)
+
+
+def status_of(call, *arguments):
+    try:
+        return call(*arguments)
+    except muster.MusterError as error:
+        return error.status.name
+
+
+@pytest.mark.parametrize("way", ["steps", "loops", "receives"])
+def test_a_slow_runs_checkpoint_does_not_replace_a_later_one(run, client, way):
+    def work(each, trees):
+        for tree in trees:
+            if way == "steps":
+                each.step(f"tree-{tree}").counter("trees").add()
+            elif way == "loops":
+                each.tasks(f"tree-{tree}", 1).run(lambda task: None)
+            else:
+                client.queue("jobs").put(tree)
+                with each.step(f"tree-{tree}").queue("jobs").receive():
+                    pass
+
+    with worker(run) as ahead, worker(run) as behind, worker(run) as third:
+        work(ahead, range(8))
+        ahead.checkpoint(b"8")
+        for tree in range(3):
+            work(behind, [tree])
+            with fails_with(OutcomeUnknownError, Status.SUPERSEDED):
+                behind.checkpoint(b"older")
+        assert third.resume() == b"8"
+        third.checkpoint(b"8 again")
+        work(ahead, [8])
+        ahead.checkpoint(b"9")
+
+
+def job(me, driver, tag, draw, is_rerun):
+    """Yields wherever another job may go on, and returns all that it was told."""
+    told, queue = [], f"{tag}/jobs"
+    if draw.random() < 0.3:
+        for task in me.tasks(f"{tag}/tasks", 1):
+            with task:
+                yield
+    for place in range(draw.randrange(4)):
+        told.append(me.step(f"{tag}/add {place}").counter("shared").add())
+        for fate in [*draw.sample(["release", "lose and release", "lose"], draw.randrange(3)), "confirm"]:
+            driver.queue(queue).put(driver.counter("items").add())
+            yield
+            item = me.step(f"{tag}/receive {place}").queue(queue).receive()
+            yield
+            told += item.value, me.step(f"{tag}/inside {place} {fate}").counter("shared").add()
+            told.append(me.queue(queue).renew(item.lease))
+            if fate.startswith("lose") and not is_rerun:
+                driver.queue(queue).release(item.lease)
+            yield
+            told.append(status_of(getattr(me.queue(queue), "release" if "release" in fate else "confirm"), item.lease))
+            driver.queue(queue).poll()
+    return told
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_every_schedule_of_concurrent_jobs_gets_the_original_results(run, client, seed):
+    def work(attempt):
+        schedule = random.Random(f"{seed} {attempt}")
+        with worker(run) as me:
+            for stage in range(int(me.resume() or 0), 3):
+                tags = [f"{stage}-{number}" for number in range(3)]
+                jobs = {tag: job(me, client, tag, random.Random(f"{seed} {tag}"), attempt) for tag in tags}
+                while jobs:
+                    tag = schedule.choice(list(jobs))
+                    try:
+                        next(jobs[tag])
+                    except StopIteration as end:
+                        assert results.setdefault(tag, end.value) == end.value  # noqa: PT017
+                        del jobs[tag]
+                if attempt > 1 and schedule.random() < 0.4:
+                    me.checkpoint(b"%d" % (stage + 1))
+            assert me.counter("ends").add() == 1
+
+    results = {}
+    for attempt in range(4):
+        work(attempt)
+
+
+def test_a_step_beside_a_loop_may_come_before_it_in_one_run_and_during_it_in_another(run):
+    with worker(run) as first:
+        first.tasks("t", 1).run(lambda task: first.step("beside").counter("c").add())
+        assert first.counter("ends").add() == 1
+    with worker(run) as rerun:
+        assert rerun.step("beside").counter("c").add() == 1
+        rerun.tasks("t", 1).run(lambda task: None)
+        assert rerun.counter("ends").add() == 1
+
+
+def test_a_key_that_is_used_again_keeps_its_attempts_across_a_checkpoint(run, client):
+    for item in "ab":
+        client.queue("jobs").put(item)
+    for _ in range(2):
+        with worker(run) as me:
+            jobs = me.step("job").queue("jobs")
+            if me.resume() is None:
+                jobs.release(jobs.receive().lease)
+                assert client.queue("jobs").poll() == "a"
+                me.checkpoint(b"tried")
+            with jobs.receive() as item:
+                assert item == "b"
+
+
+def test_a_reruns_release_is_told_that_the_lease_was_lost(run, client):
+    client.queue("jobs").put("a")
+    for is_rerun in False, True:
+        with worker(run) as me:
+            lease = me.queue("jobs").receive().lease
+            if not is_rerun:
+                client.queue("jobs").release(lease)
+            assert (status_of(me.queue("jobs").release, lease), me.counter("ends").add()) == ("LEASE_LOST", 1)
+
+
+@pytest.mark.parametrize("ttl", [None, 600])
+def test_a_worker_goes_on_after_it_has_dropped_a_receive_unread(run, client, ttl):
+    client.queue("jobs").put("a")
+    for _ in range(2):
+        with worker(run) as me:
+            me.queue("jobs").receive(ttl=ttl, limit=5)
+            assert (me.counter("ends").add(), me.resume()) == (1, None)
+
+
+def test_a_confirm_that_is_refused_leaves_its_item_with_the_holder(run, client):
+    client.queue("jobs").put("a")
+    with ThreadPoolExecutor() as pool, worker(run) as me:
+        lease = me.queue("jobs").receive().lease
+        wait = pool.submit(me.step("model").value("awaited model").wait)
+        eventually(lambda: has_waiter(client, "awaited model"))
+        with pytest.raises(RuntimeError, match="cannot queue behind"):
+            me.queue("jobs").confirm(lease)
+        assert client.queue("jobs").take(limit=0.3) is None
+        client.value("awaited model").set(1)
+        assert (wait.result(), me.queue("jobs").confirm(lease)) == (1, True)
+
+
+def test_a_chosen_number_on_a_lease_must_be_that_of_its_receive(run, client):
+    client.queue("jobs").put("a")
+    with worker(run) as me:
+        lease = me.with_sequence(1).queue("jobs").receive().lease
+        for method in "renew", "release", "confirm":
+            assert status_of(getattr(me.with_sequence(2).queue("jobs"), method), lease) == "BAD_ARGUMENT"
+        assert me.with_sequence(1).queue("jobs").confirm(lease)
+
+
+class Script:
+    def __init__(self):
+        self.client = ScriptedClient("c1@a:1", name="ada", nodes="only-given")
+        self.node = self.client._session.driver()
+
+    def sent(self):
+        self.node.turn()
+        return self.node.calls.popleft()
+
+    def reply(self, *result):
+        call = self.sent()
+        answer(call, self.node.now, *result)
+        self.node.turn()
+        return call
+
+
+@pytest.fixture
+def script(monkeypatch):
+    monkeypatch.setattr("muster._session.Session.driver", lambda session: session._driver)
+    return Script()
+
+
+def test_each_of_a_chains_waits_has_the_whole_limit_and_no_more(script):
+    waits = "40000 value a await ; value b await ; value c await"
+    chain = request(script.client, "chain", waits.split())
+    script.reply("OK", "1")
+    first, _, _ = (script.sent() for _ in range(3))
+    script.node.now = 39
+    answer(first, script.node.now, "OK", "1")
+    for script.node.now in 44, 78:
+        script.node.engine.home.failed(script.node.connections[-1], "connection reset", script.node.now)
+        assert [script.sent().limit for _ in range(2)] == [f"{(79 - script.node.now) * 1000}", "40000"]
+    assert not chain.done
+
+
+def test_a_steps_lost_confirm_leaves_a_numbered_call_in_doubt(script):
+    script.client.counter("progress").add()
+    script.reply("OK", "1")
+    script.reply("NO_ROOM")
+    script.client.step("job").queue("jobs").receive()
+    script.reply("LEASE_LOST")
+    script.reply("OK", "7,job")
+    script.client.queue("jobs").confirm(7)
+    script.reply("LEASE_LOST")
+    script.client.counter("trees").add()
+    assert script.reply("OK", "7,job,true").words == "ada/job queue jobs confirm-take [7 job true]"
+    assert script.sent().words == "ada[1 1 0] counter trees add 1"
+
+
+def test_a_checkpoint_whose_call_has_expired_is_sent_again_with_its_serial(script):
+    saved = script.client.checkpoint(b"state")
+    first, second = script.reply("EXPIRED").words.split(), script.reply("OK", "true").words.split()
+    assert (first[0] != second[0], first[1:], saved.done, saved.error) == (True, second[1:], True, None)
+
+
+@pytest.mark.parametrize("refusal", ["close", "DENIED"])
+@pytest.mark.parametrize("kind", ["checkpoint", "step", "chosen number"])
+def test_the_repeat_of_a_call_in_doubt_is_never_said_not_to_have_happened(script, kind, refusal):
+    def make():
+        if kind == "checkpoint":
+            return script.client.checkpoint(b"state")
+        return (script.client.step("one") if kind == "step" else script.client.with_sequence(1)).counter("c").add()
+
+    first = make()
+    script.sent()
+    script.node.engine.tracker.give_up(first)
+    if refusal == "close":
+        script.node.engine.begin_closing(script.node.now)
+    repeat = make()
+    if refusal != "close":
+        script.reply(refusal)
+    assert isinstance(repeat.error, OutcomeUnknownError)
