@@ -16,7 +16,9 @@ from ._engine.leases import RENEW_EVERY, RENEWAL_TICK, LeaseName
 from ._engine.request import Options, Request
 from ._errors import MusterError, Status
 from ._leased import Delivery
+from ._standby import Cover
 from ._typing import TYPE_CHECKING, Any, Callable, Protocol
+from ._wire import frames
 
 if TYPE_CHECKING:
     from ._net.driver import Driver
@@ -31,6 +33,7 @@ class Holder(Protocol):
     period: float
 
     def renewal(self) -> Request[Any] | None: ...
+    def holds_tasks(self) -> bool: ...
 
 
 class _Round:
@@ -56,7 +59,7 @@ class _Courier(ExitStack):
         if renewals and self._own.engine.refusal is None:
             if self._is_apart and self._spare is None:
                 self._spare = self.enter_context(self._spare_for(self._own))
-            late = _send(renewals, self._spare if self._is_apart and self._spare else self._own)
+            late = send_together(renewals, self._spare if self._is_apart and self._spare else self._own)
             self._is_apart ^= late and self._own.blocks
 
 
@@ -67,19 +70,23 @@ class LeaseKeeper:
         self._own = own
         self._spare_for = spare_for
         self._held = own.engine.tracker.held
+        self._cover = Cover(own)
         #: The thread that does the work, under None.
         self._claim: dict[None, object] = {}
 
-    def keeping(self, grant: Any) -> Any:
+    def keeping(self, operation: bytes, grant: Any) -> Any:
         """Passes on a grant, whose lease is held by now."""
+        number = grant._lease if isinstance(grant, Delivery) else grant[0] if isinstance(grant, list) else grant
+        name, program = LeaseName(frames.target_of(operation), number), self._own.engine.tracker.program
+        lease = self._held.get(name)
         if isinstance(grant, Delivery):
-            name = LeaseName.in_call(grant._source._request("change", "release", grant._lease))
-            program = self._own.engine.tracker.program
-            for held in self._held.get(name), None if program is None else program.items.get(name):
+            for held in lease, None if program is None else program.items.get(name):
                 if held is not None:
                     held.is_left = partial(grant._custody.is_over, weakref.ref(grant))
         if self._held and not self._claim:
             _thread.start_new_thread(self._run, ())  # Unlike a `Thread`, it starts in one step.
+        if lease is not None:
+            self._cover.extend(lease, lease.operation("renew"), RENEW_EVERY, lease.renews_at - monotonic())
         return grant
 
     def _run(self) -> None:
@@ -90,7 +97,12 @@ class LeaseKeeper:
                 while self._is_needed():
                     self._renew_those_due(courier)
                     time.sleep(RENEWAL_TICK)
+            self._sweep()
             self._claim.clear()
+
+    def _sweep(self) -> None:
+        if self._own.pid == os.getpid():
+            self._cover.keep_only(lambda lease: lease.name() in self._held)
 
     def _is_needed(self) -> bool:
         return bool(self._held) and self._own.pid == os.getpid()  # A green thread lives on in a forked child.
@@ -105,6 +117,8 @@ class LeaseKeeper:
                 lease.plan_renewal(now)
                 renewals[name] = Request("change", Options(deadline=RENEW_EVERY), lease.operation("renew"))
                 renewals[name].is_clients_own = True
+                self._cover.extend(lease, renewals[name].operation, RENEW_EVERY, RENEW_EVERY)
+        self._sweep()
         courier.send(list(renewals.values()))
         for name, renewal in renewals.items():
             if isinstance(renewal.error, MusterError) and renewal.error.status in _LEASE_IS_GONE:
@@ -117,6 +131,7 @@ class Renewals:
     def __init__(self, own: Driver, spare_for: Spare) -> None:
         self._own = own
         self._spare_for = spare_for
+        self._cover = Cover(own)
         self._changed = threading.Condition()
         self._due: dict[Holder, float] = {}
         #: None while there is no thread.
@@ -131,6 +146,10 @@ class Renewals:
             elif due < self._wakes_at:
                 self._changed.notify()
 
+    def cover(self, holder: Holder, renewal: bytes) -> None:
+        """Comes before a body that may leave no other thread a turn."""
+        self._cover.extend(holder, renewal, holder.period, holder.period)
+
     def discard(self, holder: Holder) -> None:
         with self._changed:
             self._due.pop(holder, None)
@@ -140,7 +159,23 @@ class Renewals:
         with _Courier(self._own, self._spare_for) as courier:
             while (holders := self._await_due()) is not None and pid == os.getpid():
                 with _reporting_errors():
-                    courier.send(_renewals_of(holders))
+                    renewals = self._renewals_of(holders)
+                    self._cover.keep_only(self._is_renewed)
+                    courier.send(renewals)
+        if pid == os.getpid():
+            self._cover.keep_only(self._is_renewed)
+
+    def _is_renewed(self, holder: Any) -> bool:
+        return holder in self._due and self._own.engine.refusal is None and holder.holds_tasks()
+
+    def _renewals_of(self, holders: list[Holder]) -> list[Request[Any]]:
+        renewals = []
+        for holder in holders:
+            with _reporting_errors():
+                if (renewal := holder.renewal()) is not None:
+                    renewals.append(renewal)
+                    self.cover(holder, renewal.operation)
+        return renewals
 
     def _await_due(self) -> list[Holder] | None:
         with self._changed:
@@ -157,16 +192,7 @@ class Renewals:
             return holders
 
 
-def _renewals_of(holders: list[Holder]) -> list[Request[Any]]:
-    renewals = []
-    for holder in holders:
-        with _reporting_errors():
-            if (renewal := holder.renewal()) is not None:
-                renewals.append(renewal)
-    return renewals
-
-
-def _send(renewals: list[Request[Any]], driver: Driver) -> bool:
+def send_together(renewals: list[Request[Any]], driver: Driver) -> bool:
     """Returns whether any went unanswered."""
     late = False
     caller = _Round()

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 from _thread import allocate_lock, get_ident
 from contextlib import AbstractContextManager, closing
+from functools import partial
 from weakref import ref
 
 from ._engine.effect import HANDS_OUT_LEASE
@@ -50,7 +51,7 @@ class Session:
     def run(self, request: Request[Any]) -> Any:
         driver = self.driver()
         if request.effect in HANDS_OUT_LEASE:
-            request.then(self._lease_keeper().keeping)
+            request.then(partial(self._lease_keeper().keeping, request.operation))
         try:
             return driver.run(request)
         except BaseException:

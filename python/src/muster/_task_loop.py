@@ -54,6 +54,8 @@ class Loop:
             raise DidNotHappenError(Status.ABORTED, f"the tasks were aborted: {self._lost_write}")
         if index is None:
             return None
+        if (renewal := self.worker.renewal_of_new_grant()) is not None:
+            self._renewals.cover(self.worker, renewal)
         self._current = Task(index, self)
         return self._current
 

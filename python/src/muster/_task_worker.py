@@ -73,7 +73,7 @@ class Worker:
         self._ending: tuple[int, ...] = ()
         #: Whether its last task had been won or its lease had ended. A claim then says what it is to do.
         self._beaten = False
-        self._grants = self._ended_grant = 0
+        self._grants = self._ended_grant = self._reported_grant = 0
 
     def next_index(self) -> Generator[Request[Any], Any, int | None]:
         """Returns the first task that it holds, after claiming if need be, or None if all are done."""
@@ -140,6 +140,16 @@ class Worker:
         """Gives back the tasks that it has not begun to end."""
         held, self._held = self._held, ()
         return self._about_lease("release") if held else None
+
+    def holds_tasks(self) -> bool:
+        return bool(self._held or self._ending)
+
+    def renewal_of_new_grant(self) -> bytes | None:
+        """The operation, once for each grant."""
+        if self._reported_grant == self._grants:
+            return None
+        self._reported_grant = self._grants
+        return operation("tasks", self.name, "renew", (self._number, array("q", self._held)))
 
     def renewal(self) -> Request[Any] | None:
         """Any thread may ask. A worker that waits in `finish` learns only this way that its lease has ended."""

@@ -1,0 +1,111 @@
+"""The program of the process that `_standby` starts."""
+
+from __future__ import annotations
+
+import os
+import pickle
+import sys
+import threading
+import time
+
+from ._engine.engine import Engine
+from ._engine.request import Options, Request
+from ._errors import Status
+from ._net.blocking import BlockingDriver
+from ._renewals import send_together
+from ._standby import INBOX, LIFELINE, MOST_MESSAGE_BYTES
+from ._typing import Any
+
+_TICK = 0.1
+_MOST_DESCRIPTORS = 1 << 16
+_ENDS = (Status.LEASE_LOST, Status.NO_NAMESPACE, Status.WRONG_TYPE, Status.ABORTED, Status.DELETED)
+
+
+class _Lease:
+    def __init__(self, message: int, settings: bytes, renewal: bytes, period: float, due_in: float) -> None:
+        self.message = message
+        self.settings, self.renewal, self.period = settings, renewal, period
+        self.due = time.monotonic() + due_in
+
+
+class _Client:
+    def __init__(self) -> None:
+        self.leases: dict[int, _Lease] = {}
+        self._thread: threading.Thread | None = None
+
+    def review(self, holder: int) -> None:
+        """Each has a thread, so that a cluster which is away holds up no other's leases."""
+        if (self._thread is None or not self._thread.is_alive()) and (due := self._due()):
+            self._thread = threading.Thread(target=self._stand_in, args=(due[0], holder))
+            self._thread.start()
+
+    def _due(self) -> list[_Lease]:
+        now = time.monotonic()
+        return [lease for lease in self.leases.copy().values() if lease.due <= now]
+
+    def _stand_in(self, first: _Lease, holder: int) -> None:
+        """Until the holder has spoken of that lease again."""
+        settings, tls = pickle.loads(first.settings)
+        driver = BlockingDriver(Engine(settings), tls)
+        try:
+            while first in self.leases.copy().values():
+                if (due := self._due()) and _is_running(holder):
+                    _renew(due, driver)
+                time.sleep(_TICK)
+        finally:
+            driver.close()
+
+
+def _renew(leases: list[_Lease], driver: BlockingDriver) -> None:
+    began = time.monotonic()
+    renewals: list[Request[Any]] = [Request("change", Options(deadline=each.period), each.renewal) for each in leases]
+    send_together(renewals, driver)
+    for lease, renewal in zip(leases, renewals):
+        has_ended = renewal.value is False or getattr(renewal.error, "status", None) in _ENDS
+        lease.due = float("inf") if has_ended else began + lease.period
+
+
+def _is_running(pid: int) -> bool:
+    """A holder that is stopped must lose its leases, as a dead one does."""
+    if sys.platform == "linux":
+        try:
+            with open(f"/proc/{pid}/stat", "rb") as file:
+                state = file.read().rpartition(b")")[2]
+        except OSError:
+            return False
+    else:
+        import subprocess
+
+        state = subprocess.run(["ps", "-o", "state=", "-p", str(pid)], capture_output=True).stdout
+    return state.strip()[:1] not in (b"", b"T", b"t", b"Z", b"X")
+
+
+def _end_with_holder() -> None:
+    os.read(LIFELINE, 1)
+    os._exit(0)
+
+
+def _watch(clients: dict[int, _Client], holder: int) -> None:
+    while True:
+        time.sleep(_TICK)
+        for client in clients.copy().values():
+            client.review(holder)
+
+
+def serve() -> None:
+    os.closerange(LIFELINE + 1, _MOST_DESCRIPTORS)
+    clients: dict[int, _Client] = {}
+    threading.Thread(target=_end_with_holder, daemon=True).start()
+    threading.Thread(target=_watch, args=(clients, int(sys.argv[2])), daemon=True).start()
+    buffer = memoryview(bytearray(MOST_MESSAGE_BYTES))
+    while True:
+        number, lease, message, terms = pickle.loads(buffer[: os.readv(INBOX, [buffer])])
+        leases = clients.setdefault(number, _Client()).leases
+        if lease in leases and leases[lease].message > message:
+            continue
+        if terms is None:
+            leases.pop(lease, None)
+        else:
+            leases[lease] = _Lease(message, *terms)
+        if not leases:
+            del clients[number]
