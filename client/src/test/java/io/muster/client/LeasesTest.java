@@ -133,12 +133,12 @@ class LeasesTest {
     }
 
     @Test
-    void aTakeThatMissesItsDeadlineWhileConfirmingShowsItsItemAndPutsItBack() {
+    void aTakeThatMissesItsDeadlineWhileConfirmingPutsItsItemBackAndDoesNotAlsoShowIt() {
         var take = muster.withDeadline(Duration.ofSeconds(1)).queue("jobs").takeAsync();
         next("receive").answer(List.of(7, "job"));
         Received confirm = next("confirm");
         cluster.run(1000);
-        assertThat(((OutcomeUnknownException) failureOf(take)).items()).containsExactly("job");
+        assertThat(((OutcomeUnknownException) failureOf(take)).items()).isEmpty();
         confirm.answer(true);
         assertThat(next("put").call().arguments()).containsExactly("job");
     }
@@ -147,7 +147,7 @@ class LeasesTest {
     void closingReleasesHeldLeasesButDoesNotWaitLongForThat() {
         holdLease(7);
         muster.close();
-        next("release");
+        next("let-go");
         cluster.run(1000);
         assertThat(cluster.connections).allMatch(connection -> connection.closed);
         assertThat(cluster.reported).isEmpty();

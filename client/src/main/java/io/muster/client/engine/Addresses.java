@@ -24,10 +24,10 @@ final class Addresses {
     private static final long LONGEST_RETURN_WAIT = 60 * SECONDS;
 
     private final List<String> given;
+    private final LearnedCluster learned;
     private final Homes homes;
     private final Suspects suspects;
     private final RandomGenerator random;
-    private List<String> known;
     private boolean listedWereReached;
     private int listedFailures;
     private @Nullable String invitation;
@@ -43,12 +43,12 @@ final class Addresses {
     private final Set<String> foreign = new HashSet<>();
     private boolean metNamesake;
 
-    Addresses(Settings settings, Suspects suspects, RandomGenerator random) {
+    Addresses(Settings settings, LearnedCluster learned, Suspects suspects, RandomGenerator random) {
         given = settings.addresses();
         homes = settings.homes();
         this.suspects = suspects;
         this.random = random;
-        known = given;
+        this.learned = learned;
     }
 
     void learn(String welcomer, List<String> listed) {
@@ -61,7 +61,7 @@ final class Addresses {
             Set<String> all = new LinkedHashSet<>(given);
             all.add(welcomer);
             all.addAll(listed);
-            known = all.size() == given.size() ? given : List.copyOf(all);
+            learned.nodes = all.size() == given.size() ? given : List.copyOf(all);
         }
     }
 
@@ -75,7 +75,7 @@ final class Addresses {
     /** One address that has gone to another cluster proves nothing while the client's own may be at the others. */
     boolean isClusterReplaced() {
         return (metNamesake || foreign.containsAll(given))
-                && known.stream().allMatch(address -> foreign.contains(address) || unreached.contains(address));
+                && learned.nodes.stream().allMatch(address -> foreign.contains(address) || unreached.contains(address));
     }
 
     boolean learnsNodes() {
@@ -110,12 +110,12 @@ final class Addresses {
     }
 
     boolean hasChoice() {
-        return known.size() > 1;
+        return learned.nodes.size() > 1;
     }
 
     /** More than a group's replicas, so that the cluster may well serve with two of them silent. */
     boolean areMany() {
-        return known.size() > 3;
+        return learned.nodes.size() > 3;
     }
 
     /** Nodes may list addresses that cannot be reached from here, so when those fail a given one is next. */
@@ -130,7 +130,7 @@ final class Addresses {
     String choose(List<String> inUse, long now) {
         boolean backToGiven = listedFailures >= (listedWereReached ? LISTED_TRIES : 1)
                 || (homes == Homes.PREFER_GIVEN && !trusted(given, inUse, now).isEmpty());
-        List<String> candidates = new ArrayList<>(backToGiven && !inUse.containsAll(given) ? given : known);
+        List<String> candidates = new ArrayList<>(backToGiven && !inUse.containsAll(given) ? given : learned.nodes);
         candidates.removeAll(inUse);
         List<String> trusted = trusted(candidates, inUse, now);
         List<String> best = trusted.isEmpty() ? suspectedLongestAgo(candidates) : trusted;

@@ -137,25 +137,31 @@ final class Call extends LinkedItems.Item<Call> {
     SplicedBytes frame(long clientsNamespace, long now) {
         long namespace = isOutsideNamespace() ? CallHeader.DEFAULT_NAMESPACE : clientsNamespace;
         int flags = (retry ? CallHeader.RETRY : 0) | (replacesLimit ? CallHeader.EXTEND : 0);
-        long limit =
-                waitLimitAt == NEVER ? CallHeader.NO_WAIT_LIMIT : Math.max(0, waitLimitAt - now + MILLIS - 1) / MILLIS;
         int headers = 2 * Long.BYTES + body.count() * (HEADER_BYTES + identity.nameBytes());
         if (!(body instanceof Chain chain)) {
             SplicedBytes frame = SplicedBytes.begin(
                     Frames.CALL, requestId, headers + body.current().encoding.copiedBytes());
-            identity.write(frame.out, flags, namespace, limit, body, 0);
+            identity.write(frame.out, flags, namespace, millisUntil(waitLimitAt, now), body, 0);
             frame.add(body.current().encoding);
             return frame.end();
         }
         SplicedBytes frame = SplicedBytes.begin(Frames.CHAIN, requestId, headers + chain.copiedBytes());
+        long limitAt = waitLimitAt == NEVER ? NEVER : chain.waitLimitAt(waitLimitAt);
         for (int i = chain.restart(); i < chain.count(); i = chain.nextAfter(i)) {
             int link = frame.out.beginSection();
             int start = frame.length();
-            identity.write(frame.out, flags, namespace, limit, chain, i);
+            identity.write(frame.out, flags, namespace, millisUntil(limitAt, now), chain, i);
+            if (limitAt != NEVER && chain.mayWait(i)) { // The later waits have all their time before them.
+                limitAt = now + chain.waitLimit();
+            }
             frame.add(chain.operation(i).encoding);
             int flag = chain.runsBesideNext(i) ? Frames.BESIDE_NEXT : 0;
             LittleEndian.putInt(frame.out.array(), link, (frame.length() - start) | flag);
         }
         return frame.end();
+    }
+
+    private static long millisUntil(long limitAt, long now) {
+        return limitAt == NEVER ? CallHeader.NO_WAIT_LIMIT : Math.max(0, limitAt - now + MILLIS - 1) / MILLIS;
     }
 }

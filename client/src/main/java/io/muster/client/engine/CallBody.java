@@ -21,6 +21,11 @@ interface CallBody {
         return 1;
     }
 
+    /** How many times it may take a whole wait limit. */
+    default int mostWaits() {
+        return 1;
+    }
+
     /** Those of the operations that have yet to succeed. */
     default long remainingBytes() {
         return size();

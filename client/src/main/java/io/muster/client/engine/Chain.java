@@ -31,6 +31,8 @@ final class Chain implements CallBody {
     private long size;
     private int copiedBytes;
     private int current;
+    /** When an operation was last seen to succeed, which is about when the next began. */
+    private long advancedAt = Long.MIN_VALUE;
 
     /** The answers so far to the calls that are running side by side, in the order in which those were sent. */
     private @Nullable Result @Nullable [] parts;
@@ -156,6 +158,25 @@ final class Chain implements CallBody {
         return false;
     }
 
+    boolean mayWait(int index) {
+        return links[index].kind.waits() || links[index].kind == Request.Kind.DEPLOYED;
+    }
+
+    @Override
+    public int mostWaits() {
+        return Math.max(1, (int) IntStream.range(0, count).filter(this::mayWait).count());
+    }
+
+    /** What each of its waits may take. Only for a chain that has a limit. */
+    long waitLimit() {
+        return Time.nanos(Objects.requireNonNull(links[0].options.waitLimit()));
+    }
+
+    /** When the wait that may be under way reaches its limit, given when the first does. */
+    long waitLimitAt(long ofFirst) {
+        return Math.max(ofFirst, advancedAt + waitLimit());
+    }
+
     boolean isDone(int index) {
         return has(index, DONE);
     }
@@ -186,7 +207,8 @@ final class Chain implements CallBody {
     }
 
     /** Takes the current operation's result, and says whether more follow. */
-    boolean advance(@Nullable Object value) {
+    boolean advance(@Nullable Object value, long now) {
+        advancedAt = now;
         succeed(current, value);
         current = nextAfter(stageStart() - 1);
         return current < count;

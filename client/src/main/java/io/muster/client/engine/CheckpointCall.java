@@ -1,6 +1,8 @@
 package io.muster.client.engine;
 
 import io.muster.client.DidNotHappenException;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import java.util.Arrays;
@@ -33,6 +35,14 @@ final class CheckpointCall extends Handler implements Line.Starter {
 
     @Override
     public void start(long now) {
+        if (request.state == null) {
+            send(now);
+        } else {
+            steps.attempts.settleFor(request, this::send, this::failedToRecordStep, now);
+        }
+    }
+
+    private void send(long now) {
         if (request.state != null && series.unconfirmed != null) {
             itemsRecord.record(series.unconfirmed, this::recordedItem, now);
             return;
@@ -40,7 +50,7 @@ final class CheckpointCall extends Handler implements Line.Starter {
         try {
             call = request.state == null
                     ? Call.unrecorded(operation(TurnCalls.LOAD), this::loaded)
-                    : Call.generated(series.nextStore(this::store), this::stored);
+                    : Call.generated(nextStore(), this::stored);
         } catch (DidNotHappenException e) { // It is too large. Its end must wait until the line has stopped moving.
             Result refusal = new Result(e.status(), String.valueOf(e.getMessage()));
             call = Call.unrecorded(Call.NOTHING, (nothing, then) -> leaveWith(refusal, then));
@@ -50,10 +60,16 @@ final class CheckpointCall extends Handler implements Line.Starter {
 
     @Override
     boolean abandon(long now) {
+        steps.attempts.stopWaiting(request);
         itemsRecord.cancel();
         calls.remove(call);
         leave(false, now);
-        return call != null && call.mayHaveHappened();
+        boolean mayHaveHappened = call != null && call.mayHaveHappened();
+        if (request.state == null) {
+            return mayHaveHappened;
+        }
+        series.isStoreInDoubt |= mayHaveHappened;
+        return series.isStoreInDoubt;
     }
 
     /** Only a checkpoint makes room, and no run that resumes from it comes to that item. */
@@ -62,23 +78,41 @@ final class CheckpointCall extends Handler implements Line.Starter {
             series.settleUnconfirmed(false);
         }
         if (series.unconfirmed == null) {
-            start(now);
+            send(now);
         } else {
             leaveWith(result, now);
         }
     }
 
-    private CallBody store(long serial) {
-        return operation(
-                TurnCalls.STORE, series.next(), serial, line.keys.encode(), Objects.requireNonNull(request.state));
+    private void failedToRecordStep(Result result, long now) {
+        if (result.status() == Status.NO_ROOM) {
+            steps.attempts.forgive(now);
+            send(now);
+        } else {
+            leaveWith(result, now);
+        }
+    }
+
+    private CallBody nextStore() {
+        ByteWriter out = new ByteWriter();
+        line.keys.save(out);
+        steps.attempts.save(out);
+        byte[] keys = out.toArray();
+        byte[] state = Objects.requireNonNull(request.state);
+        return series.nextStore(keys.length, serial -> operation(TurnCalls.STORE, series.next(), serial, keys, state));
     }
 
     private CallBody operation(String method, Object... arguments) {
         return Operations.of(TurnCalls.CHECKPOINT_TYPE, TurnCalls.CHECKPOINT_PREFIX + series.name, method, arguments);
     }
 
-    private void stored(Result result, long now) {
-        if (Boolean.TRUE.equals(result.value())) {
+    private void stored(Result answer, long now) {
+        Result result = series.isStoreInDoubt ? answer.ofRetry() : answer;
+        series.isStoreInDoubt |= result.isInDoubt();
+        if (result.status() == Status.EXPIRED) { // With the same serial, it does no harm if it runs twice.
+            call = Call.generated(Objects.requireNonNull(call).body, this::stored);
+            calls.add(call);
+        } else if (Boolean.TRUE.equals(result.value())) {
             series.checkpointStored();
             leaveWith(result, now);
         } else if (result.isOk()) {
@@ -96,9 +130,10 @@ final class CheckpointCall extends Handler implements Line.Starter {
             return;
         }
         List<?> saved = result.value() instanceof List<?> found ? found : Arrays.asList(1L, 0L, new byte[0], null);
-        series.resumeAt((Long) saved.get(0), (Long) saved.get(1));
-        line.keys.clear();
-        line.keys.addAll(StepKeys.decode((byte[]) saved.get(2)));
+        ByteReader keys = new ByteReader((byte[]) saved.get(2));
+        series.resumeAt((Long) saved.get(0), (Long) saved.get(1), keys.remaining());
+        line.keys.load(keys);
+        steps.attempts.load(keys, now);
         steps.forgetGivenUp();
         leaveWith(Result.of(saved.get(3), 0), now);
     }

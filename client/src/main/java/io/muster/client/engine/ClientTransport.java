@@ -3,7 +3,6 @@ package io.muster.client.engine;
 import static io.muster.client.engine.Time.NEVER;
 import static io.muster.client.engine.Time.SECONDS;
 
-import io.muster.client.Namespace;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
@@ -21,9 +20,8 @@ final class ClientTransport implements Channel.Owner {
 
     private static final Result SPOILED = new Result(Status.NO_ANSWER, LentArrayChangedException.MESSAGE);
 
-    private static final long UNKNOWN_NAMESPACE = -1;
-
     private final Settings settings;
+    private final LearnedCluster learned;
     private final Environment environment;
     private final Calls calls;
     private final ClientEvents client;
@@ -36,30 +34,22 @@ final class ClientTransport implements Channel.Owner {
     private @Nullable Shortcuts shortcuts;
     private @Nullable Receipts receipts;
 
-    private long namespace;
-
     /** Set while every other call waits for it. */
     private @Nullable Call namespaceLookup;
 
     private @Nullable Channel sendingOn;
 
-    ClientTransport(Settings settings, Environment environment, Calls calls, ClientEvents client) {
+    ClientTransport(
+            Settings settings, LearnedCluster learned, Environment environment, Calls calls, ClientEvents client) {
         this.settings = settings;
         this.environment = environment;
         this.calls = calls;
         this.client = client;
         suspects = environment.suspects();
-        home = new ConnectionKeeper(this, client, settings, environment, suspects);
+        home = new ConnectionKeeper(this, client, settings, learned, environment, suspects);
 
         renewal = new Renewal(environment.random());
-        Namespace given = settings.namespace();
-        if (given != null) {
-            namespace = given.generation();
-        } else if (settings.namespaceName() != null) {
-            namespace = UNKNOWN_NAMESPACE;
-        } else {
-            namespace = CallHeader.DEFAULT_NAMESPACE;
-        }
+        this.learned = learned;
     }
 
     /** The connection to the client's home, if it has one just now. */
@@ -75,7 +65,7 @@ final class ClientTransport implements Channel.Owner {
 
     /** Comes before a request's calls, which wait until the namespace is known. */
     void findNamespace() {
-        if (namespace == UNKNOWN_NAMESPACE && namespaceLookup == null) {
+        if (learned.namespace == LearnedCluster.UNKNOWN_NAMESPACE && namespaceLookup == null) {
             CallBody resolve = Operations.of("$namespaces", "all", "resolve", settings.namespaceName());
             namespaceLookup = Call.unrecorded(resolve, (result, now) -> foundNamespace(result));
             calls.add(namespaceLookup);
@@ -151,7 +141,7 @@ final class ClientTransport implements Channel.Owner {
 
     @Override
     public long knownNamespace() {
-        return namespace == UNKNOWN_NAMESPACE ? CallHeader.DEFAULT_NAMESPACE : namespace;
+        return learned.namespace == LearnedCluster.UNKNOWN_NAMESPACE ? CallHeader.DEFAULT_NAMESPACE : learned.namespace;
     }
 
     @Override
@@ -169,7 +159,7 @@ final class ClientTransport implements Channel.Owner {
         if (shortcuts != null) {
             shortcuts.onReply(call, now);
         }
-        if (result.isOk() && call.body instanceof Chain chain && chain.advance(result.value())) {
+        if (result.isOk() && call.body instanceof Chain chain && chain.advance(result.value(), now)) {
             return;
         }
         boolean mayFitLater = !result.isOk() && result.equals(Result.OVER_HEAP) && ++call.timesOverHeap % FETCHES != 0;
@@ -187,7 +177,7 @@ final class ClientTransport implements Channel.Owner {
 
     private void foundNamespace(Result result) {
         if (result.value() instanceof Long generation) {
-            namespace = generation;
+            learned.namespace = generation;
             namespaceLookup = null;
         } else if (result.status() == Status.OK) {
             client.refuseAll(Status.NO_NAMESPACE, "there is no namespace called " + settings.namespaceName());
@@ -253,7 +243,7 @@ final class ClientTransport implements Channel.Owner {
         }
         calls.sent(call, way == channel ? Call.Stage.AT_HOME : new Call.OnShortcut(way.address), now);
         try {
-            way.send(call.frame(namespace, now), calls.size() == 1);
+            way.send(call.frame(learned.namespace, now), calls.size() == 1);
         } catch (LentArrayChangedException e) {
             calls.answer(call, SPOILED, now);
         }

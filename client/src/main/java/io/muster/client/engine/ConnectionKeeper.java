@@ -45,6 +45,7 @@ final class ConnectionKeeper implements Channel.Keeper {
     /** A named client keeps its turn only on an {@linkplain Channel#isHeir heir}, so a move that can wait does. */
     private final boolean wantsHeir;
 
+    private final LearnedCluster learned;
     private final Addresses addresses;
     private final IdleTimer silence = new IdleTimer();
 
@@ -59,14 +60,12 @@ final class ConnectionKeeper implements Channel.Keeper {
     /** Whether it has a node that answers, and wants no other. Only a tick or an event of its own can end that. */
     private boolean isContent;
 
-    private volatile @Nullable String clusterId;
     private String foreignWelcome = "";
 
     /** The first node to refuse the client's credentials since it was last welcomed. */
     private @Nullable String deniedBy;
 
     private long deniedAt;
-    private boolean everWelcomed;
     private boolean toldToMove;
     private long maintainedAt;
     private int setbacks;
@@ -75,15 +74,20 @@ final class ConnectionKeeper implements Channel.Keeper {
     private String lastProblem = "no node has answered yet";
 
     ConnectionKeeper(
-            Channel.Owner owner, ClientEvents client, Settings settings, Environment environment, Suspects suspects) {
+            Channel.Owner owner,
+            ClientEvents client,
+            Settings settings,
+            LearnedCluster learned,
+            Environment environment,
+            Suspects suspects) {
         this.owner = owner;
         this.client = client;
         this.environment = environment;
 
         wantsHeir = settings.clientName() != null;
-        addresses = new Addresses(settings, suspects, environment.random());
-        proof = settings.clusterId() == null ? new AddressProof(settings.addresses()) : null;
-        clusterId = settings.clusterId();
+        addresses = new Addresses(settings, learned, suspects, environment.random());
+        proof = learned.isProven ? null : new AddressProof(settings.addresses());
+        this.learned = learned;
     }
 
     @Nullable
@@ -93,7 +97,7 @@ final class ConnectionKeeper implements Channel.Keeper {
 
     @Nullable
     String clusterId() {
-        return clusterId;
+        return learned.id;
     }
 
     @Nullable
@@ -179,19 +183,19 @@ final class ConnectionKeeper implements Channel.Keeper {
 
     @Override
     public void welcomed(Channel channel, Welcome welcome, long now) {
-        if (clusterId != null && !clusterId.equals(welcome.clusterId())) {
-            String problem = "it is in cluster " + welcome.clusterId() + ", not " + clusterId;
+        if (learned.id != null && !learned.id.equals(welcome.clusterId())) {
+            String problem = "it is in cluster " + welcome.clusterId() + ", not " + learned.id;
             foreignWelcome = channel.address + ": " + problem;
             addresses.learnForeign(
-                    channel.address, welcome.nodes(), nameIn(clusterId).equals(nameIn(welcome.clusterId())));
+                    channel.address, welcome.nodes(), nameIn(learned.id).equals(nameIn(welcome.clusterId())));
             failed(channel, problem, now);
             return;
         }
         if (proof != null) {
             proof.onWelcome(welcome);
-            proof = proof.isComplete() ? null : proof;
+            endProofIfComplete(proof);
         }
-        clusterId = welcome.clusterId();
+        learned.id = welcome.clusterId();
         deniedBy = null;
         channel.id = welcome.id();
         channel.welcomedAt = now;
@@ -203,8 +207,8 @@ final class ConnectionKeeper implements Channel.Keeper {
         } else if (wantsHeir && !needsNode()) {
             Objects.requireNonNull(current).echo(welcome.id());
         }
-        if (!everWelcomed) {
-            everWelcomed = true;
+        if (!learned.hasWelcomed) {
+            learned.hasWelcomed = true;
             String fairer = addresses.spread(channel.address, welcome.nodes(), now);
             if (fairer != null) {
                 open(fairer, now);
@@ -233,8 +237,8 @@ final class ConnectionKeeper implements Channel.Keeper {
     @Override
     public void toldOfStrangers(List<String> strangers) {
         if (proof != null) {
-            proof.onAnswer(strangers, Objects.requireNonNull(clusterId));
-            proof = proof.isComplete() ? null : proof;
+            proof.onAnswer(strangers, Objects.requireNonNull(learned.id));
+            endProofIfComplete(proof);
         }
     }
 
@@ -252,7 +256,7 @@ final class ConnectionKeeper implements Channel.Keeper {
     @Override
     public void refused(Channel channel, Status status, String message, long now) {
         failed(channel, message, now);
-        if (!everWelcomed && status.outcome() == Status.Outcome.DID_NOT_HAPPEN && status != Status.FULL) {
+        if (!learned.hasWelcomed && status.outcome() == Status.Outcome.DID_NOT_HAPPEN && status != Status.FULL) {
             client.refuseAll(status, lastProblem);
         } else if (status == Status.CONFLICT) {
             onClusterGone(lastProblem);
@@ -280,7 +284,7 @@ final class ConnectionKeeper implements Channel.Keeper {
         if (current != null || !addresses.isClusterReplaced()) {
             return;
         }
-        if (everWelcomed) {
+        if (learned.hasWelcomed) {
             String why = "the client's cluster is gone, and the one in its place needs a new client (" + foreignWelcome
                     + ")";
             onClusterGone(why);
@@ -294,6 +298,13 @@ final class ConnectionKeeper implements Channel.Keeper {
         if (current != null) {
             current.close();
             current = null;
+        }
+    }
+
+    private void endProofIfComplete(AddressProof begun) {
+        if (begun.isComplete()) {
+            proof = null;
+            learned.isProven = true;
         }
     }
 

@@ -42,6 +42,7 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
     private final long maxQueuedBytes;
     private final Environment environment;
     private final Calls calls = new Calls();
+    private final OwedCalls owed = new OwedCalls(calls);
     private final OpenRequests open;
 
     private final @Nullable NamedClient named;
@@ -65,6 +66,10 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
     private @Nullable MusterException leftOver;
 
     public Engine(Settings settings, Environment environment) {
+        this(settings, new LearnedCluster(settings), environment);
+    }
+
+    private Engine(Settings settings, LearnedCluster learned, Environment environment) {
         this.settings = settings;
         this.environment = environment;
         maxQueuedBytes = settings.maxQueuedBytes();
@@ -73,9 +78,9 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
         named = name == null ? null : new NamedClient(name, open, environment);
         clientNameBytes = name == null ? 0 : name.getBytes(UTF_8).length;
         handlers = new Handlers(open, named, this::leasing);
-        transport = new ClientTransport(settings, environment, calls, this);
+        transport = new ClientTransport(settings, learned, environment, calls, this);
         heartbeats = new Heartbeats(environment);
-        spare = new SpareConnection(() -> new Engine(settings, environment.another()));
+        spare = new SpareConnection(() -> new Engine(settings, learned, environment.another()));
     }
 
     /** Starts a request. If the queue is over its bound, returns something for the caller's thread to wait for. */
@@ -126,9 +131,17 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
         }
     }
 
-    /** Makes a request on a connection of its own, as this client may be closed. Waits for it if this thread may. */
+    /**
+     * Makes a request that may run twice on a connection of its own, as this client may be closed. Waits for it if this thread
+     * may. If it gets no answer, this client insists on it.
+     */
     public void submitApart(Request<?> request) {
-        CompletableFuture<?> ended = spare.submit(request);
+        CompletableFuture<?> ended = spare.submit(request).thenRun(() -> {
+            if (request.failure instanceof MusterException failure
+                    && (failure instanceof OutcomeUnknownException || failure.status() == Status.NOT_SENT)) {
+                handle(now -> insistOn(request.body.current(), failure));
+            }
+        });
         if (environment.mayBlock()) {
             ended.join();
         }
@@ -241,7 +254,7 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
     private void windDown(long now) {
         open.giveUpAll(handler -> !handler.outlastsClose(), "the client was closed", now);
         if (leasing != null) {
-            leasing.leases.releaseAll(now);
+            leasing.leases.letGoOfAll(now);
         }
         calls.all().stream().filter(call -> !call.outlastsClose).forEach(calls::remove);
     }
@@ -251,14 +264,15 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
         if (closed == null) {
             return NEVER;
         }
-        boolean holdsItem = open.size() > 0 || (leasing != null && leasing.isGivingBack());
+        boolean holdsItem = open.size() > 0 || owed.isInsisting() || (leasing != null && leasing.isGivingBack());
         return closingSince + Math.max(TIDYING_LIMIT, holdsItem ? open.defaultDeadline : 0);
     }
 
     private void finishClosing(long now) {
         finalRefusal = CLOSED;
         failAll("the client was closed");
-        leftOver = leasing == null ? null : leasing.leftOver(transport.describe());
+        MusterException items = leasing == null ? null : leasing.leftOver(transport.describe());
+        leftOver = items != null ? items : owed.failure(); // Items come first, since only the error holds them.
         transport.close(now);
         environment.wakeAt(now, () -> {}); // In place of a later tick, which would keep this client in memory.
     }
@@ -319,9 +333,17 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
         }
     }
 
+    private void insistOn(EncodedOperation operation, MusterException whyUnanswered) {
+        if (finalRefusal == null) {
+            owed.insistOn(operation, operation.method + " '" + operation.object + "'");
+        } else {
+            environment.report(whyUnanswered);
+        }
+    }
+
     private Leasing leasing() {
         if (leasing == null) {
-            leasing = new Leasing(open, new OwnLeases(calls, environment, this::sendApart), named);
+            leasing = new Leasing(open, new OwnLeases(calls, owed, environment, this::sendApart), owed, named);
         }
         return leasing;
     }

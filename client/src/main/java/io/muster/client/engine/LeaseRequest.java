@@ -3,6 +3,7 @@ package io.muster.client.engine;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,8 @@ class LeaseRequest extends Handler {
 
     private @Nullable Call call;
     private int shortTerms;
+    /** The number of its latest grant, or 0. By that the object tells a delete from an expiry. */
+    private long lastGrant;
 
     LeaseRequest(Request<?> request, LeaseTerms terms, OpenRequests open, OwnLeases leases) {
         super(request, open);
@@ -51,9 +54,9 @@ class LeaseRequest extends Handler {
         Call.Listener onAnswer = (result, then) -> answered(asked, result, then);
         lease = asked;
         call = switch (terms.effect()) {
-            case ACQUIRE -> leases.call(asked, onAnswer, "acquire", asked.key, terms.permits());
+            case ACQUIRE -> leases.call(asked, onAnswer, "acquire", withLastGrant(asked.key, terms.permits()));
             case POLL -> leases.call(asked, onAnswer, "try-receive", asked.key);
-            default -> leases.call(asked, onAnswer, "receive", asked.key);
+            default -> leases.call(asked, onAnswer, "receive", withLastGrant(asked.key));
         };
         call.waits = terms.effect() != MethodEffect.POLL;
         call.waitLimitAt = request.waitLimitAt;
@@ -110,6 +113,7 @@ class LeaseRequest extends Handler {
         Object grant = result.value();
         if (grant != null) {
             leases.granted(asked, (Long) (grant instanceof List<?> withItem ? withItem.get(0) : grant));
+            lastGrant = asked.number;
             check(asked, grant, now);
         } else if (isLost(result) || result.status() == Status.CONFLICT) {
             leases.stopRenewing(asked);
@@ -150,6 +154,7 @@ class LeaseRequest extends Handler {
     private void termAnswered(OwnLease granted, Object grant, ClockReading began, Result result, long now) {
         granted.sure = began;
         if (result.isOk() && terms.isFresh(granted, leases.readClocks(now))) {
+            leases.noteTerm(granted.name(), terms.ttlMillis(), now);
             handOver(granted, grant, now);
         } else if (!result.isOk() && !isLost(result)) {
             fail(granted, result, now);
@@ -177,6 +182,12 @@ class LeaseRequest extends Handler {
             leases.stopRenewing(failed);
         }
         notGranted(result, now);
+    }
+
+    private Object[] withLastGrant(Object... arguments) {
+        return lastGrant == 0
+                ? arguments
+                : Stream.concat(Stream.of(arguments), Stream.of(lastGrant)).toArray();
     }
 
     private static boolean isLost(Result result) {

@@ -5,6 +5,7 @@ import io.muster.client.MusterException;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +14,14 @@ final class Leasing {
     final OwnLeases leases;
     private final UnwantedItems unwanted;
     private final OpenRequests open;
+    private final OwedCalls owed;
 
     // Both are null if the client has no name.
     private final @Nullable NamedClient named;
     private final @Nullable ReceivedItems received;
 
-    Leasing(OpenRequests open, OwnLeases leases, @Nullable NamedClient named) {
+    Leasing(OpenRequests open, OwnLeases leases, OwedCalls owed, @Nullable NamedClient named) {
+        this.owed = owed;
         this.open = open;
         this.leases = leases;
         this.named = named;
@@ -44,38 +47,52 @@ final class Leasing {
         if (arguments.isEmpty() || !(arguments.get(0) instanceof Long number)) {
             return Optional.empty();
         }
+        LeaseName lease = new LeaseName(operation.type, operation.object, number);
+        if (received != null) {
+            received.requireNoOtherNumber(request, lease);
+        }
         if (received != null && operation.effect == MethodEffect.CONFIRM) {
-            return Optional.of(received.confirm(request, operation.object, number));
+            return Optional.of(received.confirm(request, lease));
         }
-        boolean releasesItem = operation.effect == MethodEffect.RELEASE && operation.type.equals(LeaseCalls.QUEUE);
-        if (received != null && releasesItem && !received.release(operation.object, number)) {
-            return Optional.of(new NeedlessRelease(request, open));
+        boolean renews = operation.effect == MethodEffect.RENEW;
+        boolean givesTerm = renews && arguments.size() == 2 && LeaseTerms.isTerm(arguments.get(1));
+        if (arguments.size() > 1 && !givesTerm) {
+            return Optional.empty();
         }
-        if (operation.effect != MethodEffect.RENEW || (arguments.size() > 1 && LeaseTerms.isTerm(arguments.get(1)))) {
-            leases.stopRenewing(operation.type, operation.object, number);
+
+        Result replayed = received == null ? null : received.replayedAnswer(lease, operation.effect);
+        UnconfirmedItem item = received == null || renews ? null : received.release(lease);
+        if (replayed != null) {
+            return Optional.of(new Replay(request, replayed, open));
+        } else if (givesTerm) {
+            long termMillis = (Long) Objects.requireNonNull(arguments.get(1));
+            return Optional.of(new TermCall(request, lease, termMillis, open, leases));
         }
-        return Optional.empty();
+        return renews ? Optional.empty() : Optional.of(new LeaseEnding(request, lease, item, open, leases, owed));
     }
 
     boolean isGivingBack() {
-        return unwanted.isPuttingBack() || leases.hasUnreleased();
+        return unwanted.isPuttingBack();
     }
 
-    /** What the closer must be told. Items come first, since only the error holds them. */
+    /** What the closer must be told, once nothing more will be sent. */
     @Nullable
     MusterException leftOver(String whyUnanswered) {
-        MusterException items = unwanted.failure(whyUnanswered);
-        return items != null ? items : leases.failure();
+        return received == null ? unwanted.failure(whyUnanswered) : received.failure();
     }
 
-    private static final class NeedlessRelease extends Handler {
-        NeedlessRelease(Request<?> request, OpenRequests open) {
+    /** A call on an item from an earlier run's record, which has no lease. */
+    private static final class Replay extends Handler {
+        private final Result answer;
+
+        Replay(Request<?> request, Result answer, OpenRequests open) {
             super(request, open);
+            this.answer = answer;
         }
 
         @Override
         void begin(long now) {
-            succeed(true);
+            end(answer);
         }
 
         @Override

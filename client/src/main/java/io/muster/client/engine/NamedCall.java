@@ -27,7 +27,7 @@ class NamedCall extends Handler implements Line.Starter, Call.Listener {
 
     /** An earlier run may have made a call that this one never sent. */
     @Override
-    final boolean abandon(long now) {
+    boolean abandon(long now) {
         place.leave(Place.Use.IN_DOUBT, now);
         return true;
     }

@@ -12,6 +12,8 @@ final class NamedClient {
     // Each run gets other tasks and items, so the calls that it makes for them have no place in its series.
     private int taskLoops;
     private int heldItems;
+    /** Those of them whose confirms are numbered, and so must have the keys that their receives had. */
+    private int numberedItems;
 
     NamedClient(String name, OpenRequests open, Environment environment) {
         this.open = open;
@@ -45,11 +47,13 @@ final class NamedClient {
         }
     }
 
-    void beginItem() {
+    void beginItem(CallOptions identity) {
+        numberedItems += identity.isExplicit() ? 0 : 1;
         heldItems++;
     }
 
-    void endItem() {
+    void endItem(CallOptions identity) {
+        numberedItems -= identity.isExplicit() ? 0 : 1;
         heldItems--;
     }
 
@@ -68,10 +72,11 @@ final class NamedClient {
     /** For a request that takes its identity from other options than its own, whatever loop it is in. */
     Place placeOf(Request<?> request, CallBody asked, CallOptions options) {
         if (options.isExplicit()) {
-            return steps.placeOf(request, options, numbersCalls());
+            boolean receives = request.body.current().effect == MethodEffect.RECEIVE;
+            return steps.placeOf(request, options, taskLoops == 0 && (receives ? numberedItems : heldItems) == 0);
         }
         steps.requireNoneGivenUp(request);
-        return new NumberedPlace(request, asked, series, line, open.calls);
+        return new NumberedPlace(request, asked, series, line, steps.attempts, open.calls);
     }
 
     Handler checkpoint(Request<?> request) {

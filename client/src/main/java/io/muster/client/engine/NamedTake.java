@@ -1,6 +1,7 @@
 package io.muster.client.engine;
 
 import io.muster.client.DidNotHappenException;
+import io.muster.client.MusterException;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import java.util.List;
@@ -24,6 +25,7 @@ final class NamedTake extends LeaseRequest implements Line.Starter {
     private boolean isAnswered;
 
     private boolean wasDeleted;
+    private boolean isConfirming;
 
     private @Nullable OwnLease grant;
     private @Nullable Object numberAndItem;
@@ -107,9 +109,10 @@ final class NamedTake extends LeaseRequest implements Line.Starter {
         if (grant == null) {
             place.send(wasDeleted ? terms.namedConfirm(LeaseCalls.DELETED) : terms.namedConfirm(), this::settle, now);
         } else if (!terms.isForCaller()) {
+            isConfirming = true;
             place.send(terms.namedConfirm(grant.number), this::confirmed, now);
         } else if (terms.isFresh(grant, leases.readClocks(now))) {
-            handOver(grant.number, false, numberAndItem, now);
+            handOver((List<?>) Objects.requireNonNull(numberAndItem), null, now);
         } else { // The search for a record took too long.
             leases.release(grant, now);
             receiveAgain(now);
@@ -117,8 +120,14 @@ final class NamedTake extends LeaseRequest implements Line.Starter {
     }
 
     private void confirmed(Result result, long now) {
+        // After these two the item stays in its queue, or is with the run that has gone further.
+        boolean isRefused = result.status() == Status.NO_ROOM || result.status() == Status.SUPERSEDED;
+        Object item = endConfirm();
         if (result.status() == Status.LEASE_LOST) {
             receiveAgain(now);
+        } else if (item != null && result.isInDoubt() && !isRefused) {
+            fail(Take.carrying(item, result.failure()));
+            abandon(now);
         } else {
             settle(result, now);
         }
@@ -137,7 +146,7 @@ final class NamedTake extends LeaseRequest implements Line.Starter {
         long number = recorded == null ? NO_LEASE : (Long) recorded.get(0);
         giveBackAllBut(number, now);
         if (recorded != null && terms.isForCaller()) {
-            handOver(number, true, recorded.subList(0, 2), now);
+            handOver(recorded.subList(0, 2), recorded, now);
             return;
         }
         if (recorded != null && UnconfirmedItem.isRecord(recorded)) {
@@ -155,20 +164,28 @@ final class NamedTake extends LeaseRequest implements Line.Starter {
         place.leaveAfter(result, now);
     }
 
-    private void handOver(long number, boolean isReplayed, @Nullable Object result, long now) {
-        received.add(terms, number, isReplayed, request.options, ifUnconfirmed(number, result));
+    private void handOver(List<?> result, @Nullable List<?> recorded, long now) {
+        long number = (Long) result.get(0);
+        received.add(
+                number,
+                new ReceivedItems.Item(terms, request.options, place, recorded, recordOf(number, result.get(1))));
         succeed(result);
         place.leave(Place.Use.UNUSED, now);
     }
 
-    /** Encodes the item before its caller can change it. */
-    private Runnable ifUnconfirmed(long number, @Nullable Object result) {
-        Object item = ((List<?>) Objects.requireNonNull(result)).get(1);
+    private @Nullable UnconfirmedItem recordOf(long number, Object item) {
         try {
-            return place.ifUnconfirmed(number, terms.namedConfirm(List.of(number, item, false)));
+            return new UnconfirmedItem(terms, number, item);
         } catch (DidNotHappenException tooLarge) {
-            return () -> {};
+            return null;
         }
+    }
+
+    /** Returns the item, if the confirm that was under way may have removed it. */
+    private @Nullable Object endConfirm() {
+        boolean isInDoubt = isConfirming && place.mayHaveSent();
+        isConfirming = false;
+        return isInDoubt ? ((List<?>) Objects.requireNonNull(numberAndItem)).get(1) : null;
     }
 
     private void giveBackAllBut(long confirmedNumber, long now) {
@@ -181,7 +198,18 @@ final class NamedTake extends LeaseRequest implements Line.Starter {
     }
 
     @Override
+    MusterException giveUp(String why, long now) {
+        Object item = endConfirm();
+        MusterException failure = super.giveUp(why, now);
+        return item == null ? failure : Take.carrying(item, failure);
+    }
+
+    @Override
     boolean abandon(long now) {
+        Object untold = endConfirm();
+        if (untold != null) {
+            received.keepForCloser(place, untold);
+        }
         giveBackAllBut(NO_LEASE, now);
         place.leave(Place.Use.IN_DOUBT, now);
         return true;

@@ -24,6 +24,10 @@ final class NumberedCall implements Call.Listener {
     private long context;
     private Call.Listener listener = NOBODY;
     private @Nullable Call call;
+    /** The last body of which a copy that has ended may have reached its group. */
+    private @Nullable CallBody lastArrived;
+
+    private @Nullable UnconfirmedItem awaited;
 
     NumberedCall(Request<?> request, Series series, Calls calls) {
         this.request = request;
@@ -52,11 +56,19 @@ final class NumberedCall implements Call.Listener {
             }
             whom.answered(result, then);
         };
-        send(item.record(), item.context(), settler, now);
+        awaited = item;
+        item.whenFinal(then -> send(item.record(), item.context, settler, then), now);
     }
 
     void cancel() {
         calls.remove(call);
+        if (awaited != null) {
+            awaited.stopWaiting();
+        }
+    }
+
+    boolean mayHaveSent(CallBody asked) {
+        return asked.equals(lastArrived) || (call != null && call.mayHaveHappened() && asked.equals(call.body));
     }
 
     private void sendAfter(long pause, long now) {
@@ -70,6 +82,7 @@ final class NumberedCall implements Call.Listener {
 
     @Override
     public void answered(Result result, long now) {
+        lastArrived = Objects.requireNonNull(call).mayHaveHappened() ? body : lastArrived;
         if (result.status().isRecorded() || result.status() == Status.LEASE_LOST) {
             listener.answered(result, now);
         } else if (result.equals(Calls.CUT_OFF)) {

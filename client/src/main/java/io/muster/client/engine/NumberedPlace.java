@@ -11,18 +11,24 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
 
     private final Series series;
     private final Line line;
+    private final StepAttempts attempts;
     private final NumberedCall call;
 
     /** Set while it waits in the line. */
     private Line.@Nullable Starter waiting;
 
     private long context;
+    /** Set when it is left in doubt. */
+    private long number;
 
-    NumberedPlace(Request<?> request, CallBody asked, Series series, Line line, Calls calls) {
+    private @Nullable CallBody latest;
+
+    NumberedPlace(Request<?> request, CallBody asked, Series series, Line line, StepAttempts attempts, Calls calls) {
         super(request);
         this.asked = asked;
         this.series = series;
         this.line = line;
+        this.attempts = attempts;
         call = new NumberedCall(request, series, calls);
     }
 
@@ -36,7 +42,7 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
     public void start(long now) {
         Line.Starter starter = Objects.requireNonNull(waiting);
         waiting = null;
-        context = line.keys.sum();
+        context = line.keys.context();
         call.resumes = series.start(asked, context);
         starter.start(now);
     }
@@ -48,6 +54,11 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
 
     @Override
     public void send(CallBody body, Call.Listener listener, long now) {
+        latest = body;
+        attempts.settleFor(request, then -> sendAfterUnconfirmed(body, listener, then), listener, now);
+    }
+
+    private void sendAfterUnconfirmed(CallBody body, Call.Listener listener, long now) {
         if (series.unconfirmed == null) {
             call.send(body, context, listener, now);
             return;
@@ -63,13 +74,25 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
     }
 
     @Override
-    public Runnable ifUnconfirmed(long lease, CallBody record) {
-        long number = series.next();
-        return () -> series.leaveUnconfirmed(number, new UnconfirmedItem(lease, record, context));
+    public boolean mayHaveSent() {
+        return latest != null && call.mayHaveSent(latest);
+    }
+
+    @Override
+    public boolean isSettled() {
+        return series.next() > number;
+    }
+
+    @Override
+    public Runnable ifUnconfirmed(UnconfirmedItem item) {
+        long itsNumber = series.next();
+        item.context = context;
+        return () -> series.leaveUnconfirmed(itsNumber, item);
     }
 
     @Override
     public void leave(Use use, long now) {
+        attempts.stopWaiting(request);
         call.cancel();
         if (use == Use.SETTLED) {
             series.settle(asked.stageEnd());
@@ -77,6 +100,7 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
             return;
         }
         if (use == Use.IN_DOUBT && waiting == null) {
+            number = series.next();
             series.leaveInDoubt(asked, context);
         }
         line.leaveUnsettled(this, now);

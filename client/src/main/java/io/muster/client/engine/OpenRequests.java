@@ -41,7 +41,8 @@ final class OpenRequests extends LinkedItems<Handler> {
         if (options.deadline() != null) {
             handler.deadline = now + Time.nanos(options.deadline());
         } else if (options.waitLimit() != null) {
-            handler.deadline = request.waitLimitAt + defaultDeadline;
+            Duration eachWait = Duration.ofNanos(Time.nanos(options.waitLimit()));
+            handler.deadline = now + Time.nanos(eachWait.multipliedBy(request.body.mostWaits())) + defaultDeadline;
         } else {
             handler.deadline = request.kind == Request.Kind.WAIT ? NEVER : now + defaultDeadline;
         }

@@ -36,4 +36,8 @@ final class OwnLease {
     void renewedAt(ClockReading began) {
         sure = began.nanos() >= sure.nanos() ? began : sure;
     }
+
+    LeaseName name() {
+        return new LeaseName(type, object, number);
+    }
 }

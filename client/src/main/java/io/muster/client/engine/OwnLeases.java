@@ -3,8 +3,6 @@ package io.muster.client.engine;
 import static io.muster.client.engine.Time.MILLIS;
 import static io.muster.client.engine.Time.NEVER;
 
-import io.muster.client.MusterException;
-import io.muster.client.OutcomeUnknownException;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
@@ -23,20 +21,21 @@ final class OwnLeases {
     private static final long RENEW_EVERY = LeaseCalls.RENEW_EVERY_MILLIS * MILLIS;
 
     private final Calls calls;
+    private final OwedCalls owed;
     private final Environment environment;
     private final BiConsumer<CallBody, Duration> spareConnection;
 
     /** In the order of their next renewals. */
     private final Set<OwnLease> renewed = new LinkedHashSet<>(0);
 
-    private final Map<Grant, OwnLease> granted = new HashMap<>(0);
+    private final Map<LeaseName, OwnLease> granted = new HashMap<>(0);
+    /** Those that this client may have given a term that nobody would want to wait out, and when that would end. */
+    private final Map<LeaseName, Long> longTerms = new HashMap<>(0);
 
-    /** Those with long terms that no caller was given, until they are known to have ended. */
-    private final Set<OwnLease> unreleased = new LinkedHashSet<>(0);
+    private int longTermsAtLastSweep;
 
-    private record Grant(String type, String object, long number) {}
-
-    OwnLeases(Calls calls, Environment environment, BiConsumer<CallBody, Duration> spareConnection) {
+    OwnLeases(Calls calls, OwedCalls owed, Environment environment, BiConsumer<CallBody, Duration> spareConnection) {
+        this.owed = owed;
         this.spareConnection = spareConnection;
         this.calls = calls;
         this.environment = environment;
@@ -59,26 +58,41 @@ final class OwnLeases {
 
     void granted(OwnLease lease, long number) {
         lease.number = number;
-        granted.put(new Grant(lease.type, lease.object, number), lease);
+        granted.put(lease.name(), lease);
     }
 
     void stopRenewing(OwnLease lease) {
         renewed.remove(lease);
-        granted.remove(new Grant(lease.type, lease.object, lease.number));
+        granted.remove(lease.name());
     }
 
-    /** Does nothing if this client is not renewing it. */
-    void stopRenewing(String type, String object, long number) {
-        OwnLease lease = granted.get(new Grant(type, object, number));
-        if (lease != null) {
-            stopRenewing(lease);
+    /** Does nothing if the lease is not this client's. */
+    void forget(LeaseName name) {
+        longTerms.remove(name);
+        renewed.remove(granted.remove(name));
+    }
+
+    boolean isRenewing(LeaseName name) {
+        return granted.containsKey(name);
+    }
+
+    boolean hasLongTerm(LeaseName name) {
+        return longTerms.containsKey(name);
+    }
+
+    void noteTerm(LeaseName name, long termMillis, long now) {
+        if (termMillis > LeaseCalls.TERM_MILLIS) {
+            longTerms.put(name, now + termMillis * MILLIS);
+        }
+        if (longTerms.size() > 2 * longTermsAtLastSweep) { // Other clients may end them, unknown to this one.
+            longTerms.values().removeIf(end -> end < now);
+            longTermsAtLastSweep = longTerms.size();
         }
     }
 
     void release(OwnLease lease, long now) {
         if (lease.hasLongTerm) {
-            unreleased.add(lease);
-            insistOnRelease(lease);
+            owed.insistOn(Operations.of(lease.type, lease.object, "release", lease.key), "release " + lease.name());
         } else {
             release(lease, Call.Listener.NOBODY, now);
         }
@@ -86,37 +100,26 @@ final class OwnLeases {
 
     void release(OwnLease lease, Call.Listener listener, long now) {
         stopRenewing(lease);
-        release(lease.type, lease.object, lease.key, listener, now);
+        sendForATerm(Operations.of(lease.type, lease.object, "release", lease.key), listener, now);
     }
 
-    void release(String type, String object, Object keyOrNumber, Call.Listener listener, long now) {
-        Call release = Call.generated(Operations.of(type, object, "release", keyOrNumber), listener);
-        release.outlastsClose = true;
-        calls.add(release);
-        calls.expireAt(release, now + TERM);
-    }
-
-    void releaseAll(long now) {
-        List.copyOf(renewed).forEach(lease -> release(lease, now));
-    }
-
-    boolean hasUnreleased() {
-        return !unreleased.isEmpty();
-    }
-
-    /** What the closer must be told, once nothing more will be sent. */
-    @Nullable
-    MusterException failure() {
-        if (unreleased.isEmpty()) {
-            return null;
+    void release(LeaseName name, long now) {
+        CallBody release = name.call("release");
+        if (hasLongTerm(name)) {
+            owed.insistOn(release, "release " + name);
+        } else {
+            sendForATerm(release, Call.Listener.NOBODY, now);
         }
-        List<String> leases = unreleased.stream()
-                .map(lease -> lease.type + " " + lease.object + " " + lease.number)
-                .toList();
-        return new OutcomeUnknownException(
-                Status.NO_ANSWER,
-                "the client is closed, but may have failed to release these leases, whose callers had given up: "
-                        + leases);
+        forget(name);
+    }
+
+    /** Ends those that callers hold, unless another client has given them terms. */
+    void letGoOfAll(long now) {
+        for (OwnLease lease : List.copyOf(renewed)) {
+            stopRenewing(lease);
+            sendForATerm(
+                    Operations.of(lease.type, lease.object, LeaseCalls.LET_GO, lease.key), Call.Listener.NOBODY, now);
+        }
     }
 
     /** Calls the lease's object. */
@@ -140,15 +143,11 @@ final class OwnLeases {
         }
     }
 
-    private void insistOnRelease(OwnLease lease) {
-        Call.Listener listener = (result, now) -> {
-            if (result.isOk() || showsEnd(result)) {
-                unreleased.remove(lease);
-            } else if (result.status() == Status.EXPIRED) {
-                insistOnRelease(lease);
-            }
-        };
-        call(lease, listener, "release", lease.key).outlastsClose = true;
+    private void sendForATerm(CallBody ending, Call.Listener listener, long now) {
+        Call call = Call.generated(ending, listener);
+        call.outlastsClose = true;
+        calls.add(call);
+        calls.expireAt(call, now + TERM);
     }
 
     private void renewLater(OwnLease lease, long now) {
@@ -168,14 +167,10 @@ final class OwnLeases {
             lease.isRenewalUnanswered &= result.status() == Status.NO_ANSWER;
             if (result.isOk()) {
                 lease.renewedAt(began);
-            } else if (wasGranted && showsEnd(result)) {
+            } else if (wasGranted && result.showsEndOfLease()) {
                 stopRenewing(lease);
             }
         };
         calls.expireAt(call(lease, listener, "renew", lease.key), now + TERM);
-    }
-
-    private static boolean showsEnd(Result result) {
-        return result.status() == Status.LEASE_LOST || result.status() == Status.WRONG_TYPE || result.isNamespaceGone();
     }
 }

@@ -19,8 +19,14 @@ interface Place {
     /** One at a time. */
     void send(CallBody body, Call.Listener listener, long now);
 
-    /** Returns what to run if the item that was received here is released or lost. A step's key can just be used again. */
-    default Runnable ifUnconfirmed(long lease, CallBody record) {
+    /** Whether what was last given to {@link #send} may have reached its group. */
+    boolean mayHaveSent();
+
+    /** For one that was left in doubt: whether a later request has had an outcome here. */
+    boolean isSettled();
+
+    /** Returns what to run if the item that was received here is released or lost. A chosen number can just be used again. */
+    default Runnable ifUnconfirmed(UnconfirmedItem item) {
         return () -> {};
     }
 

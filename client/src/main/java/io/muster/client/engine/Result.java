@@ -50,6 +50,11 @@ record Result(Status status, @Nullable Object value, String message, int valueBy
         return status == Status.DROPPED || status == Status.NO_NAMESPACE;
     }
 
+    /** As the answer to a call on a lease. */
+    boolean showsEndOfLease() {
+        return status == Status.LEASE_LOST || status == Status.WRONG_TYPE || isNamespaceGone();
+    }
+
     /** Whether no copy of the call has had an effect, or ever will. */
     boolean showsNoEffect() {
         return !isOk() && !isInDoubt;
@@ -61,7 +66,7 @@ record Result(Status status, @Nullable Object value, String message, int valueBy
 
     /** As the answer to a copy that was not the first. A relay can refuse one copy and pass on another. */
     Result ofRetry() {
-        return status == Status.MALFORMED || status == Status.DENIED
+        return !isInDoubt && (status == Status.MALFORMED || status == Status.DENIED)
                 ? new Result(status, null, message + "; an earlier copy of the call may have got through", 0, true)
                 : this;
     }

@@ -25,8 +25,12 @@ final class Series {
     private long next = 1;
     private long floor = 1;
 
-    /** How many checkpoints have been sent since {@link #next} last moved. */
+    /** How many checkpoints have been sent since {@link #next} or the count of keys last changed. */
     private long serial;
+
+    private int storedKeyBytes;
+    /** Whether a store that failed may have taken effect, or may still. */
+    boolean isStoreInDoubt;
 
     private long turn = NO_TURN;
 
@@ -70,7 +74,7 @@ final class Series {
     }
 
     boolean isInDoubt() {
-        return doubt != null;
+        return doubt != null || isStoreInDoubt;
     }
 
     /** Whether there are records beyond those that the request under way has been given. */
@@ -161,7 +165,9 @@ final class Series {
     }
 
     /** A repeat keeps its serial. Otherwise its late copy would pass for a later checkpoint than a rerun's equal one. */
-    CallBody nextStore(LongFunction<CallBody> withSerial) {
+    CallBody nextStore(int keyBytes, LongFunction<CallBody> withSerial) {
+        serial = keyBytes == storedKeyBytes ? serial : 0;
+        storedKeyBytes = keyBytes;
         if (unansweredStore == null || !unansweredStore.equals(withSerial.apply(serial))) {
             unansweredStore = withSerial.apply(serial + 1);
             serial++;
@@ -171,10 +177,12 @@ final class Series {
 
     void checkpointStored() {
         floor = next;
+        isStoreInDoubt = false;
         unansweredStore = null;
     }
 
-    void resumeAt(long number, long savedSerial) {
+    void resumeAt(long number, long savedSerial, int keyBytes) {
+        storedKeyBytes = keyBytes;
         next = floor = number;
         serial = savedSerial;
         unansweredStore = null;

@@ -1,59 +1,67 @@
 package io.muster.client.engine;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A named client's calls whose identities its caller chose: step keys, and numbers. They need no turn, and never queue. */
 final class Steps {
+    final StepAttempts attempts;
     private final byte[] name;
     private final Line line;
     private final Calls calls;
-
     /** The keys of the steps that may yet take effect, so that no numbered call could say whether it came after them. */
-    private Set<String> givenUp = Set.of();
+    private final Set<String> givenUp = new LinkedHashSet<>(0);
+
+    private final Set<Long> givenUpNumbers = new HashSet<>(0);
 
     Steps(byte[] name, Line line, Calls calls) {
         this.name = name;
         this.line = line;
         this.calls = calls;
+        attempts = new StepAttempts(name, calls);
     }
 
     /** The options hold the key or the number. A key may be left out of the next numbered call's fingerprint. */
     Place placeOf(Request<?> request, CallOptions options, boolean entersFingerprint) {
         String key = options.step();
+        long number = options.sequence();
         return key == null
-                ? new ChosenPlace(request, new Identity.Chosen(name, options.sequence()))
+                ? new ChosenPlace<>(request, number, givenUpNumbers, () -> new Identity.Chosen(name, number))
                 : new KeyedPlace(request, key, entersFingerprint);
     }
 
     boolean isAnyGivenUp() {
-        return !givenUp.isEmpty();
+        return !givenUp.isEmpty() || !givenUpNumbers.isEmpty();
     }
 
     void requireNoneGivenUp(Request<?> follower) {
-        if (isAnyGivenUp()) {
+        if (!givenUp.isEmpty()) {
             throw new IllegalStateException(follower.describe() + " cannot follow step '"
                     + givenUp.iterator().next() + "', which has no outcome: make that step again first, or resume");
         }
     }
 
     void forgetGivenUp() {
-        givenUp = Set.of();
+        givenUp.clear();
     }
 
-    private class ChosenPlace implements Place {
+    private class ChosenPlace<T> implements Place {
         final Request<?> request;
-        private final Identity identity;
+        private final T chosen;
+        private final Set<T> inDoubt;
+        private final Supplier<Identity> identity;
         private @Nullable Call call;
 
-        ChosenPlace(Request<?> request, Identity identity) {
+        ChosenPlace(Request<?> request, T chosen, Set<T> inDoubt, Supplier<Identity> identity) {
             this.request = request;
+            this.chosen = chosen;
+            this.inDoubt = inDoubt;
             this.identity = identity;
         }
 
@@ -69,27 +77,47 @@ final class Steps {
 
         @Override
         public void send(CallBody body, Call.Listener listener, long now) {
-            call = request.call(identity, body, listener);
+            call = null;
+            attempts.settleFor(request, then -> sendNow(body, listener), listener, now);
+        }
+
+        private void sendNow(CallBody body, Call.Listener listener) {
+            Call.Listener ofRepeat = (result, now) -> listener.answered(result.ofRetry(), now);
+            call = request.call(identity.get(), body, inDoubt.contains(chosen) ? ofRepeat : listener);
             call.replacesLimit = call.waits || BuiltInMethods.isDeployed(body.current().type);
             calls.add(call);
         }
 
         @Override
+        public boolean mayHaveSent() {
+            return call != null && call.mayHaveHappened();
+        }
+
+        @Override
+        public boolean isSettled() {
+            return !inDoubt.contains(chosen);
+        }
+
+        @Override
         public void leave(Use use, long now) {
+            attempts.stopWaiting(request);
             calls.remove(call);
-            if (use == Use.IN_DOUBT) {
+            if (use == Use.SETTLED) {
+                inDoubt.remove(chosen);
+            } else if (use == Use.IN_DOUBT) {
+                inDoubt.add(chosen);
                 request.body.giveBack();
             }
         }
     }
 
-    private final class KeyedPlace extends ChosenPlace {
+    private final class KeyedPlace extends ChosenPlace<String> {
         private final String key;
         private final boolean entersFingerprint;
         private final Line.Entry entry;
 
         KeyedPlace(Request<?> request, String key, boolean entersFingerprint) {
-            super(request, new Identity.Keyed(name, key.getBytes(UTF_8)));
+            super(request, key, givenUp, () -> attempts.identityOf(key));
             this.key = key;
             this.entersFingerprint = entersFingerprint;
             entry = new Line.Entry(request);
@@ -108,6 +136,9 @@ final class Steps {
                                     + " others, which the client must remember until a numbered call: make any call without a key first");
                 }
                 line.latestKeys().add(hash);
+                if (request.body.current().effect == MethodEffect.RECEIVE) {
+                    line.latestKeys().addReceive();
+                }
             }
             line.joinAsStep(entry);
             super.enter(starter, now);
@@ -123,15 +154,19 @@ final class Steps {
             }
         }
 
+        /** The record settles the step before any later call is sent. */
+        @Override
+        public Runnable ifUnconfirmed(UnconfirmedItem item) {
+            return () -> {
+                givenUp.remove(key);
+                attempts.owe(key, item);
+            };
+        }
+
         @Override
         public void leave(Use use, long now) {
             super.leave(use, now);
-            if (use == Use.SETTLED && isAnyGivenUp()) {
-                givenUp.remove(key);
-            }
             if (use == Use.IN_DOUBT) {
-                givenUp = isAnyGivenUp() ? givenUp : new LinkedHashSet<>();
-                givenUp.add(key);
                 line.leaveUnsettled(entry, now);
             } else {
                 line.leave(entry, now);

@@ -40,7 +40,7 @@ final class Take extends LeaseRequest {
         } else if (result.status() == Status.LEASE_LOST) {
             ask(now);
         } else if (result.isInDoubt()) {
-            fail(carrying(item, result.failure(), "The error holds the item, which may have left the queue"));
+            fail(carrying(item, result.failure()));
         } else {
             leases.release(lease, now);
             end(result);
@@ -61,20 +61,13 @@ final class Take extends LeaseRequest {
     }
 
     @Override
-    MusterException giveUp(String why, long now) {
-        MusterException failure = super.giveUp(why, now);
-        return confirming != null && outlastsClose()
-                ? carrying(
-                        confirming.item, failure, "The error holds the item, which the client will put back if it can")
-                : failure;
-    }
-
-    @Override
     boolean outlastsClose() {
         return confirming != null && confirming.call.mayHaveHappened();
     }
 
-    private static MusterException carrying(Object item, MusterException failure, String note) {
-        return new OutcomeUnknownException(failure.status(), failure.getMessage() + ". " + note, List.of(item));
+    /** For an item that the client will not put back. */
+    static MusterException carrying(Object item, MusterException failure) {
+        String message = failure.getMessage() + ". The error holds the item, which may have left the queue";
+        return new OutcomeUnknownException(failure.status(), message, List.of(item));
     }
 }

@@ -2,15 +2,77 @@ package io.muster.client.engine;
 
 import io.muster.protocol.Status;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a rerun must be given at a receive whose item was released or lost. It is recorded only if the run goes on, so that
  * the rerun of a worker which died of an item receives afresh.
  */
-record UnconfirmedItem(long lease, CallBody record, long context) {
-    /** Tells such a record, which is a list of the lease, the item and false, from that of a confirm. */
+final class UnconfirmedItem {
+    private final LeaseTerms terms;
+    private final long lease;
+    private CallBody record;
+    private boolean isBeingReleased;
+    private @Nullable LongConsumer afterRelease;
+
+    /** That of its receive, if that was numbered. */
+    long context;
+
+    /** Encodes the item before its caller can change it, and throws if it is too large. */
+    UnconfirmedItem(LeaseTerms terms, long lease, Object item) {
+        this.terms = terms;
+        this.lease = lease;
+        record = terms.namedConfirm(List.of(lease, item, false));
+    }
+
+    /** Tells such a record, which is a list of the lease, the item and whether it was lost, from that of a confirm. */
     static boolean isRecord(List<?> recorded) {
         return recorded.size() > 2;
+    }
+
+    static boolean isRecordOfLoss(List<?> recorded) {
+        return isRecord(recorded) && recorded.get(2).equals(true);
+    }
+
+    CallBody record() {
+        return record;
+    }
+
+    /** Its caller has been told {@code LEASE_LOST}, and so will a rerun's be. */
+    void markLost() {
+        Object recorded = Operations.argumentsOf(record.current().bytes()).get(0);
+        record = terms.namedConfirm(List.of(lease, ((List<?>) Objects.requireNonNull(recorded)).get(1), true));
+    }
+
+    void beginRelease() {
+        isBeingReleased = true;
+    }
+
+    void endRelease(boolean wasLost, long now) {
+        if (wasLost) {
+            markLost();
+        }
+        isBeingReleased = false;
+        LongConsumer waiting = afterRelease;
+        stopWaiting();
+        if (waiting != null) {
+            waiting.accept(now);
+        }
+    }
+
+    /** Runs the action once the record is final, which it is not while a release awaits its answer. One at a time. */
+    void whenFinal(LongConsumer action, long now) {
+        if (isBeingReleased) {
+            afterRelease = action;
+        } else {
+            action.accept(now);
+        }
+    }
+
+    void stopWaiting() {
+        afterRelease = null;
     }
 
     /** Not by a confirm of the same lease: that item has left its queue, so to pass it would be to lose it. */

@@ -19,11 +19,6 @@ public record ClusterTime(LongSupplier clock, long forgetAfterMillis) {
         return clock.getAsLong();
     }
 
-    /** For a call under a generated id. Its stamp may already have been as old as a node accepts. */
-    public boolean mayHaveForgottenCallMadeAt(long millis) {
-        return millis() - millis >= forgetAfterMillis / 2;
-    }
-
     /** A client asks for a lease again if that has expired, or the record of its request has. */
     long mostRepeats(long millisTaken, long termMillis) {
         return millisTaken / Math.min(termMillis, forgetAfterMillis);

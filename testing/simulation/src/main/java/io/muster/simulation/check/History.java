@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class History {
     public final ChainedCalls chainedCalls = new ChainedCalls();
     public final Receives receives = new Receives(this::nextInstant);
+    public final Confirms confirms = new Confirms(this::nextInstant);
 
     private final Map<Long, Namespace> namespaces = new TreeMap<>();
 
@@ -111,7 +112,8 @@ public final class History {
         if (attempts == null) {
             throw new Violation("answered again, with " + result + ": " + attempt);
         }
-        attempts.set(attempts.lastIndexOf(attempt), attempt.answeredAt(nextInstant(), result));
+        ModelResult known = attempt.request().isTake() ? confirms.withItem(attempt, result) : result;
+        attempts.set(attempts.lastIndexOf(attempt), attempt.answeredAt(nextInstant(), known));
     }
 
     /** Takes each frame that a client sends. A taker that dies can have removed an item only if it sent a confirm. */

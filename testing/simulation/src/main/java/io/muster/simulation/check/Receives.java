@@ -1,6 +1,8 @@
 package io.muster.simulation.check;
 
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.Values;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -59,8 +61,15 @@ public final class Receives {
         return (REQUESTS.contains(method) || method.equals("renew")) ? byKey.get(keyOf(call)) : null;
     }
 
+    /** Its arguments, but for the number of an earlier grant that a request may add. */
     private static String keyOf(CallView call) {
-        return HexFormat.of().formatHex(call.bytes(), call.argumentsOffset(), call.end());
+        int end = call.end();
+        if (REQUESTS.contains(call.method().toString()) && call.argumentsLength() > 0) {
+            ByteReader arguments = call.arguments();
+            Values.read(arguments);
+            end -= arguments.remaining();
+        }
+        return HexFormat.of().formatHex(call.bytes(), call.argumentsOffset(), end);
     }
 
     /** Follows what one replica applies. It works out from the log alone when a lease must have expired. */

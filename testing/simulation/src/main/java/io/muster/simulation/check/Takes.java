@@ -79,7 +79,7 @@ final class Takes {
                             : step(call, "see", item, straysDuring(call)));
         } else if (!call.request().isTake()) {
             return List.of(call.request());
-        } else if (call.isUnknown() && item != null) {
+        } else if (call.isUnknown() && item != null && call.identity() == null) {
             return List.of(step(call, "take-in-hand", taker, item), step(call, "put-back", taker, item));
         } else if (call.isUnknown()) {
             return call.identity() != null || hasSentConfirm.test(call)

@@ -6,6 +6,7 @@ import io.muster.client.engine.Link;
 import io.muster.node.bulk.BulkLimits;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Session;
+import io.muster.simulation.check.Confirms;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.simulation.kernel.World;
 import java.util.ArrayDeque;
@@ -26,6 +27,7 @@ public final class ClientSocket implements Link {
     private static final int BURST_BYTES = 16 * PACKET_BYTES;
 
     private final Cluster cluster;
+    private final Confirms.Tap confirms;
     private final World world;
     private final SimulatedProcess client;
     private final Machine machine;
@@ -48,6 +50,7 @@ public final class ClientSocket implements Link {
             Consumer<byte[]> afterSending) {
         this.afterSending = afterSending;
         this.cluster = cluster;
+        confirms = cluster.history().confirms.newTap(client.toString());
         this.world = cluster.world();
         this.client = client;
         this.machine = machine;
@@ -113,6 +116,7 @@ public final class ClientSocket implements Link {
             world.witness(frame);
             cluster.network().noteClientFrame(frame.length);
             cluster.history().sentFrame(client.toString(), frame);
+            confirms.fromClient(frame);
             for (int sent = packetBytes; nanosPerCallByte > 0 && sent < frame.length; sent += packetBytes) {
                 int arrived = sent;
                 toNode.send(() -> receivePacket(frame, arrived));
@@ -260,6 +264,7 @@ public final class ClientSocket implements Link {
             if (nodeEnd != null) {
                 byte[] bytes = Arrays.copyOf(frames, length);
                 world.witness(bytes);
+                confirms.fromNode(bytes);
                 int cut = cluster.dice().nextInt(4 * length + 1);
                 tellClient(() -> listener.received(bytes, 0, Math.min(cut + 1, length)));
                 if (cut + 1 < length) {

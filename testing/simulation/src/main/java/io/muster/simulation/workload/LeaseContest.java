@@ -11,6 +11,7 @@ import io.muster.simulation.model.ModelResult;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
@@ -222,6 +223,7 @@ public final class LeaseContest {
         private final boolean mustFinish;
         private final Client client = host.connect();
         private final Queue<Request> leasesOfADay = new ArrayDeque<>();
+        private final Set<Request> endingsInDoubt = new HashSet<>();
         private int roundsLeft = dice.between(1, 4);
         private boolean mayEnd;
         private boolean ended;
@@ -272,6 +274,9 @@ public final class LeaseContest {
             LeaseLedger.Call call = request.sent(verb);
             follow(verb, callOnLease(view(), verb, request.number(), renewals > 0 ? ttlMillis : 0), result -> {
                 call.answered(result);
+                if (verb != Verb.RENEW && ttlMillis == DAY.toMillis()) {
+                    noteEnding(request, result.status());
+                }
                 if (renewals > 0 || dice.chance(result.isOk() ? 0.1 : 0.6)) {
                     later(() -> hold(request, ttlMillis, renewals > 0 ? renewals - 1 : dice.oneOf(0, 1)));
                 } else if (!result.isOk() && leasesOfADay.remove(request)) {
@@ -280,6 +285,14 @@ public final class LeaseContest {
                     nextRound();
                 }
             });
+        }
+
+        private void noteEnding(Request leaseOfADay, Status status) {
+            if (status.outcome() == Status.Outcome.UNKNOWN) {
+                endingsInDoubt.add(leaseOfADay);
+            } else if (status == Status.OK || status == Status.LEASE_LOST) {
+                endingsInDoubt.remove(leaseOfADay);
+            }
         }
 
         private Muster view() {
@@ -343,7 +356,7 @@ public final class LeaseContest {
             host.count(cleanly ? "lease's user closed" : "lease's user warned by close");
             if (cleanly) {
                 ledger.closedCleanly(label);
-            } else if (!missedLeaseOfADay) {
+            } else if (!missedLeaseOfADay && endingsInDoubt.isEmpty()) {
                 found.add(label + " owed nothing, but its close threw");
             }
             gone();

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.muster.client.Muster;
 import io.muster.protocol.Status;
-import io.muster.simulation.check.ClusterTime;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
@@ -25,12 +24,10 @@ final class SimulatedWorker implements TrainingWorker.Host {
     private final SimulatedClient client;
     private final int number;
     private final Dice dice;
-    private final ClusterTime time;
     private final Muster muster;
     private final TrainingWorker program;
 
-    SimulatedWorker(TrainingRun job, SimulatedClient client, int number, Dice dice, ClusterTime time) {
-        this.time = time;
+    SimulatedWorker(TrainingRun job, SimulatedClient client, int number, Dice dice) {
         this.job = job;
         this.client = client;
         this.number = number;
@@ -58,7 +55,7 @@ final class SimulatedWorker implements TrainingWorker.Host {
 
     @Override
     public void checkpoint(int round, Runnable next) {
-        insist(() -> client.follow(muster.checkpointAsync(new byte[] {(byte) round})), true, _ -> next.run());
+        insist(() -> client.follow(muster.checkpointAsync(new byte[] {(byte) round})), _ -> next.run());
     }
 
     @Override
@@ -105,22 +102,16 @@ final class SimulatedWorker implements TrainingWorker.Host {
         job.count(this, event);
     }
 
-    private void insist(Supplier<Answer> call, Consumer<ModelResult> next) {
-        insist(call, false, next);
-    }
-
     /** Without an outcome a worker makes the same call again, resumes on the same client, or exits and is run again. */
-    private void insist(Supplier<Answer> call, boolean hasGeneratedId, Consumer<ModelResult> next) {
+    private void insist(Supplier<Answer> call, Consumer<ModelResult> next) {
         job.beforeCall(this);
-        long madeAt = time.millis();
         call.get().then(result -> {
             Status status = result.status();
-            boolean mayExpire = hasGeneratedId && time.mayHaveForgottenCallMadeAt(madeAt);
             if (status == Status.OK) {
                 next.accept(result);
             } else if (status == Status.SUPERSEDED || result.saysNamespaceIsGone()) {
                 client.kill();
-            } else if (status.outcome() == Status.Outcome.DID_NOT_HAPPEN || (status == Status.EXPIRED && !mayExpire)) {
+            } else if (status.outcome() == Status.Outcome.DID_NOT_HAPPEN || status == Status.EXPIRED) {
                 throw new Violation(client + " was refused for good: " + status);
             } else if (dice.chance(0.2)) {
                 job.runAgain(this);
@@ -128,7 +119,7 @@ final class SimulatedWorker implements TrainingWorker.Host {
                 count("worker resumed on the same client");
                 program.resume();
             } else {
-                client.process().after(100 * MILLISECOND, () -> insist(call, hasGeneratedId, next));
+                client.process().after(100 * MILLISECOND, () -> insist(call, next));
             }
         });
     }

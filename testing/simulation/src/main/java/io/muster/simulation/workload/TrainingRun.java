@@ -74,8 +74,7 @@ public final class TrainingRun implements Workload {
     }
 
     private void launch(int worker) {
-        runs.add(new SimulatedWorker(
-                this, cluster.connectAs("worker-" + worker, namespace), worker, dice.split(), cluster.time()));
+        runs.add(new SimulatedWorker(this, cluster.connectAs("worker-" + worker, namespace), worker, dice.split()));
     }
 
     /** The platform may strike just before the call leaves, while it is under way, or just after its answer. */

@@ -55,7 +55,7 @@ class ClosingStoriesTest extends Story {
     }
 
     @Test
-    void aTakeWhoseConfirmIsNotAnsweredFailsWithItsItem() {
+    void theCloserAloneGetsTheItemOfATakeWhoseConfirmIsNotAnswered() {
         putTwo();
         SimulatedClient taker = cluster.connect("taker", cluster.builder().deadline(Duration.ofSeconds(1)), null);
         CompletableFuture<?> take = takeUntilItsConfirmIsSent(taker);
@@ -63,6 +63,11 @@ class ClosingStoriesTest extends Story {
         taker.muster().close();
         within(2 * SECOND, take::isDone);
         assertThat(take.exceptionNow())
+                .isInstanceOfSatisfying(
+                        OutcomeUnknownException.class,
+                        error -> assertThat(error.items()).isEmpty());
+        assertThat(taker.thrownByClose())
+                .singleElement()
                 .isInstanceOfSatisfying(
                         OutcomeUnknownException.class,
                         error -> assertThat(error.items()).containsExactly(1L));

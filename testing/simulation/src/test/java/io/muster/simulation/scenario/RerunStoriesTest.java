@@ -2,14 +2,28 @@ package io.muster.simulation.scenario;
 
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.client.ChainBrokenException;
 import io.muster.client.Muster;
+import io.muster.client.OutcomeUnknownException;
 import io.muster.client.SharedQueue;
 import io.muster.protocol.Status;
+import io.muster.simulation.cluster.ClientSocket;
+import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faithful reruns that meet what their first runs let go of. */
 class RerunStoriesTest extends TaskStory {
@@ -70,5 +84,122 @@ class RerunStoriesTest extends TaskStory {
 
         assertReturns(first.follow(first.muster().resumeAsync().thenApply(state -> state.isPresent())), true);
         assertReturns(rerun.follow(rerun.muster().checkpointAsync(STATE)), null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"steps", "loops", "receives"})
+    void aSlowRunCannotReplaceALaterCheckpointHoweverOftenItSaves(String work) {
+        SimulatedClient ahead = clientNamed("ada", c);
+        SimulatedClient behind = clientNamed("ada", c);
+        for (int tree = 0; tree < 3; tree++) {
+            grow(behind, work, tree);
+            valueOf(behind.muster().checkpointAsync(new byte[] {(byte) tree}));
+        }
+        IntStream.range(0, 8).forEach(tree -> grow(ahead, work, tree));
+
+        valueOf(ahead.muster().checkpointAsync(new byte[] {8}));
+        grow(behind, work, 3);
+
+        assertThat(resultOf(behind.follow(behind.muster().checkpointAsync(STATE)))
+                        .status())
+                .isEqualTo(Status.SUPERSEDED);
+        assertThat(valueOf(behind.muster().resumeAsync())).contains(new byte[] {8});
+    }
+
+    private void grow(SimulatedClient run, String work, int tree) {
+        Muster step = run.muster().step("tree-" + tree);
+        switch (work) {
+            case "steps" -> valueOf(step.counter(ON_B).incrementAndGetAsync());
+            case "loops" -> valueOf(run.muster().tasks(SET + tree, 1).runAsync(_ -> completedFuture(null)));
+            default -> {
+                valueOf(clientOf(c).muster().queue(ON_A).putAsync(tree));
+                valueOf(run.muster()
+                        .queue(ON_A)
+                        .confirmAsync(valueOf(step.queue(ON_A).receiveAsync()).lease()));
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail("a step beside a loop is taken for one of its tasks', so its key is left out")
+    void aStepMayComeBeforeALoopInOneRunAndBesideItInAnother() {
+        for (boolean overlaps : new boolean[] {false, true}) {
+            SimulatedClient ada = clientNamed("ada", c);
+            if (!overlaps) {
+                grow(ada, "steps", 0);
+            }
+            var loop = work(ada, 2, _ -> {});
+            if (overlaps) {
+                grow(ada, "steps", 0);
+            }
+            assertReturns(loop, null);
+
+            assertReturns(ada.follow(ada.muster().counter(ON_B).incrementAndGetAsync()), 2);
+        }
+    }
+
+    @Test
+    void aRepeatOfWhatMayHaveHappenedIsNeverSaidNotToHave() {
+        SimulatedClient saver = clientNamed("ada", c);
+        SimulatedClient chooser = clientNamed("bob", c);
+        Supplier<CompletableFuture<?>> save =
+                () -> saver.muster().withDeadline(Duration.ofMillis(100)).checkpointAsync(STATE);
+        Supplier<CompletableFuture<?>> add = () -> chooser.muster()
+                .withDeadline(Duration.ofMillis(100))
+                .withSequence(2)
+                .counter(ON_B)
+                .incrementAndGetAsync();
+        valueOf(saver.muster().resumeAsync());
+        valueOf(chooser.muster().withSequence(1).counter(ON_B).getAsync());
+        List<ClientSocket> sockets = Stream.of(saver, chooser)
+                .flatMap(each -> each.openSockets().stream())
+                .toList();
+
+        sockets.forEach(socket -> socket.stallReplies(150 * MILLISECOND));
+        List<CompletableFuture<?>> tries = new ArrayList<>(List.of(save.get(), add.get()));
+        world.runFor(120 * MILLISECOND);
+        cluster.members().forEach(Machine::crash);
+        sockets.forEach(ClientSocket::sever);
+        world.runFor(SECOND);
+        tries.add(save.get());
+        world.runFor(SECOND);
+        saver.muster().close();
+        chooser.muster().close();
+        tries.addAll(List.of(save.get(), add.get()));
+        cluster.members().forEach(Machine::start);
+
+        assertThat(tries)
+                .allSatisfy(each -> assertThat(each.exceptionNow()).isInstanceOf(OutcomeUnknownException.class));
+        assertThat(valueOf(clientNamed("ada", c).muster().resumeAsync())).contains(STATE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eachWaitOfAChainHasItsWholeLimitAndNoMoreThroughReconnections(boolean isRerun) {
+        if (isRerun) {
+            valueOf(clientNamed("ada", c).muster().counter(ON_B).getAsync());
+        }
+        SimulatedClient ada =
+                cluster.connect("ada", cluster.builder().clientName("ada").deadline(Duration.ofSeconds(5)), null);
+        valueOf(ada.muster().counter(ON_B).getAsync());
+        var chain = ada.muster().withWaitLimit(Duration.ofSeconds(10)).chainAsync(next -> {
+            var _ = next.awaitAsync("value", "data", "await");
+            return next.awaitAsync("value", "model", "await");
+        });
+
+        for (int second = 0; second < 17; second++) {
+            if (second == 8) {
+                valueOf(clientOf(c).muster().callAsync("value", "data", "set", 1));
+            }
+            world.runFor(SECOND);
+            ada.openSockets().forEach(ClientSocket::sever);
+        }
+        assertThat(chain).isNotDone();
+        world.runFor(2500 * MILLISECOND);
+
+        assertThat(chain.exceptionNow())
+                .isInstanceOfSatisfying(
+                        ChainBrokenException.class,
+                        broken -> assertThat(broken.status()).isEqualTo(Status.WAIT_LIMIT));
     }
 }

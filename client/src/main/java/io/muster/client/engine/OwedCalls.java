@@ -1,0 +1,80 @@
+package io.muster.client.engine;
+
+import io.muster.client.MusterException;
+import io.muster.client.OutcomeUnknownException;
+import io.muster.protocol.Status;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that a client sees through though no caller waits for them. Each does no harm if it runs twice. */
+final class OwedCalls {
+    private final Calls calls;
+    private final Map<CallBody, Call> underWay = new HashMap<>(0);
+    /** Those that time does not make needless, until they have got through, with what each is to do. */
+    private final Map<CallBody, String> purposes = new LinkedHashMap<>(0);
+
+    OwedCalls(Calls calls) {
+        this.calls = calls;
+    }
+
+    /** Takes over a call that is under way, and that is needless from the given time on. */
+    void keepUntil(Call call, long time) {
+        keep(call, (result, now) -> underWay.remove(call.body, call));
+        calls.expireAt(call, time);
+    }
+
+    void insistOn(CallBody body, String purpose) {
+        Call call = Call.generated(body, Call.Listener.NOBODY);
+        calls.add(call);
+        insistOn(call, purpose);
+    }
+
+    /** Takes over a call that is under way. A closer waits for it, and is told if it has not got through. */
+    void insistOn(Call call, String purpose) {
+        purposes.put(call.body, purpose);
+        keep(call, (result, now) -> {
+            underWay.remove(call.body, call);
+            if (result.isOk() || result.showsEndOfLease()) {
+                purposes.remove(call.body);
+            } else if (result.status() == Status.EXPIRED) {
+                insistOn(call.body, purpose);
+            }
+        });
+    }
+
+    /** Sends no more copies of the call, which another has replaced. Says whether it was under way. */
+    boolean cancel(CallBody body) {
+        Call call = underWay.isEmpty() ? null : underWay.remove(body);
+        calls.remove(call);
+        if (isInsisting()) {
+            purposes.remove(body);
+        }
+        return call != null;
+    }
+
+    boolean isInsisting() {
+        return !purposes.isEmpty();
+    }
+
+    boolean insistsOn(CallBody body) {
+        return isInsisting() && purposes.containsKey(body);
+    }
+
+    /** What the closer must be told, once nothing more will be sent. */
+    @Nullable
+    MusterException failure() {
+        return purposes.isEmpty()
+                ? null
+                : new OutcomeUnknownException(
+                        Status.NO_ANSWER,
+                        "the client is closed, but may have failed to " + String.join(", ", purposes.values()));
+    }
+
+    private void keep(Call call, Call.Listener listener) {
+        call.listener = listener;
+        call.outlastsClose = true;
+        underWay.put(call.body, call);
+    }
+}
