@@ -7,6 +7,7 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import io.muster.state.core.Hashes;
+import io.muster.state.records.Claimants;
 import io.muster.state.records.Refusals;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * call on an object that never exists, whose name stands for the real one. It is made as a client that stands for the caller.
  */
 public final class NumberClaims {
-    private static final String CLAIMANT_PREFIX = "$claims/";
-
     private NumberClaims() {}
 
     public static boolean areNeededFor(CallView call) {
@@ -26,7 +25,7 @@ public final class NumberClaims {
     }
 
     public static ByteWriter claimOf(CallView call) {
-        String claimant = CLAIMANT_PREFIX + hashOf(call, call.client());
+        String claimant = Claimants.nameFor(call.client().toArray());
         byte[] client = claimant.getBytes(StandardCharsets.UTF_8);
         ByteWriter out = new ByteWriter();
         if (call.kind() == CallHeader.STEP) {
@@ -40,7 +39,7 @@ public final class NumberClaims {
         } else {
             CallHeader.named(out, 0, call.namespace(), CallHeader.NO_WAIT_LIMIT, client, call.sequence(), call.floor());
         }
-        String object = "{" + claimant + "}" + hashOf(call, call.name());
+        String object = Claimants.tagOf(claimant) + hashOf(call, call.name());
         // A call that frees room must get through a full node, so its claim is of a kind that may use the reserve.
         // Earlier releases' claims are found only by the same operations.
         return switch (call.method().toString()) {
@@ -51,11 +50,12 @@ public final class NumberClaims {
         };
     }
 
-    /** Null if the call goes on. A namespace or a number that is gone is for the call's own group to report. */
+    /** Null if the call goes on. A namespace that is gone is for the call's own group to report. */
     public static byte @Nullable [] refusalOf(CallView call, byte[] result) {
         Status claim = Status.of(result[0]);
         return switch (claim) {
-            case OK, NO_NAMESPACE, DROPPED, EXPIRED, SUPERSEDED -> null;
+            case OK, NO_NAMESPACE, DROPPED, EXPIRED -> null;
+            case SUPERSEDED -> claim.result(Refusals.describe(call) + " is below its client's checkpoint");
             case CONFLICT -> claim.result(Refusals.describe(call) + " was already a different call");
             case NO_ROOM, FULL ->
                 Status.NO_ROOM.result("a node is short of memory or disk, or the namespace is over its quota, so "

@@ -398,4 +398,9 @@ public enum LogRules {
     public boolean ordersCheckpointsByKeys() {
         return isSince(6);
     }
+
+    /** Before, no checkpoint freed the records of calls whose numbers their user chose. */
+    public boolean freesChosenNumbers() {
+        return isSince(6);
+    }
 }

@@ -43,6 +43,11 @@ public final class LiveCheckpoint implements LiveObject {
         return Math.max(CallNumber.LIMIT, sequence) - CallNumber.LIMIT;
     }
 
+    /** The same for chosen numbers, of which the checkpoints of releases before 0.5.0 said nothing. */
+    public long floorOfChosenNumbers() {
+        return serial > 0 ? floor() : 0;
+    }
+
     @Override
     public ObjectType type() {
         return TYPE;

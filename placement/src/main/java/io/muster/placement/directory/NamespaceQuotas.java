@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * the next look. While no namespace has had a quota, nobody is asked.
  */
 public final class NamespaceQuotas {
+    /** The directory's read whose answer {@link #limitedIn} takes. */
+    public static final String ASK_METHOD = NamespaceDirectory.QUOTAS;
+
     private static final Logger LOG = LoggerFactory.getLogger(NamespaceQuotas.class);
 
     /** What a run writes in about this time is how far it can pass its quota. */
@@ -50,6 +53,13 @@ public final class NamespaceQuotas {
     public NamespaceQuotas(LocalNode node) {
         this.node = node;
         asking = new RepeatedCall(node, SystemTypes.NAMESPACES);
+    }
+
+    /** The generations that have quotas. */
+    public static Set<Long> limitedIn(List<?> answer) {
+        Map<Long, Long> limits = zip(answer.get(0), answer.get(1));
+        limits.values().removeIf(quota -> quota == NamespaceDirectory.LIFTED);
+        return limits.keySet();
     }
 
     public void tick(ClusterMap map, long appliedIndex) {

@@ -5,6 +5,7 @@ import io.muster.state.compat.evidence.HalfDoneWorkers;
 import io.muster.state.core.Room;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a node can ask about a {@link GroupState}, on the thread that owns it. Nothing that is replicated changes. */
@@ -15,8 +16,11 @@ public interface StateView {
     /** The same for limits, leases and timers alone, which callers can see run out. It looks at every namespace. */
     long millisUntilAlarm();
 
-    /** Some of the named clients that hold much, and others at the next call. */
-    List<ResultHolder> nextHolders();
+    /**
+     * Some of the named clients that hold much, and others at the next call. Unless it looks {@code everywhere}, they are
+     * in namespaces that have quotas.
+     */
+    List<ResultHolder> nextHolders(boolean everywhere, LongPredicate hasQuota);
 
     /** For the primary: the batches of tasks that need its help. */
     List<AbandonedBatch> abandonedBatches();

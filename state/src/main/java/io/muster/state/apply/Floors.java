@@ -1,8 +1,10 @@
 package io.muster.state.apply;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.simple.LiveCheckpoint;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
@@ -13,6 +15,7 @@ import io.muster.state.core.Slots;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
+import io.muster.state.records.Claimants;
 import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
 import io.muster.state.records.NamedWorker;
@@ -20,19 +23,22 @@ import io.muster.state.table.KeyTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A group hears of a worker's checkpoint from the worker's next call, which may never come. So a node that is short of
- * room looks for workers that hold much, asks their checkpoints' groups for their floors, and passes those on.
+ * A group hears of a worker's checkpoint from the worker's next call, which may never come. So where room is short, a
+ * node looks for workers that hold much, asks their checkpoints' groups for their floors, and passes those on.
  */
 public final class Floors {
-    /** A method of {@code $range}, given a generation and a client's name: the floor of its checkpoint, or 0. */
+    /** A method of {@code $range}, given a generation, a client's name, and true for chosen numbers: the floor of its checkpoint, or 0. */
     public static final String ASK_METHOD = "$floor";
 
-    /** Another, given those and a floor. */
+    /** Another, given the first two and a floor: whether the group has taken that in. */
     public static final String RAISE_METHOD = "$raise-floor";
 
     private static final int WORTH_FREEING_BYTES = 4 << 10;
+    private static final int WORTH_ASKING_OF_QUOTA_BYTES = 64 << 10;
     private static final int HOLDERS_PER_SEARCH = 128;
 
     /** In clients and records looked at, which keeps a search under a millisecond or so. */
@@ -59,12 +65,15 @@ public final class Floors {
     }
 
     /** As {@code StateView.nextHolders}. */
-    List<ResultHolder> nextHolders() {
+    List<ResultHolder> nextHolders(boolean everywhere, LongPredicate hasQuota) {
         List<ResultHolder> holders = new ArrayList<>();
         List<Client> clients = new ArrayList<>();
         long work = 0;
         for (NamespaceState space : namespaces.all().stream()
-                .filter(each -> each.generation >= nextGeneration && each.clients.bytes() >= WORTH_FREEING_BYTES)
+                .filter(each -> each.generation >= nextGeneration && mayHaveNames(each.clients))
+                .filter(each -> everywhere
+                        || each.overQuota
+                        || (each.clients.bytes() >= WORTH_ASKING_OF_QUOTA_BYTES && hasQuota.test(each.generation)))
                 .sorted(Comparator.comparingLong(each -> each.generation))
                 .toList()) {
             nextKey = space.generation == nextGeneration ? nextKey : 0;
@@ -78,10 +87,14 @@ public final class Floors {
                 for (Client client : clients) {
                     boolean isHeavy = client.bytes() >= WORTH_FREEING_BYTES;
                     boolean mayHoldMuch = isHeavy || space.clients.results.bytes() >= WORTH_FREEING_BYTES;
-                    int records = mayHoldMuch && client instanceof NamedWorker ? client.recordCount() : 0;
+                    boolean choosesNumbers = client.kind() == CallHeader.NAMED && !Claimants.include(client.name);
+                    int records =
+                            mayHoldMuch && (choosesNumbers || client instanceof NamedWorker) ? client.recordCount() : 0;
                     work += WORK_PER_CLIENT + records;
                     if (records > 0 && (isHeavy || client.resultBytes() >= WORTH_FREEING_BYTES)) {
-                        holders.add(new ResultHolder(space.generation, client.name, client.floor()));
+                        holders.add(new ResultHolder(space.generation, client.name, client.floor(), choosesNumbers));
+                    } else if (hasClaimsToFree(space, client)) {
+                        holders.add(new ResultHolder(space.generation, client.name, client.floor(), true));
                     }
                 }
             }
@@ -90,14 +103,27 @@ public final class Floors {
         return holders;
     }
 
-    byte[] run(CallView call) {
+    private static boolean mayHaveNames(Clients clients) {
+        return clients.mayHave(CallHeader.NUMBERED) || clients.mayHave(CallHeader.NAMED);
+    }
+
+    /** Claims know their client only by a hash. So the name's own worker stands for them, and has their floor. */
+    private boolean hasClaimsToFree(NamespaceState space, Client client) {
+        return client instanceof NamedWorker worker
+                && worker.choosesNumbers
+                && floorOfChosenNumbers(space.generation, worker.name) > worker.floor();
+    }
+
+    byte[] run(CallView call, LogRules rules) {
         ByteReader in = call.arguments();
         try {
             if (Values.readFlat(in) instanceof Long generation && Values.readFlat(in) instanceof byte[] name) {
                 if (call.isRead()) {
-                    return Values.result(savedFloor(generation, name));
+                    boolean choosesNumbers = in.hasMore() && Values.readFlat(in) instanceof Boolean truth && truth;
+                    return Values.result(
+                            choosesNumbers ? floorOfChosenNumbers(generation, name) : savedFloor(generation, name));
                 } else if (Values.readFlat(in) instanceof Long floor) {
-                    return Values.result(raise(generation, name, floor));
+                    return Values.result(raise(generation, name, floor, rules));
                 }
             }
             return Status.BAD_ARGUMENT.result("bad arguments for '" + call.method() + "'");
@@ -107,23 +133,41 @@ public final class Floors {
     }
 
     long savedFloor(long generation, byte[] client) {
+        LiveCheckpoint checkpoint = checkpointOf(generation, client);
+        return checkpoint == null ? 0 : checkpoint.floor();
+    }
+
+    private long floorOfChosenNumbers(long generation, byte[] client) {
+        LiveCheckpoint checkpoint = checkpointOf(generation, client);
+        return checkpoint == null ? 0 : checkpoint.floorOfChosenNumbers();
+    }
+
+    private @Nullable LiveCheckpoint checkpointOf(long generation, byte[] client) {
         NamespaceState space = namespaces.find(generation);
         byte[] name = Client.checkpointOf(client);
         StoredObject found =
                 space == null ? null : space.objects.find(Slots.keyOfName(name, 0, name.length), name, 0, name.length);
-        return found != null && found.live instanceof LiveCheckpoint checkpoint ? checkpoint.floor() : 0;
+        return found != null && found.live instanceof LiveCheckpoint checkpoint ? checkpoint : null;
     }
 
-    private boolean raise(long generation, byte[] name, long floor) {
+    private boolean raise(long generation, byte[] name, long floor, LogRules rules) {
         if (namespaces.find(generation) == null || namespaces.refusal(generation) != null) {
-            return false;
+            return rules.freesChosenNumbers();
         }
         Clients clients = namespaces.change(generation).clients;
         Client worker = clients.findWorker(name);
-        if (worker == null) {
-            return OldWorkers.raiseFloor(clients, name, floor); // Only old logs sweep such a name.
+        Client chooser = rules.freesChosenNumbers() ? clients.find(CallHeader.NAMED, name) : null;
+        if (worker == null && chooser == null) {
+            return clients.find(CallHeader.POSITIONAL, name) == null
+                    ? rules.freesChosenNumbers()
+                    : OldWorkers.raiseFloor(clients, name, floor); // Only old logs sweep such a name.
         }
-        clients.heardOfCheckpoint(worker, floor);
+        if (worker != null) {
+            clients.heardOfCheckpoint(worker, floor);
+        }
+        if (chooser != null) {
+            clients.heardOfCheckpoint(chooser, floor);
+        }
         return true;
     }
 }

@@ -103,7 +103,7 @@ public final class StateMachine implements GroupState {
             envelope.answer(turns.run(envelope, end), replies);
         } else if (Floors.handles(call)) {
             // A backup that is being taken must not have a floor without its checkpoint.
-            envelope.answer(gate.isClosed() ? Values.result(false) : floors.run(call), replies);
+            envelope.answer(gate.isClosed() ? Values.result(false) : floors.run(call, host.rules()), replies);
         } else if (Fences.handles(call) && host.rules().marksRecords()) {
             envelope.answer(fences.run(call, end), replies);
         } else if (Staging.handles(call) && host.rules().hasStaging()) {
@@ -164,7 +164,7 @@ public final class StateMachine implements GroupState {
         if (Slots.isRangeCall(call)) {
             envelope.answer(
                     Floors.handles(call)
-                            ? floors.run(call)
+                            ? floors.run(call, host.rules())
                             : rangeMethods(envelope).read(call),
                     replies);
             return;

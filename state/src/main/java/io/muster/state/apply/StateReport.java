@@ -21,6 +21,7 @@ import io.muster.state.namespace.StoredObject;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a node's questions from the parts of a {@link StateMachine}. */
@@ -56,8 +57,8 @@ record StateReport(
     }
 
     @Override
-    public List<ResultHolder> nextHolders() {
-        return floors.nextHolders();
+    public List<ResultHolder> nextHolders(boolean everywhere, LongPredicate hasQuota) {
+        return floors.nextHolders(everywhere, hasQuota);
     }
 
     @Override

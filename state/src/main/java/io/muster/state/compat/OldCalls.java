@@ -11,6 +11,7 @@ import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.Waiter;
 import io.muster.state.records.CallRecord;
+import io.muster.state.records.Claimants;
 import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
 import io.muster.state.records.Envelope;
@@ -23,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * Only their log entries come here.
  */
 public final class OldCalls {
-    private static final String CLAIMANT_PREFIX = "$claims/";
     private static final Set<String> TYPES_THAT_LAPSE = Set.of("queue", "semaphore");
 
     private final GroupNamespaces namespaces;
@@ -44,7 +44,7 @@ public final class OldCalls {
     /** Whether a node made the call to claim a step's identity, and with it the place where the step is first begun. */
     public static boolean claimsPlace(CallView call) {
         return call.place() != 0
-                && call.client().toString().startsWith(CLAIMANT_PREFIX)
+                && Claimants.include(call.client().toArray())
                 && call.name().toString().startsWith("{" + call.client() + "}");
     }
 

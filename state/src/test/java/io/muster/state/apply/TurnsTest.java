@@ -215,14 +215,16 @@ class TurnsTest {
         group.send(FIRST.call(2, "value", "v", "get"));
         group.send(FIRST.call(3, "value", "v", "delete"));
         store(4, 1, "saved");
-        assertThat(group.state.view().nextHolders()).singleElement().matches(holder -> holder.floor() == 1);
+        assertThat(group.state.view().nextHolders(true, _ -> false))
+                .singleElement()
+                .matches(holder -> holder.floor() == 1);
         assertThat(group.call(Caller.reader().call("$range", "0", Floors.ASK_METHOD, 0, ADA)))
                 .isEqualTo(4L);
 
         range(group, 0, Floors.RAISE_METHOD, 0, ADA, 4);
 
         assertThat(group.state.view().bytes()).isLessThan(10_000);
-        assertThat(group.state.view().nextHolders()).isEmpty();
+        assertThat(group.state.view().nextHolders(true, _ -> false)).isEmpty();
     }
 
     @Test
