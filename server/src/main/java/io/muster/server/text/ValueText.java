@@ -28,11 +28,12 @@ public final class ValueText {
     private static final Pattern NUMBER =
             Pattern.compile("[-+]?((\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?|Infinity)|NaN");
     private static final Pattern NOT_ZERO = Pattern.compile("[-+0.]*+[1-9]");
+    private static final Pattern JSON_START = Pattern.compile("[\\[{\"]|(true|false|null)\\z");
     private static final Pattern COMMA = Pattern.compile(",");
     private static final String BYTES_PREFIX = "base64:";
     static final String SPARSE_PREFIX = "sparse:";
 
-    /** Only these take an array's short form. For any other method, it could be meant as text. */
+    /** These take an array's short form, as does a value to compare with. Elsewhere it could be meant as text. */
     private static final Set<String> TAKING_NUMBERS =
             Set.of("map merge", "map merge-and-get", "allreduce reduce", "allreduce contribute");
 
@@ -59,7 +60,7 @@ public final class ValueText {
             return Base64.getDecoder().decode(text.substring(BYTES_PREFIX.length()));
         } else if (text.startsWith(SPARSE_PREFIX)) {
             return sparse(text.substring(SPARSE_PREFIX.length()));
-        } else if (text.matches("(?s)[\\[{\"].*|true|false|null")) {
+        } else if (JSON_START.matcher(text).lookingAt()) {
             return json(text);
         }
         return vectorOrText(text);
@@ -85,14 +86,23 @@ public final class ValueText {
 
     /** Splits the text anew for each pass, since millions of parts would not fit the heap together. */
     private static Object vectorOrText(String text) {
-        Supplier<Stream<String>> parts = () -> COMMA.splitAsStream(text);
-        long count = !text.endsWith(",") && parts.get().allMatch(ValueText::isNumber)
-                ? parts.get().count()
-                : 0;
+        long count = isNumbers(text) ? COMMA.splitAsStream(text).count() : 0;
         if (count > MAX_LISTED_ELEMENTS) {
             throw new IllegalArgumentException("a vector in text has at most " + MAX_LISTED_ELEMENTS + " elements");
         }
-        return count == 0 ? text : vector(() -> parts.get().map(ValueText::number));
+        return count == 0 ? text : vector(() -> COMMA.splitAsStream(text).map(ValueText::number));
+    }
+
+    private static boolean isNumbers(String text) {
+        return !text.endsWith(",") && COMMA.splitAsStream(text).allMatch(ValueText::isNumber);
+    }
+
+    /** Whether it would be read as another value, or as an option. */
+    private static boolean needsQuotes(String text) {
+        return Stream.of(BYTES_PREFIX, SPARSE_PREFIX, "--").anyMatch(text::startsWith)
+                || JSON_START.matcher(text).lookingAt()
+                || ArrayText.isArray(text)
+                || isNumbers(text);
     }
 
     /** As {@link #parse}, for the argument at this index of a method. */
@@ -100,14 +110,20 @@ public final class ValueText {
         if (index == 0 && isAlwaysText(type, method, text)) {
             return text;
         }
-        return ArrayText.isArray(text) && TAKING_NUMBERS.contains(type + " " + method)
+        boolean isExpectedValue = method.equals("compare-and-set")
+                && (type.equals("map") ? index == 1 : type.equals("value") && index == 0);
+        return ArrayText.isArray(text) && (isExpectedValue || TAKING_NUMBERS.contains(type + " " + method))
                 ? ArrayText.parse(text)
                 : parse(text);
     }
 
+    /** In the shortest form that is read as the same value. */
     public static String format(@Nullable Object value) {
         return switch (value) {
             case null -> "null";
+            case String text when needsQuotes(text) -> JsonText.line(text);
+            case long[] longs when longs.length < 2 -> formatShortVector(longs, longs.length);
+            case double[] doubles when doubles.length < 2 -> formatShortVector(doubles, doubles.length);
             case long[] longs -> commas(Arrays.stream(longs).boxed());
             case double[] doubles -> commas(Arrays.stream(doubles).boxed());
             case byte[] bytes -> BYTES_PREFIX + Base64.getEncoder().encodeToString(bytes);
@@ -115,6 +131,11 @@ public final class ValueText {
             case List<?> _, Map<?, ?> _ -> JsonText.line(toJson(value));
             default -> NdArray.isArray(value) ? ArrayText.format(NdArray.from(value)) : value.toString();
         };
+    }
+
+    /** Without a comma it would be a number, and empty brackets are a list. */
+    private static String formatShortVector(Object vector, int length) {
+        return JsonText.line(length == 0 ? ArrayText.toJson(NdArray.from(vector)) : toJson(vector));
     }
 
     /** The value as it is to be written in JSON, with tags for the kinds that JSON lacks. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.muster.protocol.Limits;
 import io.muster.protocol.NdArray;
+import io.muster.protocol.Values;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,16 @@ class ValueTextTest {
                     [{"$array":"float32","shape":[1,2],"elements":[0.1,"-Infinity"]},"a"] | ListN
                     true                | Boolean
                     root                | String
+                    "7"                 | String
+                    "7,8"               | String
+                    "null"              | String
+                    nullable            | String
+                    "[x"                | String
+                    "base64:AAEC"       | String
+                    "int32:5"           | String
+                    "--json"            | String
+                    [7]                 | long[]
+                    [0.5]               | double[]
                     a,b                 | String
                     1,x                 | String
                     5,                  | String
@@ -44,6 +56,16 @@ class ValueTextTest {
         Object value = ValueText.parseArgument("map", "merge", 1, text);
         assertThat(value.getClass().getSimpleName()).isEqualTo(type);
         assertThat(ValueText.format(value)).isEqualTo(text);
+    }
+
+    @Test
+    void whatIsPrintedCanBeComparedWith() {
+        List<Object> values = List.of(
+                "", "\"", "float32:1", new long[0], new double[0], new double[] {Double.NaN}, new float[] {1, 2});
+        for (Object value : values) {
+            Object read = ValueText.parseArgument("map", "compare-and-set", 1, ValueText.format(value));
+            assertThat(Values.result(read)).isEqualTo(Values.result(value));
+        }
     }
 
     @Test
