@@ -18,9 +18,14 @@ import io.muster.state.records.Envelope;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes a relay's calls from their arrival to their reply. */
 final class CallRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(CallRunner.class);
+    private static final byte[] MISHANDLED =
+            Status.NO_ANSWER.result("the node failed to pass the call on: see its log");
     private static final byte[] SEND_AGAIN = Status.LATER.result("the node has not kept the call's arguments");
     private static final byte[] DROPPED =
             Status.DROPPED.result("the namespace has been dropped, with whatever this call had done in it");
@@ -98,7 +103,21 @@ final class CallRunner {
         begin(call, false);
     }
 
+    /** A relay keeps nothing that matters, so a mistake that a client's call brings out costs only that request. */
     private void begin(PendingCall call, boolean isClaimed) {
+        try {
+            admit(call, isClaimed);
+        } catch (RuntimeException e) {
+            if (call.session().role().isNode()) {
+                throw e;
+            }
+            LOG.error("A client's call failed unexpectedly", e);
+            pending.remove(call);
+            requests.onResult(call.request, ClientRequest.ALONE, CallResult.of(MISHANDLED));
+        }
+    }
+
+    private void admit(PendingCall call, boolean isClaimed) {
         Session session = call.session();
         byte[] refusal;
         try {

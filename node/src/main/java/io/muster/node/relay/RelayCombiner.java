@@ -60,7 +60,11 @@ final class RelayCombiner {
         added++;
         int kept = view.argumentsOffset() - call.offset;
         boolean holdsCredit = call.request.holdsUpMuch();
-        call.becomeMember(piles.add(view, partial, call.from(relay.origin, kept), call.heldFor, holdsCredit), kept);
+        try {
+            call.becomeMember(piles.add(view, partial, call.from(relay.origin, kept), call.heldFor, holdsCredit), kept);
+        } catch (RuntimeException e) {
+            throw new AssertionError("a total that holds part of a call must never be logged", e);
+        }
     }
 
     /** Begins again the calls that there is room for now. */

@@ -15,11 +15,14 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One client connection: its handshake, its frames in and its replies out. Owned by its relay's thread. */
 public final class Session implements BulkSender {
     static final int TOUCH_DEPTH = 3;
 
+    private static final Logger LOG = LoggerFactory.getLogger(Session.class);
     private static final int FLUSH_BYTES = 64 << 10;
 
     private static final int LONG_RESULT_BYTES = 24 << 10;
@@ -93,8 +96,8 @@ public final class Session implements BulkSender {
     public void refuseForSize(byte[] start, int length) {
         try {
             host.onOversizeFrame(this, new ByteReader(start), length);
-        } catch (MalformedException e) {
-            sayGoodbye(Status.MALFORMED, "not Muster's protocol: " + e.getMessage());
+        } catch (RuntimeException e) {
+            onBadFrame(e);
         }
     }
 
@@ -140,8 +143,20 @@ public final class Session implements BulkSender {
         }
         try {
             host.onFrame(this, bytes, offset, length, owned);
-        } catch (MalformedException e) {
-            sayGoodbye(Status.MALFORMED, "not Muster's protocol: " + e.getMessage());
+        } catch (RuntimeException e) {
+            onBadFrame(e);
+        }
+    }
+
+    /** Without a goodbye, the client knows nothing of its calls' outcomes, which is the truth. */
+    private void onBadFrame(RuntimeException failure) {
+        if (failure instanceof MalformedException) {
+            sayGoodbye(Status.MALFORMED, "not Muster's protocol: " + failure.getMessage());
+        } else if (trusted) {
+            throw failure; // Its sender is on this stack.
+        } else {
+            LOG.error("Closing a client's connection, whose frame failed unexpectedly", failure);
+            hangUp();
         }
     }
 

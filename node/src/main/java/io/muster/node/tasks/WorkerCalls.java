@@ -280,6 +280,8 @@ public final class WorkerCalls {
                 free.run();
             }
             throw e;
+        } catch (RuntimeException e) {
+            throw new AssertionError("a total that holds part of an attempt must never be logged", e);
         }
     }
 
