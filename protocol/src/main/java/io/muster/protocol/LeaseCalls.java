@@ -55,6 +55,12 @@ public final class LeaseCalls {
         return isAmong(OF_HOLDERS, call) || isNamedConfirm(call);
     }
 
+    /** Whether no chosen number can make this method of a user's run once. {@link #NAMED_ACQUIRE} is a case apart. */
+    public static boolean isNeverReplayed(String type, String method) {
+        return (type.equals(QUEUE) || type.equals(SEMAPHORE))
+                && (method.equals("receive") || OF_HOLDERS.contains(method));
+    }
+
     /** Why a client may not make the call under its identity, or in a chain. Null if it may. */
     public static @Nullable String objectionTo(CallView call, boolean isChained) {
         if (!isOfLeasingType(call)) {

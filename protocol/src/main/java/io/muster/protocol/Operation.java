@@ -1,6 +1,9 @@
 package io.muster.protocol;
 
+import io.muster.protocol.ValueWriter.ArrayForm;
+import java.util.function.IntPredicate;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
 /** What a call asks for. Two copies of a call are the same call only if these bytes are equal. */
 public final class Operation {
@@ -27,6 +30,20 @@ public final class Operation {
             case "allreduce" -> method.equals("reduce") || method.equals("contribute") ? 3 : -1;
             default -> -1;
         };
+    }
+
+    /** How every sender writes the call's arrays. {@code isSumAt} says whether the argument at a place {@link #meansSum}. */
+    public static ArrayForm arrayFormFor(String type, String method, IntPredicate isSumAt) {
+        int placeOfOp = placeOfOp(type, method);
+        if (placeOfOp >= 0) {
+            return isSumAt.test(placeOfOp) ? ArrayForm.PACKED_FOR_SUM : ArrayForm.PACKED;
+        }
+        return type.equals(TaskCalls.TYPE) || type.indexOf(SYSTEM_PREFIX) == 0 ? ArrayForm.WHOLE : ArrayForm.PACKED;
+    }
+
+    /** An OP that is left out does too. */
+    public static boolean meansSum(@Nullable Object op) {
+        return op == null || op.equals("sum");
     }
 
     /** A CRC of the three names, and of the first argument if that is a short text, such as a key. */

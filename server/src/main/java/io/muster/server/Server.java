@@ -22,8 +22,8 @@ import io.muster.server.net.EventThread;
 import io.muster.server.net.Fatal;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
+import io.muster.server.redis.Departure;
 import io.muster.server.redis.RedisPort;
-import io.muster.server.redis.UnwrittenTakes;
 import io.muster.server.security.Security;
 import io.muster.state.GroupStates;
 import io.muster.types.CodeProcess;
@@ -52,7 +52,7 @@ public final class Server implements PeerNetwork.Receiver {
     private final PeerNetwork peers;
     private final Node node;
     private final Traffic traffic = new Traffic();
-    private final UnwrittenTakes redisTakes = new UnwrittenTakes();
+    private final Departure redisDeparture = new Departure();
 
     private final Security security;
     private final CompletableFuture<Optional<String>> removed = new CompletableFuture<>();
@@ -151,12 +151,13 @@ public final class Server implements PeerNetwork.Receiver {
     public void stop() {
         LOG.info("Stopping");
         readyToStop.completeOnTimeout(null, HAND_OVER_SECONDS, TimeUnit.SECONDS);
-        redisTakes.stop(); // First, since a node that has handed over passes no calls on.
+        redisDeparture.stopCalls(); // First, since a node that has handed over passes no calls on.
         nodeThread.execute(() -> {
             stopping = true;
             node.beginShutdown();
         });
         readyToStop.join();
+        redisDeparture.deliverReplies();
         LOG.info("Stopped");
     }
 
@@ -201,7 +202,7 @@ public final class Server implements PeerNetwork.Receiver {
     private void serveSidePorts(SidePorts ports, List<RelayHost> relays, Address address) {
         Monitor monitor = new Monitor(node, nodeThread, traffic, ports.descriptors::openClients, ports.thread());
         ports.serve(
-                new RedisPort(node.map().clusterId(), security::roleOf, MEMORY_BYTES, redisTakes),
+                new RedisPort(node.map().clusterId(), security::roleOf, MEMORY_BYTES, redisDeparture),
                 relays,
                 new HttpPort(monitor, address.toString(), security::client, security::roleOf));
     }
@@ -226,7 +227,7 @@ public final class Server implements PeerNetwork.Receiver {
     private boolean turn() {
         boolean again = node.turn();
         wakeWithin(node.millisUntilTick());
-        redisTakes.setDraining(node.isDraining());
+        redisDeparture.setDraining(node.isDraining());
         if (stopping && node.isReadyToStop()) {
             readyToStop.complete(null);
         }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.muster.client.engine.Operations;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Role;
 import io.muster.node.wire.CallSection;
@@ -16,9 +17,10 @@ import io.muster.protocol.Values;
 import io.muster.server.net.Address;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
+import io.muster.server.redis.Departure;
 import io.muster.server.redis.RedisConnection;
 import io.muster.server.redis.RedisPort;
-import io.muster.server.redis.UnwrittenTakes;
+import io.muster.server.text.CallText;
 import io.muster.state.records.Envelope;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -27,6 +29,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,18 +38,20 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One Redis connection, with the test in the place of its groups. */
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RedisConnectionTest {
-    private static final String TAKE = "MUSTER.CALL queue jobs take\r\n";
+    private static final String TAKE = "MUSTER.CALL CLIENT ada SEQ 1 queue jobs take\r\n";
     private static final byte[] TRUE = Values.result(true);
+    private static final byte[] LOST = Status.LEASE_LOST.result("");
     private static final int LONG_BYTES = 8 << 20;
     private static final String START_OF_LONG_SET = "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$" + LONG_BYTES + "\r\n";
 
     private final Endpoint node = new Endpoint("test", 0, PeerNetwork.Bounds.forMemory(0), Transport.best());
-    private final UnwrittenTakes takes = new UnwrittenTakes();
+    private final Departure departure = new Departure();
     private final Deque<Forwarded> unread = new ArrayDeque<>();
     private volatile boolean revoked;
     private RedisPort port;
@@ -57,7 +62,7 @@ class RedisConnectionTest {
 
     @BeforeEach
     void connect() throws Exception {
-        port = new RedisPort("test", _ -> new Role(Role.Rank.CLIENT, null, () -> revoked), 0, takes);
+        port = new RedisPort("test", _ -> new Role(Role.Rank.CLIENT, null, () -> revoked), 0, departure);
         CompletableFuture<Channel> accepted = new CompletableFuture<>();
         Address address = Endpoint.freeAddress();
         new Acceptor(node.host.thread(), socket -> {
@@ -89,7 +94,7 @@ class RedisConnectionTest {
     @Test
     void theEndOfTlsWithdrawsATake() throws Exception {
         send(TAKE);
-        Object key = firstArgumentOf(next("receive"));
+        Object key = firstArgumentOf(requestOfTake());
         channel.pipeline().fireUserEventTriggered(SslCloseCompletionEvent.SUCCESS);
 
         Forwarded release = next("release");
@@ -101,12 +106,14 @@ class RedisConnectionTest {
     @Test
     void aTakeIsRenewedWhileItWaitsAndBeginsAgainIfItsLeaseIsLost() throws Exception {
         send(TAKE + "QUIT\r\n");
-        Forwarded first = next("receive");
+        Forwarded first = requestOfTake();
         assertThat(firstArgumentOf(next("renew"))).isEqualTo(firstArgumentOf(first));
+        answer(next("confirm-take"), LOST);
         answer(first, Values.result(List.of(1L, "expired")));
-        answer(next("confirm"), Status.LEASE_LOST.result(""));
+        answer(next("confirm-take"), LOST);
+        answer(next("release"), LOST);
 
-        handOut("job");
+        handOut(next("receive"), "job");
         assertThat(rest()).isEqualTo("$3\r\njob\r\n+OK\r\n");
     }
 
@@ -123,42 +130,136 @@ class RedisConnectionTest {
     }
 
     @Test
-    void aWithdrawnTokenEndsATakeAndItsItemIsPutBack() throws Exception {
+    void aWithdrawnTokenEndsATakeWithoutShowingItsItem() throws Exception {
         send(TAKE);
-        answer(next("receive"), Values.result(List.of(1L, "job")));
-        Forwarded confirm = next("confirm");
+        answer(requestOfTake(), Values.result(List.of(1L, "job")));
+        next("confirm-take");
         revoked = true;
 
-        assertThat(rest()).startsWith("-NOAUTH");
-        answer(confirm, TRUE);
-        assertThat(firstArgumentOf(next("put"))).isEqualTo("job");
+        assertThat(rest()).startsWith("-NOAUTH").doesNotContain("job");
     }
 
     @Test
-    void aNodeThatIsStoppingConfirmsNoItem() throws Exception {
+    void aNodeThatIsStoppingWithdrawsATakeAndReleasesItsLease() throws Exception {
         send(TAKE);
-        Forwarded receive = next("receive");
-        takes.stop();
+        requestOfTake();
+        CompletableFuture<Void> stopped = stop();
 
-        answer(receive, Values.result(List.of(1L, "job")));
         answer(next("release"), TRUE);
         assertThat(rest()).startsWith("-WITHDRAWN the node is stopping");
+        stopped.get();
     }
 
     @Test
-    void aStoppingNodePutsBackAnItemThatItsClientIsSlowToRead() throws Exception {
-        send(TAKE);
-        handOut("x".repeat(12_000_000));
-        assertThat(client.getInputStream().read()).isEqualTo('$');
-        CompletableFuture<Void> stopped = CompletableFuture.runAsync(takes::stop, Thread::startVirtualThread);
-        answer(next("put"), Values.result(1L));
+    void aStoppingNodeDeliversItsLastReplyToAClientThatGoesOnSending() throws Exception {
+        String value = "x".repeat(4_000_000);
+        send("MUSTER.CALL map m remove k\r\n");
+        answer(next("remove"), Values.result(value));
+        assertThat(client.getInputStream().readNBytes(10)).asString(UTF_8).isEqualTo("$4000000\r\n");
+        CompletableFuture<Void> stopped = stop();
+
+        assertThat(readSlowlyWhileSending(value.length())).isEqualTo(value.length());
         stopped.get();
-        assertThat(rest()).hasSizeLessThan(12_000_000);
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void inputBehindQuitDestroysNoEarlierReply() throws Exception {
+        send("MUSTER.CALL map m remove k\r\nQUIT\r\n");
+        answer(next("remove"), Values.result("x".repeat(4_000_000)));
+        assertThat(readSlowlyWhileSending(4_000_000)).isEqualTo(4_000_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "queue q take, CLIENT name SEQ n",
+        "NAMESPACE night queue q poll, CLIENT name SEQ n",
+        "CLIENT ada SEQ 1 queue q confirm 1, leave out CLIENT",
+        "CLIENT ada SEQ 1 queue q release 1, leave out CLIENT",
+        "CLIENT ada SEQ 1 semaphore s renew 1 3000, leave out CLIENT"
+    })
+    void aCallThatCouldNotRunOnceIsRefusedWithAdvice(String call, String advice) throws Exception {
+        send("MUSTER.CALL " + call + "\r\nQUIT\r\n");
+        assertThat(rest()).startsWith("-BAD_ARGUMENT").contains(advice).endsWith("+OK\r\n");
+        assertThat(node.forwarded).isEmpty();
+    }
+
+    @Test
+    void anItemWhoseReplyWouldBeTooLongIsReleasedUnconfirmed() throws Exception {
+        double[] longAsText = new double[120_000];
+        Arrays.fill(longAsText, 1e300);
+        send(TAKE + "QUIT\r\n");
+        answer(requestOfTake(), Values.result(List.of(1L, longAsText)));
+
+        answer(next("release"), TRUE);
+        assertThat(rest()).startsWith("-TOO_LARGE the item stays");
+    }
+
+    @Test
+    void aLongLeaseWhoseClientHasGoneIsReleasedUntilThatGetsThrough() throws Exception {
+        send("MUSTER.CALL semaphore gpu acquire 1 3600000\r\n");
+        answer(next("acquire"), Values.result(1L));
+        Forwarded term = next("renew");
+        client.close();
+        answer(next("release"), Status.EXPIRED.result("the group was away for minutes"));
+        answer(term, TRUE);
+
+        assertThat(firstArgumentOf(next("release"))).isEqualTo(firstArgumentOf(term));
+    }
+
+    @Test
+    void aTakeWithAnEmptyNameIsRefusedBehindAnotherCall() throws Exception {
+        send("MUSTER.CALL counter c add 1\r\nMUSTER.CALL queue \"\" receive\r\nQUIT\r\n");
+        answer(next("add"), Values.result(1L));
+        assertThat(rest()).matches(":1\r\n-MALFORMED an object's name[^\r]*\r\n\\+OK\r\n");
+    }
+
+    @Test
+    void anUnexpectedExceptionEndsOnlyItsConnection() throws Exception {
+        send("PING\r\nINCR first\r\nINCR second\r\n");
+        answer(next(), Values.result("no script's result"));
+        assertThat(rest()).isEqualTo("+PONG\r\n");
+        assertThat(node.forwarded).isEmpty();
+        openTransaction().close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "queue q put LONG",
+                "value v set {\"a\":[LONG]}",
+                "map m merge k LONG max",
+                "map m merge k uint8:LONG",
+                "map m merge k uint8:200,1 \"s\\u0075m\"",
+                "allreduce a contribute 2 0 0 \"\\u0073um\" uint8:200,1",
+                "allreduce a allgather 1 0 0 LONG",
+                "tally t vote LONG",
+                "tasks t renew 1 LONG"
+            })
+    void aCallHasTheBytesThatAClientGivesIt(String pattern) throws Exception {
+        String line = pattern.replace("LONG", "7,".repeat(63) + "7");
+        send("MUSTER.CALL '" + line.replace(" ", "' '") + "'\r\n");
+
+        CallView sent = next().call;
+        CallText call = CallText.parse(line);
+        assertThat(Arrays.copyOfRange(sent.bytes(), sent.operationOffset(), sent.end()))
+                .isEqualTo(Operations.encode(
+                        call.type(),
+                        call.name(),
+                        call.method(),
+                        call.arguments().toArray()));
+    }
+
+    @Test
+    void aNegativeZeroKeepsItsSign() throws Exception {
+        send("MUSTER.CALL value v get\r\nQUIT\r\n");
+        answer(next("get"), Values.result(new double[] {-0.0, 0.0}));
+        assertThat(rest()).isEqualTo("*2\r\n$2\r\n-0\r\n$1\r\n0\r\n+OK\r\n");
     }
 
     @Test
     void noTakeBeginsAtANodeThatIsBeingDrained() throws Exception {
-        takes.setDraining(true);
+        departure.setDraining(true);
         send("PING\r\n" + TAKE);
         assertThat(rest()).startsWith("+PONG\r\n-WITHDRAWN");
         assertThat(node.forwarded).isEmpty();
@@ -177,7 +278,7 @@ class RedisConnectionTest {
     @Test
     void whatWasReadBehindATakeKeepsNobodyOutDuringTheNextWait() throws Exception {
         send(TAKE + "MUSTER.CALL latch l await\r\n" + START_OF_LONG_SET);
-        handOut("job");
+        handOut(requestOfTake(), "job");
         port.waiting().incrementAndGet();
         assertThat(rest()).startsWith("$3\r\njob\r\n-OOM");
     }
@@ -302,11 +403,11 @@ class RedisConnectionTest {
     @Test
     void theKernelLooksForTheClientOfAWaitingTakeWithinTenSeconds() throws Exception {
         send(TAKE);
-        Forwarded take = next();
+        Forwarded take = requestOfTake();
         while (secondsToFindSilence() > 8) {
             Thread.sleep(20);
         }
-        answer(take, Status.DELETED.result(""));
+        handOut(take, "job");
         while (secondsToFindSilence() <= 8) {
             Thread.sleep(20);
         }
@@ -346,7 +447,18 @@ class RedisConnectionTest {
                         * channel.config().getOption(EpollChannelOption.TCP_KEEPCNT);
     }
 
+    /** Grants the calls by which the node claims a chosen number. */
     private Forwarded next() throws InterruptedException {
+        Forwarded next = nextOfAll();
+        while (next.call.method().toString().equals("$choose-numbers")
+                || next.call.name().toString().startsWith("{$claims/")) {
+            answer(next, TRUE);
+            next = nextOfAll();
+        }
+        return next;
+    }
+
+    private Forwarded nextOfAll() throws InterruptedException {
         if (unread.isEmpty()) {
             CallSection section = node.forwarded.poll(20, SECONDS);
             assertThat(section).as("the next call").isNotNull();
@@ -366,9 +478,36 @@ class RedisConnectionTest {
         return next;
     }
 
-    private void handOut(String item) throws InterruptedException {
-        answer(next("receive"), Values.result(List.of(2L, item)));
-        answer(next("confirm"), TRUE);
+    /** It follows the take's search for its own record. */
+    private Forwarded requestOfTake() throws InterruptedException {
+        answer(next("confirm-take"), LOST);
+        return next("receive");
+    }
+
+    private void handOut(Forwarded request, String item) throws InterruptedException {
+        byte[] grant = Values.result(List.of(2L, item));
+        answer(request, grant);
+        answer(next("confirm-take"), grant);
+    }
+
+    private CompletableFuture<Void> stop() {
+        return CompletableFuture.runAsync(departure::stopCalls, Thread::startVirtualThread)
+                .thenRunAsync(departure::deliverReplies, Thread::startVirtualThread);
+    }
+
+    /** Returns how many of those bytes came. */
+    private int readSlowlyWhileSending(int bytes) throws Exception {
+        int read = 0;
+        for (int step = 0; step < 200; step++) {
+            read += client.getInputStream().readNBytes(bytes / 200).length;
+            Thread.sleep(1);
+            try {
+                send("PING\r\n");
+            } catch (IOException _) {
+                // The node has closed, which it may once all of the reply is on this side.
+            }
+        }
+        return read;
     }
 
     private static Object firstArgumentOf(Forwarded forwarded) {

@@ -257,6 +257,9 @@ public final class CallCommand implements Callable<Integer> {
                 arguments.add(bytes);
             }
         }
+        CommandFailure.requireUsage(
+                identity == null || !LeaseCalls.isNeverReplayed(type, method),
+                "a call on a lease is never replayed: leave out --client and --seq");
         if (Handout.of(type, method) == Handout.LEASE) {
             giveTerm(arguments);
         }
@@ -265,10 +268,7 @@ public final class CallCommand implements Callable<Integer> {
 
     /** A lease without a term would be released as this command ends. */
     private void giveTerm(List<@Nullable Object> arguments) {
-        boolean acquires = method.equals("acquire");
-        CommandFailure.requireUsage(
-                acquires || identity == null, "a lease is never replayed: call take, or leave out --client and --seq");
-        int place = acquires ? 1 : 0;
+        int place = method.equals("acquire") ? 1 : 0;
         if (arguments.size() == place + 1 && arguments.getLast() == null) {
             arguments.removeLast();
         }

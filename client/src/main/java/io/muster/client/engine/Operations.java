@@ -10,7 +10,6 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
-import io.muster.protocol.TaskCalls;
 import io.muster.protocol.ValueWriter;
 import io.muster.protocol.ValueWriter.ArrayForm;
 import io.muster.protocol.Values;
@@ -81,14 +80,8 @@ public final class Operations {
     }
 
     private static ArrayForm arrayFormFor(String type, String method, @Nullable Object[] arguments) {
-        int placeOfOp = Operation.placeOfOp(type, method);
-        if (placeOfOp < 0) {
-            return type.equals(TaskCalls.TYPE) || type.indexOf(Operation.SYSTEM_PREFIX) == 0
-                    ? ArrayForm.WHOLE
-                    : ArrayForm.PACKED;
-        }
-        Object op = placeOfOp < arguments.length ? arguments[placeOfOp] : null;
-        return op == null || op.equals("sum") ? ArrayForm.PACKED_FOR_SUM : ArrayForm.PACKED;
+        return Operation.arrayFormFor(
+                type, method, place -> place >= arguments.length || Operation.meansSum(arguments[place]));
     }
 
     static List<@Nullable Object> argumentsOf(byte[] operation) {

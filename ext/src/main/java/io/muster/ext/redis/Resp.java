@@ -50,10 +50,11 @@ public record Resp(ByteWriter out, int version) {
     }
 
     public void real(double number) {
+        String text = Double.compare(number, -0.0) == 0 ? "-0" : Scalars.format(number);
         if (version == 2) {
-            bulk(Scalars.format(number));
+            bulk(text);
         } else {
-            line(',', Scalars.format(number));
+            line(',', text);
         }
     }
 

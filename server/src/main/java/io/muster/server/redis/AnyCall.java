@@ -12,6 +12,7 @@ import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.MalformedException;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * {@code MUSTER.CALL [NAMESPACE ns] [CLIENT name SEQ n] [WAITLIMIT millis] type name method [argument...]}. What it takes
- * from other clients is written to its connection, kept in a named client's record, or given back.
+ * from other clients is written to its connection, kept in a named client's record, or released.
  */
 final class AnyCall {
 
@@ -59,8 +60,9 @@ final class AnyCall {
         if ((client == null) != (sequence == 0)) {
             throw new RedisError("ERR CLIENT and SEQ go together");
         }
-        if (target.renewsOrReleases()) {
-            client = null;
+        String objection = target.objection(client != null);
+        if (objection != null) {
+            throw new RedisError(Status.BAD_ARGUMENT + " " + objection);
         }
         String type = target.type();
         String method = target.method();
@@ -70,16 +72,8 @@ final class AnyCall {
                 || (type.equals("allreduce") && method.matches("reduce|allgather|broadcast"));
         ByteWriter encoded =
                 new ByteWriter().blob(words[at]).blob(words[at + 1]).blob(words[at + 2]);
-        var form = ArgumentText.formFor(type, method, Arrays.asList(words).subList(at + 3, words.length));
         try {
-            for (int i = at + 3; i < words.length; i++) {
-                String text = Scalars.text(words[i]);
-                if (text == null) {
-                    Values.write(encoded, words[i]);
-                } else {
-                    ArgumentText.write(encoded, type, method, i - at - 3, text, form);
-                }
-            }
+            ArgumentText.writeAll(encoded, type, method, Arrays.asList(words).subList(at + 3, words.length));
         } catch (IllegalArgumentException e) {
             throw new RedisError("ERR " + e.getMessage());
         }
@@ -186,24 +180,29 @@ final class AnyCall {
             caller.call(this::write, ResultWriter::mostBytesFor, (status, result) -> answer(status, result, onlyReads));
             return;
         }
+        LeaseOrder order;
         try {
-            LeaseOrder order = LeaseOrder.of(generation, client, sequence, operation);
-            leased = new LeasedCall(order, waitLimitMillis, caller, connection.channel(), this::onLeasedAnswer);
-            leased.begin();
+            order = LeaseOrder.of(generation, client, sequence, operation);
         } catch (Refusal refusal) {
             fail(Status.BAD_ARGUMENT + " " + refusal.getMessage());
+            return;
+        } catch (MalformedException e) {
+            fail(Status.MALFORMED + " " + e.getMessage());
+            return;
         }
+        leased = new LeasedCall(order, waitLimitMillis, caller, reply.version(), this::onLeasedAnswer);
+        leased.begin();
     }
 
-    private void onLeasedAnswer(Status status, ByteReader result, LeasedCall.@Nullable Delivery delivery) {
-        boolean isResult = answer(status, result, delivery != null);
-        if (delivery != null && isResult) {
-            connection.flushFor(delivery);
-        } else if (delivery != null) {
-            delivery.ended(false);
+    private void onLeasedAnswer(Status status, ByteReader result, @Nullable Runnable giveBack) {
+        boolean isResult = answer(status, result, giveBack != null);
+        if (giveBack != null && isResult) {
+            connection.flushOrElse(giveBack);
+        } else if (giveBack != null) {
+            giveBack.run();
         }
         // In a task of its own, when the room that was held for the result is free for the reply.
-        connection.thread().execute(connection::afterAnswer);
+        connection.advanceSoon();
     }
 
     private void write(ByteWriter out) {
@@ -233,8 +232,8 @@ final class AnyCall {
         } else if (ResultWriter.write(result, reply)) {
             return true;
         } else {
-            fail((canBeUndone ? Status.TOO_LARGE + " the reply is" : "NOREPLY the call ran, but its reply is")
-                    + " over the limit of " + (ResultWriter.MAX_REPLY_BYTES >> 20) + " MiB");
+            fail((canBeUndone ? Status.TOO_LARGE + " the reply is" : "NOREPLY the call ran, but its reply is") + " "
+                    + ResultWriter.OVER_LIMIT);
         }
         return false;
     }

@@ -46,9 +46,19 @@ record CallTarget(int typeAt, String type, String method) {
                 : type.equals(LeaseCalls.SEMAPHORE) && method.equals("acquire");
     }
 
-    /** Whether it renews or releases a lease. Such a call is never replayed, so a client's name is left out of it. */
-    boolean renewsOrReleases() {
-        return (type.equals(LeaseCalls.QUEUE) || type.equals(LeaseCalls.SEMAPHORE))
-                && (method.equals("renew") || method.equals("release"));
+    /** Why it cannot be called with CLIENT and SEQ, or without them. Null if it can. */
+    @Nullable
+    String objection(boolean isNumbered) {
+        if (!isNumbered) {
+            return takes() && LeaseOrder.confirms(method)
+                    ? "'" + method + "' needs a number, or its item would be lost with its reply: write MUSTER.CALL"
+                            + " CLIENT name SEQ n queue NAME " + method + ", or call receive and then confirm"
+                    : null;
+        } else if (takes() && method.equals("acquire")) {
+            return LeaseCalls.NAMED_ACQUIRE;
+        }
+        return LeaseCalls.isNeverReplayed(type, method)
+                ? "a call on a lease is never replayed: leave out CLIENT and SEQ"
+                : null;
     }
 }

@@ -7,7 +7,6 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.LeaseCalls;
-import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a Redis client's {@code take}, {@code poll}, {@code receive} or {@code acquire} asks for, and the calls that it takes.
  *
- * @param client null unless it is named
+ * @param client null unless it is a take or a poll
  * @param termMillis how long a grant that goes to the client is to last
  */
 record LeaseOrder(
@@ -28,17 +27,12 @@ record LeaseOrder(
         String method,
         long permits,
         long termMillis) {
-    /** Throws {@link Refusal} if the client may not ask that. */
+    /** Throws {@link Refusal} for bad arguments, and {@code MalformedException} for a bad name. */
     static LeaseOrder of(long namespace, byte @Nullable [] client, long sequence, ByteReader operation) {
         CallView call = new CallView().wrapOperation(operation.array(), operation.position(), operation.remaining());
         String method = call.method().toString();
         Arguments arguments = new Arguments(method, call.arguments());
         boolean acquires = method.equals("acquire");
-        if (client != null && acquires) {
-            throw new Refusal(Status.BAD_ARGUMENT, LeaseCalls.NAMED_ACQUIRE);
-        } else if (client != null && !confirms(method)) {
-            throw arguments.bad("a lease is never replayed: call take, or leave out CLIENT and SEQ");
-        }
         long permits = acquires ? arguments.integer("N", 1, Long.MAX_VALUE) : 0;
         long term = !confirms(method) && arguments.hasMore()
                 ? arguments.integer("TTL_MILLIS", 1, LeaseCalls.MAX_TERM_MILLIS)
@@ -53,7 +47,7 @@ record LeaseOrder(
         return confirms(method);
     }
 
-    private static boolean confirms(String method) {
+    static boolean confirms(String method) {
         return method.equals("take") || method.equals("poll");
     }
 
@@ -76,13 +70,6 @@ record LeaseOrder(
         return (caller, out) -> {
             caller.writeHeader(out, false, namespace, CallHeader.NO_WAIT_LIMIT);
             writeOperation(out, itsMethod, arguments);
-        };
-    }
-
-    SideCall.Content put(ByteReader item) {
-        return (caller, out) -> {
-            call("put").write(caller, out);
-            out.raw(item);
         };
     }
 

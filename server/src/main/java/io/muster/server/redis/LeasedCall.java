@@ -8,8 +8,6 @@ import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.protocol.ValueWalk;
 import io.muster.protocol.Values;
-import io.muster.server.text.ValueText;
-import io.netty.channel.Channel;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -17,25 +15,20 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Does for a Redis client what Muster's clients do for their callers: it renews a lease while that waits, and then confirms
- * the item or gives the grant its term. Once it stops renewing, the lease expires, so nothing depends on its releases.
+ * the item or gives the grant its term. An item leaves its queue only for a numbered call's record.
  */
 final class LeasedCall {
-    private static final Logger LOG = LoggerFactory.getLogger(LeasedCall.class);
     private static final int MOST_SHORT_TERMS = 3;
-    private static final int LONGEST_ITEM_IN_ERROR = 16 << 10;
 
     /** No lease has it, so a named confirm of it can only find a record. */
     private static final long NO_LEASE = 0;
 
     private final LeaseOrder order;
     private final RedisCaller caller;
-    private final Channel channel;
-    private final UnwrittenTakes unwritten;
+    private final int replyVersion;
     private final Answer answer;
     private final long waitLimitMillis;
     private final long beganAtNanos = System.nanoTime();
@@ -45,26 +38,25 @@ final class LeasedCall {
 
     private @Nullable Future<?> renewal;
     private @Nullable String whyWithdrawn;
-    private boolean isConfirming;
+    private boolean isFinishing;
+
+    /** Whether its lease may outlast the renewals. Any other soon expires, should its release be lost. */
+    private boolean mayHaveTerm;
+
     private int shortTerms;
 
     /** Hears the end of the call, once. */
     interface Answer {
-        /** A delivery must be told once whether the client was sent the result. */
-        void accept(Status status, ByteReader result, @Nullable Delivery delivery);
+        /** If the result is a lease, {@code giveBack} must be run unless the client is sent it. */
+        void accept(Status status, ByteReader result, @Nullable Runnable giveBack);
     }
 
-    interface Delivery {
-        void ended(boolean wasWritten);
-    }
-
-    LeasedCall(LeaseOrder order, long waitLimitMillis, RedisCaller caller, Channel channel, Answer answer) {
+    LeasedCall(LeaseOrder order, long waitLimitMillis, RedisCaller caller, int replyVersion, Answer answer) {
         this.order = order;
         this.waitLimitMillis = waitLimitMillis;
         this.caller = caller;
-        this.channel = channel;
+        this.replyVersion = replyVersion;
         this.answer = answer;
-        unwritten = caller.port().takes();
     }
 
     void begin() {
@@ -80,7 +72,7 @@ final class LeasedCall {
     void withdraw(String reason) {
         if (whyWithdrawn == null) {
             whyWithdrawn = reason;
-            if (!isConfirming) {
+            if (!isFinishing) {
                 endWithdrawn(reason);
             }
         }
@@ -108,8 +100,8 @@ final class LeasedCall {
     private void renewLater(byte[] itsKey) {
         renewal = caller.after(LeaseCalls.RENEW_EVERY_MILLIS, () -> {
             renewLater(itsKey);
-            if (unwritten.isLeaving()) {
-                withdraw(UnwrittenTakes.LEAVING);
+            if (caller.port().departure().isLeaving()) {
+                withdraw(Departure.LEAVING);
                 return;
             }
             SideCall.attempt(caller, order.call("renew", itsKey), (_, _) -> {});
@@ -135,54 +127,53 @@ final class LeasedCall {
         } else if (isLost(status)) {
             begin();
         } else if (order.client() == null) {
-            end(status, result, null);
+            end(status, result);
         } else if (status == Status.OK || status == Status.WAIT_LIMIT) {
             recordNoItem();
         } else if (status == Status.DELETED) {
             recordNoItem(LeaseCalls.DELETED);
         } else {
-            end(status == Status.FULL || status == Status.TOO_LARGE ? Status.NO_ROOM : status, result, null);
+            end(status == Status.FULL || status == Status.TOO_LARGE ? Status.NO_ROOM : status, result);
         }
     }
 
     private void recordNoItem(Object... cause) {
         forgetLease();
-        isConfirming = true;
+        isFinishing = true;
         confirmByName(cause);
     }
 
     private void onGranted(ByteReader grant) {
         if (!order.confirms()) {
             giveTerm(grant);
-        } else if (order.client() != null) {
-            isConfirming = true;
-            confirmByName(readNumber(grant));
-        } else if (unwritten.tryAdd(channel)) {
-            confirm(readNumber(grant), grant);
+            return;
+        }
+        long number = readNumber(grant);
+        isFinishing = true;
+        if (ResultWriter.fits(grant, replyVersion)) {
+            confirmByName(number);
         } else {
-            withdraw(UnwrittenTakes.LEAVING);
+            release(() -> fail(
+                    Status.TOO_LARGE, "the item stays in its queue, since its reply is " + ResultWriter.OVER_LIMIT));
         }
     }
 
     private void giveTerm(ByteReader grant) {
         byte[] itsKey = Objects.requireNonNull(key);
         long sentAtNanos = System.nanoTime();
+        mayHaveTerm = true;
         SideCall.persist(
                 caller, replyBytesOf(grant), order.call("renew", itsKey, order.termMillis()), (status, failure) -> {
                     if (whyWithdrawn != null) {
                         return;
                     }
                     if (status == Status.OK && millisSince(sentAtNanos) < order.termMillis()) {
-                        answer.accept(status, grant, wasWritten -> {
-                            if (!wasWritten) {
-                                release(() -> {});
-                            }
-                        });
+                        answer.accept(status, grant, () -> release(() -> {}));
                         return;
                     }
                     release(() -> {});
                     if (status != Status.OK && !isLost(status)) {
-                        end(status, failure, null);
+                        end(status, failure);
                     } else if (++shortTerms < MOST_SHORT_TERMS) {
                         request();
                     } else {
@@ -191,55 +182,10 @@ final class LeasedCall {
                 });
     }
 
-    private void confirm(long number, ByteReader item) {
-        isConfirming = true;
-        SideCall.persist(caller, replyBytesOf(item), order.call("confirm", number), (status, failure) -> {
-            isConfirming = false;
-            if (status == Status.OK) {
-                deliver(item);
-                return;
-            }
-            unwritten.remove(channel);
-            if (status == Status.LEASE_LOST) {
-                begin();
-            } else if (status.outcome() == Status.Outcome.UNKNOWN
-                    && ValueWalk.unpackedSize(item) <= LONGEST_ITEM_IN_ERROR) {
-                fail(status, "this item may have left the queue: " + ValueText.format(Values.read(item)));
-            } else {
-                end(status, failure, null);
-            }
-        });
-    }
-
-    private void deliver(ByteReader item) {
-        String reason = whyWithdrawn;
-        if (reason != null) {
-            putBack(item, () -> fail(Status.WITHDRAWN, reason));
-            return;
-        }
-        end(Status.OK, item.duplicate(), wasWritten -> {
-            if (wasWritten) {
-                unwritten.remove(channel);
-            } else {
-                putBack(item, () -> {});
-            }
-        });
-    }
-
-    private void putBack(ByteReader item, Runnable then) {
-        SideCall.persist(caller, item.remaining(), order.put(item), (status, _) -> {
-            if (status != Status.OK) {
-                LOG.warn("A Redis client left as its item was taken, and putting that back ended with {}", status);
-            }
-            unwritten.remove(channel);
-            then.run();
-        });
-    }
-
     /** The answer is the call's record, which another connection may have made. */
     private void confirmByName(Object... number) {
         call(order.namedConfirm(number), (status, result) -> {
-            isConfirming = false;
+            isFinishing = false;
             boolean isEmpty = status == Status.OK && result.peek() == Values.NULL;
             if (status == Status.OK && !isEmpty && List.of(number).contains(readNumber(result))) {
                 forgetLease();
@@ -250,7 +196,7 @@ final class LeasedCall {
             } else if (isEmpty && !order.isPoll()) {
                 fail(Status.WAIT_LIMIT, "the wait limit passed");
             } else {
-                end(status, result, null);
+                end(status, result);
             }
         });
     }
@@ -267,6 +213,8 @@ final class LeasedCall {
     private void release(Runnable then) {
         if (key == null) {
             var _ = caller.after(0, then);
+        } else if (mayHaveTerm) {
+            SideCall.insist(caller, order.call("release", key), then);
         } else {
             SideCall.attempt(caller, order.call("release", key), (_, _) -> then.run());
         }
@@ -274,16 +222,17 @@ final class LeasedCall {
     }
 
     private void fail(Status status, String message) {
-        end(status, new ByteReader(message.getBytes(UTF_8)), null);
+        end(status, new ByteReader(message.getBytes(UTF_8)));
     }
 
-    private void end(Status status, ByteReader result, @Nullable Delivery delivery) {
+    private void end(Status status, ByteReader result) {
         forgetLease();
-        answer.accept(status, result, delivery);
+        answer.accept(status, result, null);
     }
 
     private void forgetLease() {
         key = null;
+        mayHaveTerm = false;
         stopRenewing();
     }
 

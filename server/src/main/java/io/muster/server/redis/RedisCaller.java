@@ -12,7 +12,6 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
 import io.muster.protocol.ValueWalk;
-import io.muster.server.client.RelayHost;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.Future;
@@ -35,7 +34,8 @@ final class RedisCaller implements Connection {
     /** After the frame's type and a request id of 0. */
     private static final int FLAGS_OFFSET = 2;
 
-    private final RelayHost host;
+    private final Relay relay;
+    private final ConnectionThread thread;
     private final RedisPort port;
     private final Owner owner;
     private final CallNumbers numbers;
@@ -72,13 +72,14 @@ final class RedisCaller implements Connection {
     private record Call(
             Consumer<ByteWriter> content, IntUnaryOperator replyBytes, BiConsumer<Status, ByteReader> answer) {}
 
-    RedisCaller(RelayHost host, RedisPort port, Owner owner) {
-        this(host, port, owner, new CallNumbers());
+    RedisCaller(Relay relay, ConnectionThread thread, RedisPort port, Owner owner) {
+        this(relay, thread, port, owner, new CallNumbers());
     }
 
-    private RedisCaller(RelayHost host, RedisPort port, Owner owner, CallNumbers numbers) {
+    private RedisCaller(Relay relay, ConnectionThread thread, RedisPort port, Owner owner, CallNumbers numbers) {
         this.numbers = numbers;
-        this.host = host;
+        this.relay = relay;
+        this.thread = thread;
         this.port = port;
         this.owner = owner;
     }
@@ -86,7 +87,7 @@ final class RedisCaller implements Connection {
     void actAs(Role role) {
         close();
         this.role = role;
-        session = host.relay().openTrusted(this, role);
+        session = relay.openTrusted(this, role);
     }
 
     /** Where a command goes that names no namespace: for a run token, into the run's. */
@@ -111,7 +112,7 @@ final class RedisCaller implements Connection {
     }
 
     private RedisCaller inSameRole(Owner itsOwner, CallNumbers itsNumbers) {
-        RedisCaller other = new RedisCaller(host, port, itsOwner, itsNumbers);
+        RedisCaller other = new RedisCaller(relay, thread, port, itsOwner, itsNumbers);
         other.actAs(Objects.requireNonNull(role));
         return other;
     }
@@ -130,7 +131,7 @@ final class RedisCaller implements Connection {
     }
 
     Future<?> after(long millis, Runnable action) {
-        return host.thread().after(millis, action);
+        return thread.after(millis, action);
     }
 
     boolean isBusy() {
@@ -153,11 +154,11 @@ final class RedisCaller implements Connection {
                 numbers.id.getLeastSignificantBits(),
                 sequence,
                 numbers.floor(),
-                host.relay().clusterTime());
+                relay.clusterTime());
     }
 
     boolean shareReplicas(int slot, int otherSlot) {
-        return host.relay().shareReplicas(slot, otherSlot);
+        return relay.shareReplicas(slot, otherSlot);
     }
 
     void call(RedisScript script, String method, BiConsumer<Status, ByteReader> answer) {
@@ -212,20 +213,20 @@ final class RedisCaller implements Connection {
         port.memory().take(held);
         Status status = Status.of(reply.u8());
         if (status == Status.NOT_SENT && attempts < MAX_ATTEMPTS) {
-            host.thread().after(Relay.TICK_MILLIS, this::attempt);
+            thread.after(Relay.TICK_MILLIS, this::attempt);
         } else {
             int unpacked = status == Status.OK ? Math.clamp(ValueWalk.unpackedSize(reply), 0, Integer.MAX_VALUE) : 0;
             int more = unpacked < Math.max(length, UNCOUNTED_RESULT_BYTES)
                     ? 0
                     : call.replyBytes.applyAsInt(unpacked) - held;
-            host.thread().execute(() -> answerWhenRoom(call, status, reply, held, more));
+            thread.execute(() -> answerWhenRoom(call, status, reply, held, more));
         }
     }
 
     /** The relay knows only a result's length, so one with packed arrays waits here for the rest of its reply's room. */
     private void answerWhenRoom(Call call, Status status, ByteReader reply, int held, int more) {
         if (more > 0 && call.equals(underWay) && attempts++ < MAX_ATTEMPTS && !owner.hasRoomForReply(more)) {
-            host.thread().after(Relay.TICK_MILLIS, () -> answerWhenRoom(call, status, reply, held, more));
+            thread.after(Relay.TICK_MILLIS, () -> answerWhenRoom(call, status, reply, held, more));
             return;
         }
         boolean answered = finish(status, reply);

@@ -8,13 +8,11 @@ import io.muster.protocol.ByteWriter;
 import io.muster.server.client.RelayHost;
 import io.muster.server.net.DirectMemory;
 import io.muster.server.net.DirectMemory.Use;
-import io.muster.server.net.EventThread;
 import io.muster.server.net.Fatal;
 import io.muster.server.net.HeapMemory;
 import io.muster.server.net.SendBuffer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -22,16 +20,21 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Joins a socket to its {@link RedisSession}, and bounds the memory between them. Owned by a relay's thread. */
-public final class RedisConnection extends ChannelInboundHandlerAdapter implements RedisCaller.Owner {
+public final class RedisConnection extends ChannelInboundHandlerAdapter
+        implements RedisCaller.Owner, Departure.OpenConnection {
     static final int UNCOUNTED_BYTES = 16 << 10;
     static final String NO_MEMORY = "OOM this node's Redis connections hold too much; the outcome is unknown";
 
+    private static final Logger LOG = LoggerFactory.getLogger(RedisConnection.class);
     private static final int READ_AHEAD_BYTES = 256 << 10;
 
     /** Generous, because clients such as redis-py write a whole pipeline before they read any of its replies. */
@@ -56,7 +59,7 @@ public final class RedisConnection extends ChannelInboundHandlerAdapter implemen
     private final RedisPort port;
     private final Channel channel;
     private final CommandDecoder decoder;
-    private final EventThread thread;
+    private final ConnectionThread thread;
     private final ByteWriter replies = new ByteWriter();
     private final SendBuffer outbox = new SendBuffer();
     private final RedisSession conversation;
@@ -90,11 +93,12 @@ public final class RedisConnection extends ChannelInboundHandlerAdapter implemen
         this.port = port;
         this.channel = channel;
         this.decoder = decoder;
-        thread = relay.thread();
+        thread = new ConnectionThread(relay.thread(), this::fail);
         input = new InputCredit(port.input(), thread, this::advance);
         channel.config().setRecvByteBufAllocator(reads.maxMessagesPerRead(1));
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, SendBuffer.UNSENT_IN_KERNEL_BYTES);
-        conversation = new RedisSession(port, new RedisCaller(relay, port, this), replies, decoder::trust, this);
+        conversation = new RedisSession(
+                port, new RedisCaller(relay.relay(), thread, port, this), replies, decoder::trust, this);
         waitWatch = new WaitWatch(channel, conversation);
     }
 
@@ -103,20 +107,25 @@ public final class RedisConnection extends ChannelInboundHandlerAdapter implemen
         advance();
     }
 
-    /** The latest reply carries an item or a lease, which is given back unless it is written. */
-    void flushFor(LeasedCall.Delivery delivery) {
+    /** The latest reply carries a lease, which is given back unless it is written. */
+    void flushOrElse(Runnable giveBack) {
         flush();
         // This fails only if the reply's last byte never reached the socket, so the client cannot have had it.
-        channel.writeAndFlush(Unpooled.EMPTY_BUFFER)
-                .addListener(written -> thread.execute(() -> delivery.ended(written.isSuccess())));
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> {
+            if (!written.isSuccess()) {
+                thread.execute(giveBack);
+            }
+        });
     }
 
-    Channel channel() {
-        return channel;
+    @Override
+    public void advanceSoon() {
+        thread.execute(this::advance);
     }
 
-    EventThread thread() {
-        return thread;
+    @Override
+    public void endSoon() {
+        thread.execute(this::end);
     }
 
     /** Commands that have overrun their share may be waiting for these very replies, which then go one at a time. */
@@ -133,6 +142,10 @@ public final class RedisConnection extends ChannelInboundHandlerAdapter implemen
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+        port.departure().onOpened(this);
+        if (port.departure().isStopping()) {
+            end();
+        }
         watch();
     }
 
@@ -179,6 +192,7 @@ public final class RedisConnection extends ChannelInboundHandlerAdapter implemen
     public void channelInactive(ChannelHandlerContext context) {
         ending = true;
         conversation.close();
+        port.departure().onClosed(this);
         port.memory().giveBack(reservedBytes + reservedReplyBytes);
         port.commands().giveBack(reservedBytes);
         input.holdOpen(0);
@@ -193,11 +207,18 @@ public final class RedisConnection extends ChannelInboundHandlerAdapter implemen
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof Error) {
             Fatal.halt(cause);
+        } else if (cause instanceof IOException) {
+            channel.close();
+        } else {
+            fail(cause);
         }
-        if (!(cause instanceof IOException)) {
-            context.fireExceptionCaught(cause);
-        }
-        channel.close();
+    }
+
+    /** It sends no error, which could pass for the rest of a reply that was cut short. */
+    private void fail(Throwable cause) {
+        LOG.error("Closing a Redis connection, whose command failed unexpectedly", cause);
+        lastWords = null;
+        end();
     }
 
     private void advance() {
@@ -206,6 +227,9 @@ public final class RedisConnection extends ChannelInboundHandlerAdapter implemen
         }
         if (inputEnded) {
             conversation.takeNoMore("the client has closed its side of the connection");
+        }
+        if (port.departure().isStopping()) {
+            conversation.beginNoMore(Departure.LEAVING);
         }
         if (input.transactionWaitsInVain() && !conversation.isAtLongExec()) {
             conversation.refuseTransaction();
@@ -232,6 +256,9 @@ public final class RedisConnection extends ChannelInboundHandlerAdapter implemen
                 input.askForTurn();
                 awaitMemory(false);
             }
+        }
+        if (port.departure().isStopping() && conversation.mayBeWaiting() && !waitWatch.looksForEndOfInput()) {
+            port.departure().onCallsEnded(this); // A wait may never end, and needs no further call.
         }
         watch();
         watchWait();
@@ -361,14 +388,18 @@ public final class RedisConnection extends ChannelInboundHandlerAdapter implemen
     }
 
     private void end() {
+        if (ending) {
+            return;
+        }
         ending = true;
         conversation.close();
+        port.departure().onCallsEnded(this);
         if (lastWords != null) {
             conversation.reply().error(lastWords.reply());
         }
         flush();
-        channel.config().setAutoRead(false);
-        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        LingeringClose.begin((SocketChannel) channel);
+        watch();
     }
 
     private void watchWait() {
@@ -389,7 +420,6 @@ public final class RedisConnection extends ChannelInboundHandlerAdapter implemen
         if (reason != null) {
             lastWords = new RedisError(reason);
             end();
-            watch();
         }
         advance();
     }

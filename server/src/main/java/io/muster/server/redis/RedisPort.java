@@ -28,11 +28,11 @@ public record RedisPort(
         AtomicInteger waiting,
         AtomicLong repliesPutOff,
         AtomicInteger pipelining,
-        UnwrittenTakes takes) {
+        Departure departure) {
     private static final long LEAST_BYTES = 96 << 20;
 
     public RedisPort(
-            String clusterId, Function<String, @Nullable Role> authenticate, long memoryBytes, UnwrittenTakes takes) {
+            String clusterId, Function<String, @Nullable Role> authenticate, long memoryBytes, Departure departure) {
         this(
                 clusterId,
                 authenticate,
@@ -43,6 +43,6 @@ public record RedisPort(
                 new AtomicInteger(),
                 new AtomicLong(),
                 new AtomicInteger(),
-                takes);
+                departure);
     }
 }

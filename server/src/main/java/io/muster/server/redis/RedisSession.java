@@ -40,7 +40,7 @@ final class RedisSession {
     private final String clusterId;
     private final Credits memory;
     private final Credits parked;
-    private final UnwrittenTakes takes;
+    private final Departure departure;
     private final RedisConnection connection;
     private final RedisCaller caller;
     private final Lanes lanes;
@@ -74,7 +74,7 @@ final class RedisSession {
         this.connection = connection;
         memory = port.memory();
         parked = port.parked();
-        takes = port.takes();
+        departure = port.departure();
         this.caller = caller;
         lanes = new Lanes(caller, replies);
         waves = new ReadWaves(caller);
@@ -178,6 +178,12 @@ final class RedisSession {
         withdraw(reason);
     }
 
+    /** The same, and no other command begins either. */
+    void beginNoMore(String reason) {
+        hasQuit = true;
+        takeNoMore(reason);
+    }
+
     void withdraw(String reason) {
         if (lastCall != null) {
             lastCall.withdraw(reason);
@@ -275,7 +281,7 @@ final class RedisSession {
             connectionCommands.requireAuthentication();
             lastCall = new AnyCall(request, clusterId, caller, reply(), connection);
             callBytes = request.weight;
-            String refusal = takes.isLeaving() ? UnwrittenTakes.LEAVING : whyNoTakes;
+            String refusal = departure.isLeaving() ? Departure.LEAVING : whyNoTakes;
             if (refusal != null && lastCall.target.takes()) {
                 lastCall.withdraw(refusal);
             } else {

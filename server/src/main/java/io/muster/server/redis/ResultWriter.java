@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.ext.redis.Resp;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.ValueWalk;
 import io.muster.protocol.Values;
 import io.muster.server.text.NumberListText;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes any call's result as a Redis reply, and stops as soon as that would be too long. */
 final class ResultWriter {
     static final int MAX_REPLY_BYTES = 32 << 20;
+    static final String OVER_LIMIT = "over the limit of " + (MAX_REPLY_BYTES >> 20) + " MiB";
 
     /** The most that one byte of an unpacked result takes in a reply, as a boolean in an array does. */
     private static final int MOST_GROWTH = 7;
@@ -27,6 +29,11 @@ final class ResultWriter {
 
     static int mostBytesFor(long unpackedBytes) {
         return (int) Math.min(MOST_GROWTH * unpackedBytes, MAX_REPLY_BYTES);
+    }
+
+    /** Whether it could be written in that version of Redis's protocol. The reader stays where it is. */
+    static boolean fits(ByteReader result, int version) {
+        return write(result.duplicate(), new Resp(new ByteWriter(), version));
     }
 
     /** Returns false, having written nothing, if the reply would be too long. */

@@ -44,6 +44,7 @@ final class SideCall {
         memory = of.port().memory();
         bytes = BOOKKEEPING_BYTES + (long) heldBytes;
         memory.take(bytes);
+        of.port().departure().onCallsBegun(this);
         deadline = caller.after(LeaseCalls.TERM_MILLIS, this::onOverdue);
     }
 
@@ -52,9 +53,20 @@ final class SideCall {
         new SideCall(of, false, 0, answer).send(content);
     }
 
-    /** For a call on which an item depends, which holds so much memory meanwhile. */
+    /** For a call that a client waits for, which holds so much memory meanwhile. */
     static void persist(RedisCaller of, int heldBytes, Content content, BiConsumer<Status, ByteReader> answer) {
         new SideCall(of, true, heldBytes, answer).send(content);
+    }
+
+    /** For a call that is safe to repeat, and that must reach its group however long that takes. */
+    static void insist(RedisCaller of, Content content, Runnable then) {
+        persist(of, 0, content, (status, _) -> {
+            if (status == Status.NO_ANSWER || status == Status.EXPIRED) {
+                var _ = of.after(RETRY_MILLIS, () -> insist(of, content, then));
+            } else {
+                then.run();
+            }
+        });
     }
 
     private void send(Content content) {
@@ -85,5 +97,6 @@ final class SideCall {
         memory.giveBack(bytes);
         caller.close();
         answer.accept(status, result);
+        caller.port().departure().onCallsEnded(this);
     }
 }

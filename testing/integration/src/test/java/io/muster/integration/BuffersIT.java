@@ -194,7 +194,8 @@ class BuffersIT {
 
         muster.value("weights").delete();
         muster.call("queue", "models", "put", weights);
-        assertThat(line(say("MUSTER.CALL queue models take").getInputStream())).startsWith("-TOO_LARGE");
+        assertThat(line(say("MUSTER.CALL CLIENT ada SEQ 1 queue models take").getInputStream()))
+                .startsWith("-TOO_LARGE");
         assertThat(Arrays.equals(
                         (float[]) muster.awaitAsync("queue", "models", "take").join(), weights))
                 .isTrue();

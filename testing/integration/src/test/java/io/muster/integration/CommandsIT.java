@@ -156,6 +156,7 @@ class CommandsIT {
     @Test
     void wrongUsageExitsWith2AndSilenceWith3() throws Exception {
         shell.run("call counter c add 1 --client ada").fails(2, "--seq");
+        shell.run("call semaphore s renew 1 3000 --client ada --seq 9").fails(2, "never replayed");
         shell.run("call counter c add 1 --nonsense").fails(2, "--nonsense");
         shell.run("status --cluster nowhere").fails(2, "HOST:PORT");
         shell.run("stats").fails(2, "Did you mean", "status");

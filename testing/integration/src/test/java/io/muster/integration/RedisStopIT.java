@@ -22,7 +22,8 @@ class RedisStopIT {
             cluster.awaitHealthy();
             Address port = Address.parse(cluster.view().map().member(0).resp());
             try (Socket taker = new Socket(port.host(), port.port())) {
-                taker.getOutputStream().write("PING\r\nMUSTER.CALL queue jobs take\r\n".getBytes(UTF_8));
+                taker.getOutputStream()
+                        .write("PING\r\nMUSTER.CALL CLIENT ada SEQ 1 queue jobs take\r\n".getBytes(UTF_8));
                 assertThat(taker.getInputStream().readNBytes(7)).asString(UTF_8).isEqualTo("+PONG\r\n");
                 cluster.stop();
             }

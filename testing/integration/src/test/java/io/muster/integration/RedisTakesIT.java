@@ -54,7 +54,8 @@ class RedisTakesIT {
     void noTakeBeginsBehindAWaitOnceTheClientHasClosed(String method) throws IOException {
         muster.call("latch", "before-" + method, "init", 1);
         muster.call("queue", method, "put", "job");
-        try (Socket gone = send("MUSTER.CALL latch before-%s await\r\nMUSTER.CALL queue %1$s %1$s".formatted(method))) {
+        try (Socket gone = send("MUSTER.CALL latch before-%s await\r\nMUSTER.CALL CLIENT %1$s SEQ 1 queue %1$s %1$s"
+                .formatted(method))) {
             gone.shutdownOutput();
             muster.latch("before-" + method).countDown();
             assertThat(rest(gone)).doesNotContain("job").containsPattern(WITHDRAWN);
@@ -68,7 +69,7 @@ class RedisTakesIT {
         muster.call("semaphore", "raced-permits", "init", 1);
         int withdrawn = 0;
         for (int i = 0; i < 20; i++) {
-            try (Socket gone = send("MUSTER.CALL queue raced take")) {
+            try (Socket gone = send("MUSTER.CALL CLIENT racer SEQ %d queue raced take".formatted(i + 1))) {
                 gone.shutdownOutput();
                 if (rest(gone).matches(WITHDRAWN)) {
                     withdrawn++;
@@ -95,7 +96,7 @@ class RedisTakesIT {
 
     @Test
     void aCloseIsSeenBehindALongPipeline() throws IOException {
-        try (Socket gone = send("MUSTER.CALL queue long take\r\n" + set(8_000_000))) {
+        try (Socket gone = send("MUSTER.CALL CLIENT long SEQ 1 queue long take\r\n" + set(8_000_000))) {
             gone.shutdownOutput();
             assertThat(rest(gone)).matches(WITHDRAWN).contains("closed");
         }
@@ -103,7 +104,7 @@ class RedisTakesIT {
 
     @Test
     void aTakeWithMoreBehindItThanTheNodeReadsIsWithdrawn() throws IOException {
-        try (Socket blind = send("MUSTER.CALL queue longer take")) {
+        try (Socket blind = send("MUSTER.CALL CLIENT longer SEQ 1 queue longer take")) {
             CompletableFuture<Void> sending = CompletableFuture.runAsync(
                     () -> {
                         try {
@@ -123,8 +124,8 @@ class RedisTakesIT {
     @Test
     void anItemThatNeverLeftTheNodeIsGivenBack() throws IOException {
         muster.call("queue", "unread", "put", "x".repeat(12_000_000));
-        try (Socket gone = send("MUSTER.CALL queue unread take")) {
-            assertThat(gone.getInputStream().read()).isEqualTo('$');
+        try (Socket gone = send("MUSTER.CALL queue unread receive 3600000")) {
+            assertThat(gone.getInputStream().read()).isEqualTo('*');
         }
         assertThat(muster.awaitAsync("queue", "unread", "take").thenApply(item -> ((String) item).length()))
                 .succeedsWithin(30, TimeUnit.SECONDS)
@@ -148,15 +149,17 @@ class RedisTakesIT {
     /** To the node, a client that neither reads nor writes is just what a frozen one is. */
     @Test
     void aFrozenClientKeepsWhatItTakesButNotWhatItReceives() throws Exception {
-        try (Socket taker = send("MUSTER.CALL queue frozen take");
+        try (Socket taker = send("MUSTER.CALL CLIENT frozen SEQ 1 queue frozen take");
                 Socket receiver = send("MUSTER.CALL queue lent receive 2000")) {
             muster.call("queue", "frozen", "put", "job");
             muster.call("queue", "lent", "put", "job");
             assertThat(taker.getInputStream().read()).isEqualTo('$');
             assertThat(receiver.getInputStream().read()).isEqualTo('*');
 
-            assertThat(replyTo("MUSTER.CALL queue lent take")).isEqualTo("$3 job");
+            assertThat(replyTo("MUSTER.CALL CLIENT lent SEQ 1 queue lent take")).isEqualTo("$3 job");
             assertThat(muster.call("queue", "frozen", "size")).isEqualTo(0L);
+            assertThat(replyTo("MUSTER.CALL CLIENT frozen SEQ 1 queue frozen take"))
+                    .isEqualTo("$3 job");
         }
     }
 
@@ -165,7 +168,8 @@ class RedisTakesIT {
         muster.call("queue", "received", "put", "job");
         String[] grant = replyTo("MUSTER.CALL queue received receive 60000").split(" ", -1);
         assertThat(grant).startsWith("*2").endsWith("job");
-        assertThat(replyTo("MUSTER.CALL queue received poll")).isEqualTo("$-1");
+        assertThat(replyTo("MUSTER.CALL CLIENT received SEQ 1 queue received poll"))
+                .isEqualTo("$-1");
 
         String confirm = "MUSTER.CALL queue received confirm " + grant[1].substring(1);
         assertThat(replyTo(confirm)).isEqualTo(":1");
@@ -189,7 +193,8 @@ class RedisTakesIT {
                 .contains("a named client cannot");
         assertThat(replyTo("MUSTER.CALL CLIENT bob SEQ 4 queue repeated receive"))
                 .contains("leave out CLIENT");
-        assertThat(replyTo("MUSTER.CALL queue repeated take 5")).contains("too many arguments");
+        assertThat(replyTo("MUSTER.CALL CLIENT repeated SEQ 1 queue repeated take 5"))
+                .contains("too many arguments");
     }
 
     @Test
