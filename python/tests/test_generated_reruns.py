@@ -224,21 +224,11 @@ def kill_and_alter(worker: Worker, program: list[Part], answers: int) -> Counter
         return Counter()
     place, added = first.draw.randrange(last), Part(first.draw.choice(["add", "read", "step", "chain"]), 99)
     altered = [*program[:place], *first.draw.choice([[], [added, program[place]]]), *program[place + 1 :]]
-    ending = "finished" if is_step_beside_loop(altered if added in altered else program, place) else "diverged"
-    assert Run(worker, (worker.name, 2), saves=False).go(altered) == ending
+    assert Run(worker, (worker.name, 2), saves=False).go(altered) == "diverged"
     assert worker.driver.counter(f"{worker.name}/99").get() == (added.kind == "step" and added in altered)
     assert Run(worker, (worker.name, 3)).go(program) == "finished"
     worker.check_effects(program)
-    return Counter(["diverged" if ending == "diverged" else "accepted"])
-
-
-def is_step_beside_loop(program: list[Part], place: int) -> bool:
-    """A faithful run may make such a step during the loop, where it is not compared. So it never is.
-
-    The run must then get the original result of every part, and change nothing twice.
-    """
-    sides = (itertools.takewhile(lambda part: part.kind not in NUMBERED, program[place::way]) for way in (1, -1))
-    return program[place].kind.startswith("step") and any(part.kind == "tasks" for side in sides for part in side)
+    return Counter(["diverged"])
 
 
 def groups_of(driver: muster.Client) -> int:

@@ -166,11 +166,12 @@ def test_a_lease_stays_with_its_holder_or_is_ended_or_is_reported(kind, method, 
             assert report is None
 
 
-def test_a_repeated_confirm_gets_the_answer_of_the_one_that_is_under_way():
-    world = World(None, 1, "reply")
+def test_a_repeated_confirm_takes_the_place_of_one_that_was_never_sent():
+    world = World(None, None, "reply")
     jobs = view_of(world, "unnamed").queue("jobs")
     jobs.receive()
     world.serve()
+    world.engine.home.current.is_congested = lambda: True
     world.suffer(["deadline"], jobs.confirm(7))
     repeat = jobs.confirm(7)
     world.suffer(["heal"], repeat)

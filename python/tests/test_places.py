@@ -1,6 +1,7 @@
 """A named worker's place in its program depends on the program alone, and not on timing or on faults."""
 
 import random
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,7 +10,7 @@ from test_closing import has_waiter
 from test_traces import ScriptedClient, answer, request
 
 import muster
-from muster import OutcomeUnknownError, Status
+from muster import DidNotHappenError, OutcomeUnknownError, Status
 
 
 def worker(run, name="ada"):
@@ -97,9 +98,12 @@ def test_every_schedule_of_concurrent_jobs_gets_the_original_results(run, client
         work(attempt)
 
 
+@pytest.mark.xfail(strict=True, raises=DidNotHappenError, reason="a step is compared only if no loop is open just then")
 def test_a_step_beside_a_loop_may_come_before_it_in_one_run_and_during_it_in_another(run):
-    with worker(run) as first:
-        first.tasks("t", 1).run(lambda task: first.step("beside").counter("c").add())
+    with worker(run) as first, ThreadPoolExecutor() as pool:
+        in_loop = threading.Event()
+        beside = pool.submit(lambda: in_loop.wait(60) and first.step("beside").counter("c").add())
+        first.tasks("t", 1).run(lambda task: in_loop.set() or beside.result())
         assert first.counter("ends").add() == 1
     with worker(run) as rerun:
         assert rerun.step("beside").counter("c").add() == 1

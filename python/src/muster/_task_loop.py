@@ -36,7 +36,7 @@ class Loop:
         self._pid = os.getpid()
         self._program = session.driver().engine.tracker.program
         if self._program is not None:
-            self._program.begin_loop(worker)
+            self._program.loops.add(worker)
         self._renewals = session.renewals()
         self._renewals.add(worker)
         self._lock = threading.Lock()

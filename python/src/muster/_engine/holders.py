@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from .._typing import Any
+from .calls import UNANSWERED
 from .debts import ENDED, Debtor
 from .leases import TERM, HeldLeases, LeaseName, is_term
 from .outcomes import had_no_effect
@@ -12,10 +13,7 @@ from .unnamed import SingleCall
 
 
 def on_lease(request: Request[Any], procedures: Procedures, held: HeldLeases, is_received: bool = False) -> Procedure:
-    earlier = held.endings.get(request.operation)
-    if earlier is not None and earlier in procedures.live:
-        return _RepeatedEnding(request, procedures, earlier)
-    if not (is_received or held.is_own(LeaseName.in_call(request))):
+    if not (is_received or held.is_own(LeaseName.in_call(request)) or request.operation in held.endings):
         return SingleCall(request, procedures)
     return (_Renew if request.effect == "renew" else Ending)(request, procedures, held)
 
@@ -43,43 +41,28 @@ class Ending(_OnOwnLease, Debtor):
     To go on renewing it instead would keep a permit for ever after a `finally` block's release had timed out.
     """
 
-    def __init__(self, request: Request[Any], procedures: Procedures, held: HeldLeases) -> None:
-        super().__init__(request, procedures, held)
-        self.repeats: set[Procedure] = set()
+    def work(self) -> Course[Any]:
+        earlier = self._held.endings.get(self.call.operation)
+        if earlier is not None:  # Or a repeat could lose its lease to a call that had not even been sent.
+            earlier.drop_all()
+            self.procedures.woken.append(earlier)
+            del self._held.endings[self.call.operation]
+        return super().work()
 
     def may_have_happened(self) -> bool:
         return True
 
     def wind_up(self) -> Course[None]:
         held, name, call = self._held, self._name, self.call
-        if call.result is None or call.result.status not in ENDED:
-            if had_no_effect(call):
-                return
+        if call.result is not None and call.result.status in ENDED:
+            self.procedures.owed.pop(name, None)
+        elif had_no_effect(call) or call.result is UNANSWERED:
+            return
+        else:
             held.pop(name, None)
             held.endings[call.operation] = self
             yield from self.insist(call, name if name in held.long_terms else None, f"lease {name.number}")
-            held.endings.pop(call.operation, None)
+            if held.endings.get(call.operation) is not self:
+                return
+        held.endings.pop(call.operation, None)
         held.forget(name)
-        if call.result is not None and call.result.status in ENDED:
-            self.procedures.owed.pop(name, None)
-        self.procedures.woken.extend(self.repeats)
-
-
-class _RepeatedEnding(Procedure):
-    """Shares the answer of an equal call that is still under way, which it might otherwise lose its lease to."""
-
-    def __init__(self, request: Request[Any], procedures: Procedures, earlier: Ending) -> None:
-        super().__init__(request, procedures)
-        self._earlier = earlier
-
-    def work(self) -> Course[Any]:
-        self._earlier.repeats.add(self)
-        while self._earlier.call.result is None:
-            yield
-        return self.value_of(self._earlier.call)
-
-    def may_have_happened(self) -> bool:
-        return True
-
-    def wind_up(self) -> None:
-        self._earlier.repeats.discard(self)

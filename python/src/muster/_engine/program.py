@@ -84,16 +84,10 @@ class Program:
     def numbers_calls(self) -> bool:
         return not (self.items or self.loops)
 
-    def begin_loop(self, loop: object) -> None:
-        """Any thread may call this. An item's confirm must have the keys that its receive had."""
-        if self.numbered_item not in self.items:
-            self.keys.has_loop = True
-        self.loops.add(loop)
-
     def end_loop(self, loop: object, tasks: str, ending: bytes | None) -> None:
-        """Any thread may call this, more than once."""
+        """Any thread may call this, more than once. An item's confirm must have the keys that its receive had."""
         if loop in self.loops and ending is not None and not self.items:
-            self.keys.loop_ends.add(key_of(ending, tasks))
+            self.keys.passed.add(key_of(ending, tasks))
         self.loops.discard(loop)
 
     def go_on_without(self, item: Received) -> None:

@@ -66,7 +66,7 @@ class Step(Recorded):
         program.keys.has_receive |= receives
 
     def _add_key(self, step: str) -> None:
-        key, keys = key_of(STEP, step), self.program.keys.steps
+        key, keys = key_of(STEP, step), self.program.keys.passed
         if len(keys) >= _MOST_KEYS and key not in keys:
             raise misuse(
                 f"step '{step}' follows {_MOST_KEYS} others, which the client must remember until a numbered call: "
