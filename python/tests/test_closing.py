@@ -5,7 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import ROOT, eventually, output_of, python
+from conftest import ROOT, eventually, lacks, output_of, python
 
 import muster
 from muster._engine.calls import Call
@@ -183,6 +183,37 @@ def test_an_idle_client_puts_its_item_back_without_being_closed(run, client, pro
         give_up_after_the_confirm(idle, client, proxy, "job")
         proxy.cut()
         assert client.queue("jobs").take(limit=60) == "job"
+
+
+@pytest.mark.parametrize("patch", ["eventlet.monkey_patch", "gevent.monkey.patch_all"])
+def test_so_does_a_green_one_whose_earlier_takes_timed_out(run, client, proxy, patch):
+    if lacks(patch.partition(".")[0]):
+        pytest.skip("the library is not installed")
+    program = f"""
+import {patch.rpartition(".")[0]}
+{patch}()
+import time, muster
+Timeout = {patch.partition(".")[0]}.Timeout
+client = muster.Client({proxy.address!r}, namespace={run!r}, nodes="only-given")
+client.ready()
+for _ in range(10):
+    with Timeout(0.1, False):
+        client.queue("empty").take()
+    time.sleep(0.005)
+with Timeout(2, False):
+    client.queue("jobs").take()
+print("gave up", flush=True)
+time.sleep(100)
+"""
+    client.queue("jobs").put("job")
+    proxy.lose_replies_from = b"confirm"
+    with python("-W", "ignore", "-c", program) as worker:
+        try:
+            worker.stdout.readline()
+            proxy.cut()
+            assert client.queue("jobs").take(limit=30) == "job"
+        finally:
+            worker.kill()
 
 
 def test_a_take_that_is_being_confirmed_as_its_client_closes_gets_its_item(run, client, proxy):

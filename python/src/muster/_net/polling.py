@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import select
 import socket
+from importlib import import_module
 
 from .._typing import TYPE_CHECKING
 from .interrupts import is_from_system
@@ -27,6 +28,10 @@ class Watched:
                 self._by_descriptor[link.socket.fileno()] = link
                 self.poll.register(link.socket, POLLIN | (POLLOUT if link.wants_to_write else 0))
 
+    def peek(self) -> list[tuple[int, int]]:
+        """What has happened so far. Another thread may be waiting for the same sockets."""
+        return self.poll.peek() if isinstance(self.poll, _SelectPoll) else self.poll.poll(0)
+
     def serve(self, events: list[tuple[int, int]]) -> None:
         for descriptor, mask in events:
             link = self._by_descriptor.get(descriptor)
@@ -49,6 +54,13 @@ class _SelectPoll:
         self._reading.append(watched.fileno())
         if mask & POLLOUT:
             self._writing.append(watched.fileno())
+
+    def peek(self) -> list[tuple[int, int]]:
+        """Past eventlet, which allows a socket only one reader at a time."""
+        poll: select.poll = import_module("eventlet.patcher").original("select").poll()
+        for descriptor in self._reading:
+            poll.register(descriptor, POLLIN | (POLLOUT if descriptor in self._writing else 0))
+        return poll.poll(0)
 
     def poll(self, millis: float) -> list[tuple[int, int]]:
         try:

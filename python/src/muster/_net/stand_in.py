@@ -35,4 +35,4 @@ class StandIn:
     def _run(self) -> None:
         while self._take_turn(self):
             time.sleep(_PAUSE)
-            self.events = [] if self.watched is None else self.watched.poll.poll(0)
+            self.events = [] if self.watched is None else self.watched.peek()
