@@ -8,6 +8,7 @@ import io.muster.node.relay.Role;
 import io.muster.node.route.Router;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
 import io.muster.protocol.CallView;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -75,8 +76,8 @@ record RelayGateway(
     }
 
     @Override
-    public List<String> addresses() {
-        return map.get().servingAddresses();
+    public List<Member> servingMembers() {
+        return map.get().servingMembers();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.muster.node.relay;
 
+import io.muster.placement.map.ListedNodes;
+import io.muster.placement.map.Member;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import java.util.List;
@@ -16,12 +18,8 @@ final class Greeting {
     }
 
     static void writeNodes(ByteWriter out, RelayNode home, RandomGenerator random) {
-        List<String> addresses = home.addresses();
-        int count = Math.min(Frames.ADDRESSES_LISTED, addresses.size());
-        out.varint(count);
-        int first = count == 0 ? 0 : random.nextInt(addresses.size());
-        for (int i = 0; i < count; i++) {
-            out.text(addresses.get((first + i * addresses.size() / count) % addresses.size()));
-        }
+        List<Member> listed = ListedNodes.among(home.servingMembers(), Frames.ADDRESSES_LISTED, random);
+        out.varint(listed.size());
+        listed.forEach(member -> out.text(member.address()));
     }
 }

@@ -1,6 +1,7 @@
 package io.muster.node.relay;
 
 import io.muster.node.wire.CallSection;
+import io.muster.placement.map.Member;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
@@ -40,8 +41,8 @@ public interface RelayNode {
         return largestCallBytes();
     }
 
-    /** Addresses that clients may use. */
-    List<String> addresses();
+    /** The nodes that clients may use. */
+    List<Member> servingMembers();
 
     /** Whether the same nodes hold both slots, as far as this one knows. */
     default boolean shareReplicas(int slot, int otherSlot) {
@@ -53,7 +54,7 @@ public interface RelayNode {
 
     /** Every address that a present or former member is known to have had. */
     default List<String> memberAddresses() {
-        return addresses();
+        return List.of();
     }
 
     /** The body of a {@link Frames#ROUTES}. */

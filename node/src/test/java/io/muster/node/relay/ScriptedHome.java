@@ -8,6 +8,7 @@ import io.muster.node.wire.CallSection;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.ReplyBatch;
+import io.muster.placement.map.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -141,7 +142,7 @@ final class ScriptedHome implements RelayNode {
     }
 
     @Override
-    public List<String> addresses() {
+    public List<Member> servingMembers() {
         return List.of();
     }
 }

@@ -191,15 +191,18 @@ public record ClusterMap(Header header, List<Member> membersAndRemoved, List<Gro
      * The addresses that clients are told of. The cluster can outlive the members in service if they are no majority, so
      * the directory's replicas are then listed too.
      */
-    public List<String> servingAddresses() {
+    public List<Member> servingMembers() {
         List<Member> active = activeMembers();
         List<Integer> reserve = active.isEmpty() || 2 * membersInService().size() > active.size()
                 ? List.of()
                 : groups.getLast().target();
         return active.stream()
                 .filter(member -> member.aside() == Member.Aside.NO || reserve.contains(member.id()))
-                .map(Member::address)
                 .toList();
+    }
+
+    public List<String> servingAddresses() {
+        return servingMembers().stream().map(Member::address).toList();
     }
 
     public Member.Aside asideOf(int node) {
