@@ -403,4 +403,15 @@ public enum LogRules {
     public boolean freesChosenNumbers() {
         return isSince(6);
     }
+    }
+
+    /** Before, an old worker could run again if a restore had kept its refusal only as a floor above its checkpoint's. */
+    public boolean heedsOldWorkersFloors() {
+        return isSince(6);
+    }
+
+    /** Version 5 alone ignored a min or max that gave no element, if it met a short vector of longs that had been merged into. */
+    public boolean dropsExtremesOfZeros() {
+        return this == VERSION_5;
+    }
 }

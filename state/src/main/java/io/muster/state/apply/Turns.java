@@ -115,7 +115,7 @@ public final class Turns {
         // No call of the name has been numbered yet, so only an earlier release can have moved its checkpoint on.
         long saved = floors.savedFloor(space.generation, name);
         worker.inheritedFloor = saved > 1 ? saved : 0;
-        boolean hasRun = saved > 1 || OldWorkers.haveRecordsBeyond(space.clients, name, 0);
+        boolean hasRun = saved > 1 || OldWorkers.areBeyond(space.clients, name, 0, account.rules());
         return Values.result(hasRun ? 0 : NamedWorker.FIRST_TURN);
     }
 
@@ -144,7 +144,7 @@ public final class Turns {
                 answer.add(-Status.NO_ROOM.code());
             } else if (worker.floor() > number) {
                 answer.add(-Status.SUPERSEDED.code());
-            } else if (OldWorkers.haveRecordsBeyond(space.clients, name, inheritedFloor)) {
+            } else if (OldWorkers.areBeyond(space.clients, name, inheritedFloor, account.rules())) {
                 answer.add(-Status.EXPIRED.code());
             } else {
                 OldWorkers.raiseFloor(space.clients, name, inheritedFloor);

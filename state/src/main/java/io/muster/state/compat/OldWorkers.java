@@ -39,6 +39,13 @@ public final class OldWorkers {
         return old != null && (old.floor() < floor ? old.wentPast(floor) : old.recordCount() > 0);
     }
 
+    /** The same, or whether {@link #restoreFloor} has freed such records. */
+    public static boolean areBeyond(Clients clients, byte[] name, long floor, LogRules rules) {
+        PositionalClient old = PositionalClient.among(clients, name);
+        return haveRecordsBeyond(clients, name, floor)
+                || (rules.heedsOldWorkersFloors() && old != null && old.floor() > Math.max(1, floor));
+    }
+
     /** As {@link Client#of}, for any kind that a snapshot or a backup may hold. */
     public static Client clientOf(int kind, byte[] name, ResultPool results) {
         return kind == CallHeader.POSITIONAL ? new PositionalClient(name, results) : Client.of(kind, name, results);

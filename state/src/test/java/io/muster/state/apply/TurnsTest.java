@@ -15,6 +15,7 @@ import io.muster.state.Pieces;
 import io.muster.state.Replica;
 import io.muster.state.Run;
 import io.muster.state.api.GroupState;
+import io.muster.state.compat.evidence.HalfDoneWorkers;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import io.muster.state.records.NamedWorker;
@@ -88,6 +89,37 @@ class TurnsTest {
     private static CallView oldSave(long sequence, Object state) {
         return oldChange(1, sequence, 1)
                 .call("checkpoint", "$checkpoint/ada", "save", CallNumber.LIMIT + sequence + 1, state);
+    }
+
+    @Test
+    void anOldRunThatWentPastAnothersCheckpointIsStillRefusedAndListedInAMergedGroup() {
+        boolean isUpper = NamedWorker.slotOf(ADA) >= Slots.COUNT / 2;
+        Replica lower = group;
+        Replica upper = new Replica(lower.state.splitOff(Slots.COUNT / 2));
+        group = isUpper ? lower : upper;
+        asRelease4(oldChange(1, 5, 1).add(Replica.nameIn(!isUpper, "n")));
+        group = isUpper ? upper : lower;
+        asRelease4(oldSave(3, "saved"));
+        assertThat(range(group, group.state.start(), Turns.RAISE, Slots.COUNT, ADA, 1, 4, 4))
+                .isInstanceOf(long[].class);
+        restoreFrom(group.state, (isUpper ? lower : upper).state);
+
+        assertThat(halfDoneWorkers()).containsExactly("'ada'");
+        assertThat(takeOver(4)).isEqualTo(Status.EXPIRED);
+    }
+
+    @Test
+    void aWorkerOfTheFirstReleaseThatCannotGoOnIsListed() {
+        asRelease4(Caller.namedInVersion1("ada", 1).add("n"));
+
+        assertThat(halfDoneWorkers()).containsExactly("'ada'");
+        assertThat(takeOver(1)).isEqualTo(Status.EXPIRED);
+    }
+
+    private List<String> halfDoneWorkers() {
+        HalfDoneWorkers workers = new HalfDoneWorkers();
+        group.state.view().surveyOldWorkers(workers);
+        return workers.names();
     }
 
     @Test
