@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.storage.Store.Contents;
 import io.muster.storage.memory.EarlierRelease;
+import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import net.jqwik.api.ForAll;
@@ -152,6 +153,37 @@ class TrialTest {
 
         assertThat(machine.files("snapshot-77")).isEmpty();
         assertThat(machine.files("damaged-snapshot-77")).hasSize(1);
+    }
+
+    @Test
+    void damageToTheOnlyNewSegmentDoesNotBeginAnotherTrial() throws IOException {
+        runEarlierRelease(1);
+        machine.start();
+        machine.trial.commit(VERDICT);
+        crash(false);
+        try (var newest = machine.disk.open(machine.files("log-").getLast())) {
+            newest.write(0, new byte[16], 16);
+        }
+
+        assertThat(machine.start().damaged()).isTrue();
+        assertThat(machine.trial.isOn()).isFalse();
+    }
+
+    @Test
+    void aCommitThatIsCutShortLeavesTheLastUpgradesVerdictAsItWas() {
+        for (int step = 0; step < 4; step++) {
+            runEarlierRelease(1);
+            machine.start();
+            machine.trial.commit(bytes("the last upgrade's"));
+            stopEarlierRelease();
+            Map<String, String> before = oldFiles();
+            machine.start();
+            machine.disk.haltAfter(step);
+            machine.trial.commit(VERDICT);
+            crash(false);
+
+            assertThat(oldFiles()).isEqualTo(before);
+        }
     }
 
     private void runEarlierRelease(long seed) {

@@ -127,6 +127,9 @@ final class SavePolicy {
 
     @Nullable
     GroupReplica next(Predicate<GroupReplica> isFree) {
+        if (view.trial().isOn()) {
+            return null; // It would free no old file, and would hide from a restart what the old entries have shown.
+        }
         boolean logFirst = store.logBytes() > limitBytes / 2;
         GroupReplica first = logFirst ? nextPinningLog(isFree) : nextDue(isFree);
         if (first != null) {

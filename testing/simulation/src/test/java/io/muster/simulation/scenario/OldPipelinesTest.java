@@ -1,6 +1,7 @@
 package io.muster.simulation.scenario;
 
 import static io.muster.simulation.kernel.Nanos.SECOND;
+import static io.muster.simulation.oldlogs.OldEntries.operation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,14 +15,12 @@ import io.muster.node.salvage.SalvageFindings.Verdict;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
-import io.muster.protocol.Operation;
 import io.muster.protocol.Payload;
-import io.muster.protocol.Values;
 import io.muster.replication.Entry;
 import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.oldlogs.OldEntries;
 import io.muster.state.api.GroupState;
 import io.muster.state.compat.evidence.HoldEvidence;
-import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -192,7 +191,7 @@ class OldPipelinesTest extends TrialStory {
         untilRefusedFor(GUESS);
         assertThat(cluster.members())
                 .allSatisfy(machine ->
-                        assertThat(machine.drive().disk().list()).anyMatch(name -> name.contains("snapshot-0-")));
+                        assertThat(machine.drive().disk().list()).noneMatch(name -> name.contains("snapshot-0-")));
 
         cluster.members().forEach(Machine::cutPower);
         cluster.members().forEach(Machine::start);
@@ -323,35 +322,15 @@ class OldPipelinesTest extends TrialStory {
                 .varint(count);
     }
 
-    private static ByteWriter operation(String type, String name, String method, Object... arguments) {
-        ByteWriter out = new ByteWriter();
-        Operation.begin(out, type, name, method);
-        List.of(arguments).forEach(argument -> Values.write(out, argument));
-        return out;
-    }
-
     private void log(ByteWriter operation) {
         log.add(entry(envelope(operation)));
     }
 
     private byte[] envelope(ByteWriter operation) {
-        ByteWriter out = new ByteWriter().i32(0).i32(0).i64(0).i64(0);
-        CallHeader.named(
-                out,
-                0,
-                CallHeader.DEFAULT_NAMESPACE,
-                CallHeader.NO_WAIT_LIMIT,
-                "old".getBytes(UTF_8),
-                ++sequence,
-                floor);
-        Envelopes.end(out.raw(operation.toArray()), 0);
-        return out.toArray();
+        return OldEntries.envelope(operation, ++sequence, floor);
     }
 
     private static byte[] entry(byte[] envelopes) {
-        ByteWriter out =
-                new ByteWriter().u8(Commands.CALLS).varint(50).varint(0).u8(3);
-        new Room(16 << 20, 16 << 20, 16 << 20, false).write(out);
-        return out.raw(envelopes).toArray();
+        return OldEntries.entry(3, envelopes);
     }
 }
