@@ -70,7 +70,7 @@ class PressureWatchTest {
                 false,
                 List.of(),
                 "",
-                new UpgradeStatus("", ""));
+                new UpgradeStatus("", "", ""));
         return NodeStatus.decode(status.encode()).pressure().warnings();
     }
 }

@@ -27,7 +27,10 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
-        description = "Shows the nodes, whether the cluster is healthy, and what any stuck group needs.")
+        description = {
+            "Shows the nodes, whether the cluster is healthy, and what any stuck group needs.",
+            "It exits with 1 while replicas differ, or a node keeps the copy of an outvoted one."
+        })
 public final class StatusCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(200);
     private static final int WARNINGS_SHOWN = 12;
@@ -88,7 +91,12 @@ public final class StatusCommand implements Callable<Integer> {
         Report report = report(found, survey.strangersTo(found.map()));
         survey.refusals().forEach(refusal -> System.err.println("muster: " + refusal));
         System.out.println(json ? Json.line(report) : text(report));
-        return wait == null || report.healthy() ? 0 : CommandFailure.REFUSED;
+        return (wait == null || report.healthy()) && !haveReplicasDiffered(found) ? 0 : CommandFailure.REFUSED;
+    }
+
+    /** The outvoted replica may have been the right one, so the matter is open until the operator deletes its copy. */
+    private static boolean haveReplicasDiffered(ClusterView view) {
+        return view.statuses().values().stream().anyMatch(NodeStatus::hasSeenReplicasDiffer);
     }
 
     private static Report report(ClusterView view, List<String> strangers) {

@@ -1,8 +1,6 @@
 package io.muster.node.salvage;
 
 import io.muster.node.identity.NodeIdentity;
-import io.muster.node.identity.OldCopies;
-import io.muster.node.identity.Upgrade;
 import io.muster.node.salvage.SalvageFindings.Range;
 import io.muster.node.salvage.SalvageFindings.Verdict;
 import io.muster.placement.map.ClusterMap;
@@ -10,6 +8,7 @@ import io.muster.protocol.MalformedException;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Slots;
 import io.muster.state.snapshot.Reconciliation;
+import io.muster.storage.compat.UpgradeTraces;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.log.SalvageReader;
 import java.io.IOException;
@@ -59,7 +58,7 @@ public final class Salvage {
                 throw new SalvageFailure("cannot read " + disk.getKey() + ": " + e.getMessage());
             }
         }
-        refuseTwoUpgrades();
+        AbandonedUpgrades.refuseAmong(folders);
         findOldCopies();
         for (SurveyedFolder folder : folders) {
             folder.survey(states, reconciliation::noteTypesOf);
@@ -105,7 +104,10 @@ public final class Salvage {
                 reconciliation.noteNamespacesOf(state);
             }
             sink.accept(state);
-            ranges.add(judge(start, end, best, Reconciliation.restsOnGuess(state)));
+            List<String> keysInDoubt = state.view().keysInDoubt();
+            keysInDoubt.forEach(
+                    key -> remarks.add("Release 0.5.0 may have dropped a min or max of zeros: " + key + "."));
+            ranges.add(judge(start, end, best, Reconciliation.restsOnGuess(state) || !keysInDoubt.isEmpty()));
         }
         return new SalvageFindings(map, remarks, ranges, renamed, reconciliation.goneBackCount());
     }
@@ -122,7 +124,7 @@ public final class Salvage {
                             : " is left out: it no longer says which cluster it is from."));
             return;
         }
-        SurveyedFolder folder = new SurveyedFolder(name, remains, identity);
+        SurveyedFolder folder = new SurveyedFolder(name, remains, identity, new UpgradeTraces(disk));
         folders.add(folder);
         String first = folders.getFirst().identity.map().clusterId();
         if (!first.equals(identity.map().clusterId())) {
@@ -132,25 +134,10 @@ public final class Salvage {
         }
     }
 
-    /** Their terms and indexes count different calls, so the latest copy could not be told. */
-    private void refuseTwoUpgrades() {
-        for (SurveyedFolder earlier : folders) {
-            for (SurveyedFolder later : folders) {
-                if (Upgrade.wasGivenUp(earlier.records, later.identity.node(), later.records)) {
-                    throw new SalvageFailure(earlier.name
-                            + " is from an upgrade after which version 0.1.0 went on with " + later.name
-                            + ", so they hold different histories. Leave out the folders of the one that you gave up");
-                }
-            }
-        }
-    }
-
     private void findOldCopies() {
         for (SurveyedFolder folder : folders) {
             folders.stream()
-                    .filter(witness -> !folder.hasGaps()
-                            && OldCopies.isExposedBy(
-                                    witness.records, witness.identity.map(), folder.identity.node(), folder.records))
+                    .filter(witness -> witness.exposes(folder))
                     .findFirst()
                     .ifPresent(witness -> {
                         oldCopies.add(folder);

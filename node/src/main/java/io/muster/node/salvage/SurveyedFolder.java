@@ -1,7 +1,9 @@
 package io.muster.node.salvage;
 
 import io.muster.node.identity.NodeIdentity;
+import io.muster.node.identity.OldCopies;
 import io.muster.state.api.GroupState;
+import io.muster.storage.compat.UpgradeTraces;
 import io.muster.storage.log.FrozenStore;
 import io.muster.storage.log.SalvageReader;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One node's folder, and the copies that it turns out to hold when each is loaded. */
 final class SurveyedFolder {
@@ -24,20 +27,35 @@ final class SurveyedFolder {
     /** The copies that the node kept when its peers outvoted them, by the names of their files. */
     final Map<String, Copy> outvoted = new TreeMap<>();
 
+    final UpgradeTraces.@Nullable Verdict verdict;
+    final UpgradeTraces.@Nullable LogEnd log;
+
+    /** The trial since which the earlier release has run on it again, or 0. */
+    final long overtakenTrial;
+
     private final SalvageReader remains;
     private final Set<Integer> soundGroups = new HashSet<>();
     private final Set<Integer> provenGroups = new HashSet<>();
 
-    SurveyedFolder(String name, SalvageReader remains, NodeIdentity identity) throws IOException {
+    SurveyedFolder(String name, SalvageReader remains, NodeIdentity identity, UpgradeTraces upgrades)
+            throws IOException {
         this.name = name;
         this.remains = remains;
         this.identity = identity;
         records = new TreeMap<>(remains.latestWholeState().load().records());
         records.putAll(remains.nodeRecords());
+        verdict = upgrades.verdict();
+        log = upgrades.logEnd();
+        overtakenTrial = log == null || upgrades.trialOf(log.end()) != 0 || hasGaps() ? 0 : upgrades.trialOf("");
+    }
+
+    /** Whether it has seen the other's node at a point that the other has not reached. */
+    boolean exposes(SurveyedFolder other) {
+        return !other.hasGaps() && OldCopies.isExposedBy(records, identity.map(), other.identity.node(), other.records);
     }
 
     /** If so, its records need not show how far it had got. */
-    boolean hasGaps() {
+    private boolean hasGaps() {
         return remains.hasGaps();
     }
 

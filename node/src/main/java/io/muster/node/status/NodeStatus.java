@@ -68,6 +68,7 @@ public record NodeStatus(
                         .flatMap(List::stream)
                         .map(warning -> "node " + status.node + " " + warning));
         return Stream.of(
+                        distinct(nodes, UpgradeStatus::keysInDoubt).stream(),
                         inOrder.stream().flatMap(NodeStatus::describeOutvoted),
                         inOrder.stream().flatMap(status -> status.describeAbsences(true)),
                         strains,
@@ -93,6 +94,10 @@ public record NodeStatus(
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    public boolean hasSeenReplicasDiffer() {
+        return !outvotedCopies.isEmpty() || replicas.stream().anyMatch(ReplicaReport::differs);
     }
 
     public boolean leavesOut(int group) {

@@ -1,5 +1,6 @@
 package io.muster.objects.map;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.values.Key;
 import io.muster.objects.values.Refusal;
@@ -18,6 +19,7 @@ final class MergeStep {
     private final Key key;
     private final Addend addend;
     private final @Nullable Object old;
+    private final boolean isDropped;
 
     /** The old value itself if the merge is to be made in place, and otherwise a copy. */
     private @Nullable Accumulator accumulator;
@@ -25,15 +27,16 @@ final class MergeStep {
     /** The key's new value, unless the merge is to be made in place. */
     private @Nullable Object merged;
 
-    private MergeStep(Merges.Part part, Entries map) {
+    private MergeStep(Merges.Part part, Entries map, LogRules rules) {
         key = part.key();
         addend = part.addend();
         old = map.get(key);
+        isDropped = rules.dropsExtremesOfZeros() && old instanceof long[] && addend.isExtremeOfZeros();
     }
 
     /** Merges into every key or none. */
     static void applyAll(Merges merges, Entries map, Invocation call) {
-        List<MergeStep> steps = stepsOf(merges, map);
+        List<MergeStep> steps = stepsOf(merges, map, call.rules());
         MergeGrowth growth = new MergeGrowth(call.rules());
         growth.addRoom(Merges.roomForOldValues(steps.size()));
         long largestNew = 0;
@@ -55,15 +58,15 @@ final class MergeStep {
     }
 
     /** A step holds its key's old value and a copy, so those of many keys are made anew for each pass. */
-    private static List<MergeStep> stepsOf(Merges merges, Entries map) {
+    private static List<MergeStep> stepsOf(Merges merges, Entries map, LogRules rules) {
         List<Merges.Part> parts = merges.parts();
         if (parts.size() == 1) {
-            return List.of(new MergeStep(parts.get(0), map));
+            return List.of(new MergeStep(parts.get(0), map, rules));
         }
         return new AbstractList<>() {
             @Override
             public MergeStep get(int index) {
-                return new MergeStep(parts.get(index), map);
+                return new MergeStep(parts.get(index), map, rules);
             }
 
             @Override
@@ -110,7 +113,7 @@ final class MergeStep {
     private Object merged() {
         if (merged == null) {
             Accumulator result = old == null ? addend.toAccumulator() : accumulatorOf(old);
-            if (old != null) {
+            if (old != null && !isDropped) {
                 addend.mergeInto(result);
             }
             merged = StoredValues.of(result);

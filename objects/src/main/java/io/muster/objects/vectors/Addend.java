@@ -16,6 +16,11 @@ public interface Addend {
     /** The same operand, once its call has said how to merge it. */
     Addend mergedBy(Merge merge);
 
+    /** Whether it is a min or max of one block that gives no element. */
+    default boolean isExtremeOfZeros() {
+        return false;
+    }
+
     /** The most that a result with this layout takes. */
     default long resultBytes() {
         return (long) layout().type().width() * layout().length();

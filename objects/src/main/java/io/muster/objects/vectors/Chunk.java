@@ -17,7 +17,7 @@ public abstract sealed class Chunk permits IntegerChunk, FloatingChunk {
      * A bit for each {@link Merge} by which zeros are known to change nothing. So a sparse term visits only the chunks
      * that it names and those that have changed since the last one.
      */
-    private int settled = -1;
+    private int settled;
 
     public static int countOf(int elements) {
         return Pages.countFor(elements);
@@ -28,7 +28,10 @@ public abstract sealed class Chunk permits IntegerChunk, FloatingChunk {
     }
 
     public static Chunk zeros(ElementType type, int length, Pages pages) {
-        return type.isFloating() ? new FloatingChunk(type, length, pages) : new IntegerChunk(pages.takeLongs(length));
+        Chunk zeros =
+                type.isFloating() ? new FloatingChunk(type, length, pages) : new IntegerChunk(pages.takeLongs(length));
+        zeros.settled = -1;
+        return zeros;
     }
 
     public abstract Chunk copy();

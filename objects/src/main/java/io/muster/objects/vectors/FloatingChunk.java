@@ -198,7 +198,6 @@ public final class FloatingChunk extends Chunk {
         copy.unit = unit;
         copy.mostInFirst = mostInFirst;
         copy.mostInSecond = mostInSecond;
-        copy.changedBy(null);
         return copy;
     }
 

@@ -40,9 +40,7 @@ public final class IntegerChunk extends Chunk {
 
     @Override
     public Chunk copy() {
-        Chunk copy = new IntegerChunk(values.clone());
-        copy.changedBy(null);
-        return copy;
+        return new IntegerChunk(values.clone());
     }
 
     @Override

@@ -87,6 +87,13 @@ public final class Total implements Addend {
         return layout;
     }
 
+    @Override
+    public boolean isExtremeOfZeros() {
+        return merge != Merge.SUM
+                && layout.blockCount() == 1
+                && termsOf(0, merge).get(0).count() == 0;
+    }
+
     /** A value that came unpacked is folded, since an old log may have left it so on another replica. */
     @Override
     public long bytesToOpen(@Nullable Object stored) {

@@ -46,6 +46,9 @@ public interface StateView {
     /** Takes time in proportion to the objects. */
     void surveyOldWorkers(HalfDoneWorkers workers);
 
+    /** A phrase for each key that release 0.5.0's log has left in doubt. If there are any, it visits every object. */
+    List<String> keysInDoubt();
+
     /** An estimate of the heap held, in constant time. */
     long bytes();
 

@@ -8,6 +8,7 @@ import io.muster.objects.core.Latecomers;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.leases.Lessor;
+import io.muster.objects.map.LiveMap;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
@@ -595,7 +596,11 @@ public final class ObjectHost implements Invocation, ObjectChanges {
         hasValue = hasResult = false;
         parkedAs = NOT_PARKED;
         try {
-            target.live.apply(this);
+            if (rules().dropsExtremesOfZeros() && target.live instanceof LiveMap map) {
+                clocks.droppedMerges.apply(map, this);
+            } else {
+                target.live.apply(this);
+            }
         } catch (Refusal refusal) {
             throw refusal;
         } catch (MalformedException e) {

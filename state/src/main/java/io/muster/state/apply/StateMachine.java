@@ -232,6 +232,9 @@ public final class StateMachine implements GroupState {
     public void allow(Room room) {
         LogRules rules = types.follow(room.rules());
         host.account.allow(rules == room.rules() ? room : room.under(rules));
+        if (!rules.dropsExtremesOfZeros()) {
+            clocks.droppedMerges.endReplay();
+        }
     }
 
     @Override

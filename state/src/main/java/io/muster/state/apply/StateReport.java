@@ -9,6 +9,7 @@ import io.muster.state.api.ResultHolder;
 import io.muster.state.api.RoundSummary;
 import io.muster.state.api.SlowRound;
 import io.muster.state.api.StateView;
+import io.muster.state.compat.DroppedMergeSurvey;
 import io.muster.state.compat.OldWorkerSurvey;
 import io.muster.state.compat.evidence.HalfDoneWorkers;
 import io.muster.state.core.GroupClocks;
@@ -117,6 +118,11 @@ record StateReport(
                 .all()
                 .forEach(
                         space -> OldWorkerSurvey.of(space, name -> floors.savedFloor(space.generation, name), workers));
+    }
+
+    @Override
+    public List<String> keysInDoubt() {
+        return DroppedMergeSurvey.of(namespaces);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.muster.state.core;
 
+import io.muster.objects.map.DroppedMerges;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.state.compat.evidence.OldNumbers;
@@ -51,6 +52,7 @@ public final class GroupClocks {
     public int era;
 
     public OldNumbers oldNumbers = new OldNumbers();
+    public DroppedMerges droppedMerges = new DroppedMerges();
 
     public GroupClocks(long forgetAfterMillis) {
         this.forgetAfterMillis = forgetAfterMillis;
@@ -85,6 +87,7 @@ public final class GroupClocks {
         copy.era = era;
         copy.overdrawn = overdrawn;
         copy.oldNumbers = oldNumbers.copy();
+        copy.droppedMerges = droppedMerges.copy();
         return copy;
     }
 

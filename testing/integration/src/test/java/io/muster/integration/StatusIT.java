@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -46,6 +47,26 @@ class StatusIT {
         Shell shell = new Shell(scratch).with("JAVA_TOOL_OPTIONS", "-Djdk.net.hosts.file=" + hosts);
         assertThat(shell.run("status --cluster nodes:" + port).succeeds())
                 .contains("not healthy", "belongs to another cluster");
+    }
+
+    @Test
+    void itFailsWhileAnOutvotedCopyIsKept() throws Exception {
+        String address = "127.0.0.1:" + SparePorts.reserve();
+        start(address, address);
+        Shell shell = new Shell(scratch).with("MUSTER_CLUSTER", address);
+        shell.run("status --wait 2m").succeeds();
+        Path copy;
+        try (Stream<Path> found = Files.find(scratch, 3, (file, _) -> file.endsWith("identity"))) {
+            copy = found.findFirst().orElseThrow().resolveSibling("outvoted-snapshot-0-0123456789abcdef");
+        }
+
+        Files.createFile(copy);
+        while (!shell.run("status").out().contains("outvoted")) {
+            Thread.sleep(200);
+        }
+
+        assertThat(shell.run("status").status()).isEqualTo(1);
+        assertThat(shell.run("status --wait 1s").status()).isEqualTo(1);
     }
 
     @Test

@@ -56,6 +56,8 @@ public final class ClusterUpgrade {
     private String loggedSummary = UNDER_WAY;
     private long nextGreetingAt;
     private long nextLogAt;
+    private boolean owesKeysInDoubt;
+    private String keysInDoubt = "";
 
     public ClusterUpgrade(
             NodeEnvironment outside,
@@ -74,6 +76,7 @@ public final class ClusterUpgrade {
         gate = new TrialGate(standing, outside.store(), contents);
         rollCall = new RollCall(self, map, gate, outside.trial().earlierRelease(), clock.now());
         nextLogAt = clock.now() + LOG_MILLIS;
+        owesKeysInDoubt = standing.isUndecided();
         if (standing.isUndecided()) {
             LOG.info(
                     "Upgrading from release {}, whose files stay as they are until every member is ready",
@@ -144,6 +147,7 @@ public final class ClusterUpgrade {
             toGreet.clear();
         }
         if (!standing.isUndecided()) {
+            reportKeysInDoubt();
             return;
         }
         Poll poll = rollCall.takeDuePoll(now);
@@ -157,9 +161,18 @@ public final class ClusterUpgrade {
         }
     }
 
+    private void reportKeysInDoubt() {
+        if (owesKeysInDoubt && !standing.isUndecided()) {
+            owesKeysInDoubt = false;
+            keysInDoubt = KeysInDoubt.report(
+                    findings.keysInDoubt(), String.valueOf(map.get().addressOf(self)));
+        }
+    }
+
     public UpgradeStatus status() {
+        reportKeysInDoubt();
         String stage = standing.refusal() != null ? UpgradeStatus.REFUSED + standing.refusal() : summary;
-        return new UpgradeStatus(standing.trial.isOn() ? "the upgrade " + stage : "", standing.notice());
+        return new UpgradeStatus(standing.trial.isOn() ? "the upgrade " + stage : "", standing.notice(), keysInDoubt);
     }
 
     /** Null, unless the cluster has been upgraded without this folder. */

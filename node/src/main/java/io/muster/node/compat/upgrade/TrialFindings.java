@@ -35,6 +35,15 @@ public record TrialFindings(Replicas groups) {
                 .orElse("");
     }
 
+    /** Replicas replay from snapshots of their own, so each may know of other keys. */
+    public List<String> keysInDoubt() {
+        return groups.all().stream()
+                .filter(GroupReplica::hasState)
+                .flatMap(group -> group.state().view().keysInDoubt().stream())
+                .sorted()
+                .toList();
+    }
+
     /** Each group is in the share of its first voter. */
     public HalfDoneWorkers workersInShareOf(int node) {
         HalfDoneWorkers workers = new HalfDoneWorkers();

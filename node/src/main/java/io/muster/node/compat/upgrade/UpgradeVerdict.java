@@ -8,12 +8,16 @@ import io.muster.protocol.ByteWriter;
  *
  * @param notice what an operator should know of the upgraded cluster, or empty
  */
-record UpgradeVerdict(TrialIds trials, String notice) {
+public record UpgradeVerdict(TrialIds trials, String notice) {
     byte[] encode() {
         return trials.write(new ByteWriter()).text(notice).toArray();
     }
 
-    static UpgradeVerdict decode(byte[] bytes) {
+    public boolean commits(int node, long trial) {
+        return trial != TrialIds.NONE && trials.of(node) == trial;
+    }
+
+    public static UpgradeVerdict decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         return new UpgradeVerdict(TrialIds.read(in), in.text());
     }

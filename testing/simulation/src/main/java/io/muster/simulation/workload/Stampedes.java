@@ -70,7 +70,12 @@ public final class Stampedes implements Workload {
         for (int i = unanswered; i > 0; i--) {
             Object operand = arrays != null ? arrays.operand() : histogram();
             ModelRequest merge = together
-                    ? ModelRequest.of("map", map, "merge-all", Map.of("sums", operand, "count-" + i % 2, i), op)
+                    ? ModelRequest.of(
+                            "map",
+                            map,
+                            "merge-all",
+                            Map.of("sums", operand, "count-" + i % 2, i, "leaves", leaves(op, i - 1)),
+                            op)
                     : ModelRequest.of("map", map, "merge", "sums", operand, op);
             dice.pick(callers).call(merge).then(_ -> {
                 if (--unanswered == 0) {
@@ -78,6 +83,11 @@ public final class Stampedes implements Workload {
                 }
             });
         }
+    }
+
+    /** A short vector beside a long one, such that the min or max of a stampede's is all zeros. */
+    private static Vector leaves(String op, int place) {
+        return filled(2, op.equals("max") ? -place : place);
     }
 
     private void check() {

@@ -33,7 +33,7 @@ class OldLogsTest {
 
     static List<History> histories() throws IOException {
         List<History> histories = new ArrayList<>();
-        for (int format : List.of(1, 2, 3, 4, 5)) {
+        for (String format : List.of("1", "2", "3", "4", "5", "5-released")) {
             histories.addAll(History.read(Path.of("src/test/resources/old-logs/format-" + format + ".xz")));
         }
         return histories;

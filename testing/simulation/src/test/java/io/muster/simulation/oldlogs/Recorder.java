@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  */
 final class Recorder {
     private static final int RANDOM_ENTRIES = 2500;
+    private static final int EXTREME_LOGS = 8;
 
     private Recorder() {}
 
@@ -35,6 +36,9 @@ final class Recorder {
             for (Release earlier : releases) {
                 histories.add(RandomLogs.recordUpgrade(earlier, release, -seed, RANDOM_ENTRIES / 4));
             }
+        }
+        for (int seed = 1; release.format >= 5 && seed <= EXTREME_LOGS; seed++) {
+            histories.add(ExtremeLogs.record(release, seed));
         }
         for (String seed : arguments[2].split(",", -1)) {
             histories.add(SimulatedLogs.record(release, Long.parseLong(seed)));

@@ -3,14 +3,17 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.model.ModelRequest;
+import io.muster.storage.memory.EarlierRelease;
 import io.muster.storage.memory.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** An upgrade is committed once every member is ready. Until then nothing is served, and the earlier release can go on. */
@@ -130,6 +133,29 @@ class TrialStoriesTest extends TrialStory {
         within(10 * SECOND, () -> !b.isMember() && !c.isMember());
         assertThat(List.of(b, c)).allMatch(TrialStory::isEarlierReleases);
         assertNoAnswerFor(5 * SECOND, clientOnlyOf(a).call(GET));
+    }
+
+    @Test
+    void aSalvageDoesNotMixAnAbandonedUpgradeWithWhatWentOn() {
+        add(5);
+        MemoryDisk.Copy fromBefore = copyOfEarlierRelease(b);
+        cutPowerAtTheVerdict();
+        MemoryDisk.Copy abandoned = a.drive().disk().copy();
+        assertThat(new Salvaged(List.of(abandoned, fromBefore, c.drive().disk().copy())).counter(ADD.name()))
+                .isEqualTo(5);
+
+        goOnWithEarlierRelease(List.of(b, c));
+
+        assertThatThrownBy(() -> new Salvaged(List.of(b.drive().disk().copy(), abandoned)))
+                .hasMessageContaining(
+                        "folder 1 is from an upgrade after which the earlier release went on with folder 0");
+    }
+
+    private MemoryDisk.Copy copyOfEarlierRelease(Machine machine) {
+        MemoryDisk copy = new MemoryDisk(new SplittableRandom(0));
+        copy.restore(machine.drive().disk().copy());
+        EarlierRelease.leave(copy);
+        return copy.copy();
     }
 
     @Test
