@@ -186,6 +186,17 @@ class TrialTest {
         }
     }
 
+    @Test
+    void noFileOfATrialHasANameThatRelease050WouldCommit() {
+        runEarlierRelease(1);
+        machine.start();
+        new Workload(machine, old).run(200).settle();
+
+        assertThat(machine.files("trial-"))
+                .anyMatch(name -> name.contains("deleted-log"))
+                .noneMatch(name -> name.matches("trial-(file|deleted|damaged|of)-.*"));
+    }
+
     private void runEarlierRelease(long seed) {
         machine = new Machine(seed, 300);
         machine.start();

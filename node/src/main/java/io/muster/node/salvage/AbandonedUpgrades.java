@@ -31,7 +31,7 @@ final class AbandonedUpgrades {
             return false;
         } else if (other.log.format() < verdict.format()) {
             // A copy from before the upgrade has neither run since its trial, nor seen what the upgraded folder lacks.
-            return UpgradeVerdict.decode(verdict.bytes()).commits(other.identity.node(), other.overtakenTrial)
+            return UpgradeVerdict.decode(verdict.bytes()).isOvertakenBy(other.identity.node(), other.log.segment())
                     || other.exposes(upgraded);
         }
         return other.verdict != null

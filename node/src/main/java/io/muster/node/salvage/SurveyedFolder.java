@@ -30,9 +30,6 @@ final class SurveyedFolder {
     final UpgradeTraces.@Nullable Verdict verdict;
     final UpgradeTraces.@Nullable LogEnd log;
 
-    /** The trial since which the earlier release has run on it again, or 0. */
-    final long overtakenTrial;
-
     private final SalvageReader remains;
     private final Set<Integer> soundGroups = new HashSet<>();
     private final Set<Integer> provenGroups = new HashSet<>();
@@ -46,7 +43,6 @@ final class SurveyedFolder {
         records.putAll(remains.nodeRecords());
         verdict = upgrades.verdict();
         log = upgrades.logEnd();
-        overtakenTrial = log == null || upgrades.trialOf(log.end()) != 0 || hasGaps() ? 0 : upgrades.trialOf("");
     }
 
     /** Whether it has seen the other's node at a point that the other has not reached. */

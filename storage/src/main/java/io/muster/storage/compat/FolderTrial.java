@@ -16,6 +16,11 @@ public interface FolderTrial {
         }
 
         @Override
+        public long lastOldSegment() {
+            return 0;
+        }
+
+        @Override
         public String earlierRelease() {
             return "";
         }
@@ -38,6 +43,9 @@ public interface FolderTrial {
     default boolean isOn() {
         return id() != 0;
     }
+
+    /** The number of the earlier release's last segment. That release begins another if it runs again. */
+    long lastOldSegment();
 
     /** The release that last ran on a folder that is on trial, such as 0.4.0. */
     String earlierRelease();

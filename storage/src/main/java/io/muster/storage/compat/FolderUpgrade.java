@@ -19,6 +19,7 @@ public final class FolderUpgrade implements FolderTrial {
     private @Nullable TrialDisk overlay;
     private long trial;
     private int format;
+    private long lastOldSegment;
     private byte @Nullable [] verdict;
 
     /**
@@ -31,8 +32,9 @@ public final class FolderUpgrade implements FolderTrial {
         this.onFailure = onFailure;
         TrialFiles files = new TrialFiles(folder);
         UpgradeTraces traces = new UpgradeTraces(folder);
-        if (traces.isCommitCutShort()) {
-            files.finishCommit();
+        TrialFiles unfinished = traces.commitCutShort();
+        if (unfinished != null) {
+            unfinished.finishCommit();
         }
         UpgradeTraces.LogEnd log = traces.logEnd();
         UpgradeTraces.Verdict saved = traces.verdict();
@@ -41,7 +43,8 @@ public final class FolderUpgrade implements FolderTrial {
                 && log.isOfEarlierRelease()
                 && (log.isNewest() || saved == null || saved.isOfEarlierRelease())) {
             format = log.format();
-            trial = traces.trialOf(log.end());
+            lastOldSegment = log.segment();
+            trial = traces.trialOf(log);
             if (trial == 0) {
                 trial = Framing.randomNonZero(random);
                 files.begin(log.end() + HexFormat.of().toHexDigits(trial));
@@ -49,7 +52,7 @@ public final class FolderUpgrade implements FolderTrial {
             overlay = new TrialDisk(folder);
             return;
         }
-        if (!files.after(TrialFiles.PREFIX).isEmpty()) {
+        if (!files.after(files.prefix()).isEmpty()) {
             files.finishCommit();
         }
         verdict = saved == null ? null : saved.bytes();
@@ -63,6 +66,11 @@ public final class FolderUpgrade implements FolderTrial {
     @Override
     public long id() {
         return trial;
+    }
+
+    @Override
+    public long lastOldSegment() {
+        return lastOldSegment;
     }
 
     /** Each release so far has had a format of its own. */

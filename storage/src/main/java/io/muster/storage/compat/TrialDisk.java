@@ -36,14 +36,12 @@ final class TrialDisk implements Disk {
     TrialDisk(Disk folder) throws IOException {
         this.folder = folder;
         files = new TrialFiles(folder);
-        folder.list().stream()
-                .filter(name -> !name.startsWith(TrialFiles.PREFIX))
-                .forEach(old::add);
-        for (String prefix : List.of(TrialFiles.WRITTEN, TrialFiles.DELETED, TrialFiles.SET_ASIDE)) {
+        folder.list().stream().filter(name -> !name.startsWith(TrialFiles.ANY)).forEach(old::add);
+        for (String prefix : List.of(files.written(), files.deleted(), files.setAside())) {
             files.after(prefix).forEach(old::remove);
         }
         // The mark stays the earlier release's, so it says nothing of what a trial has written.
-        boolean resumes = files.after(TrialFiles.WRITTEN).stream().anyMatch(FileNames::isSegment);
+        boolean resumes = files.after(files.written()).stream().anyMatch(FileNames::isSegment);
         mark = resumes ? new byte[0] : folder.readMark();
     }
 
@@ -59,7 +57,7 @@ final class TrialDisk implements Disk {
     }
 
     private String realName(String name) {
-        return committed || old.contains(name) ? name : TrialFiles.WRITTEN + name;
+        return committed || old.contains(name) ? name : files.written() + name;
     }
 
     @Override
@@ -67,7 +65,7 @@ final class TrialDisk implements Disk {
         try (Held _ = share()) {
             return committed
                     ? folder.list()
-                    : Stream.concat(old.stream(), files.after(TrialFiles.WRITTEN).stream())
+                    : Stream.concat(old.stream(), files.after(files.written()).stream())
                             .sorted()
                             .toList();
         }
@@ -89,7 +87,7 @@ final class TrialDisk implements Disk {
             if (old.remove(from)) {
                 boolean setsAside = to.equals(FileNames.setAside(from));
                 invariant(setsAside || FileNames.isScratch(to), "an old file is only set aside or freed");
-                folder.open((setsAside ? TrialFiles.SET_ASIDE : TrialFiles.DELETED) + from)
+                folder.open((setsAside ? files.setAside() : files.deleted()) + from)
                         .close();
             } else {
                 folder.rename(realName(from), realName(to));
@@ -101,7 +99,7 @@ final class TrialDisk implements Disk {
     public void delete(String name) throws IOException {
         try (Held _ = share()) {
             if (old.remove(name)) {
-                folder.open(TrialFiles.DELETED + name).close();
+                folder.open(files.deleted() + name).close();
             } else {
                 folder.delete(realName(name));
             }

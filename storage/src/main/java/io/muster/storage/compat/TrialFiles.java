@@ -2,78 +2,102 @@ package io.muster.storage.compat;
 
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
+import io.muster.storage.disk.Framing;
 import java.io.IOException;
 import java.util.List;
 
-/** The files that a trial keeps beside an earlier release's, which ignores them. A crash may fall between any two steps here. */
-record TrialFiles(Disk disk) {
-    static final String PREFIX = "trial-";
+/**
+ * The files that a trial keeps beside an earlier release's, which ignores or deletes them. Their names have the trial's format,
+ * since release 0.5.0 would take any with its own names for a commit of its own, and finish that. A crash may fall between
+ * any two steps here.
+ */
+record TrialFiles(Disk disk, String prefix) {
+    /** Begins the names of every release's. */
+    static final String ANY = "trial-";
+
+    TrialFiles(Disk disk) {
+        this(disk, ANY + Framing.VERSION + "-");
+    }
+
+    static TrialFiles ofFormat5(Disk disk) {
+        return new TrialFiles(disk, ANY);
+    }
 
     /** Before the name of a file that the trial has written. */
-    static final String WRITTEN = PREFIX + "file-";
+    String written() {
+        return prefix + "file-";
+    }
 
     /** Before the name of an old file that the trial has deleted. This and the next two are empty files. */
-    static final String DELETED = PREFIX + "deleted-";
+    String deleted() {
+        return prefix + "deleted-";
+    }
 
-    static final String SET_ASIDE = PREFIX + "damaged-";
+    String setAside() {
+        return prefix + "damaged-";
+    }
 
     /** Before the end of the old log and the trial's id. The other files mean nothing without it. */
-    static final String MARKER = PREFIX + "of-";
+    String marker() {
+        return prefix + "of-";
+    }
 
-    /** What follows the prefix in the names that have it, sorted. */
-    List<String> after(String prefix) throws IOException {
+    /** What follows a start in the names that have it, sorted. */
+    List<String> after(String start) throws IOException {
         return disk.list().stream()
-                .filter(name -> name.startsWith(prefix))
-                .map(name -> name.substring(prefix.length()))
+                .filter(name -> name.startsWith(start))
+                .map(name -> name.substring(start.length()))
                 .toList();
     }
 
     void begin(String marker) throws IOException {
         abandon();
-        deleteAll(PREFIX);
-        disk.open(MARKER + marker).close();
+        deleteAll(ANY);
+        disk.open(marker() + marker).close();
         disk.syncDirectory();
     }
 
     void abandon() throws IOException {
-        deleteAll(MARKER);
+        deleteAll(marker());
     }
 
     /** One rename commits, because every release refuses a folder that has a segment of a later format. */
     void commit() throws IOException {
-        String segment =
-                after(WRITTEN).stream().filter(FileNames::isSegment).findFirst().orElseThrow();
+        String segment = after(written()).stream()
+                .filter(FileNames::isSegment)
+                .findFirst()
+                .orElseThrow();
         disk.syncDirectory();
-        disk.rename(WRITTEN + segment, segment);
+        disk.rename(written() + segment, segment);
         finishCommit();
     }
 
     void finishCommit() throws IOException {
         disk.syncDirectory();
-        List<String> written = after(WRITTEN);
+        List<String> written = after(written());
         for (String name : written) {
-            disk.delete(DELETED + name); // It would take the new file of that name.
+            disk.delete(deleted() + name); // It would take the new file of that name.
         }
         disk.syncDirectory();
         for (String name : written) {
-            disk.rename(WRITTEN + name, name);
+            disk.rename(written() + name, name);
         }
-        for (String name : after(DELETED)) {
+        for (String name : after(deleted())) {
             disk.delete(name);
         }
         List<String> present = disk.list();
-        for (String name : after(SET_ASIDE)) {
+        for (String name : after(setAside())) {
             if (present.contains(name)) {
                 disk.rename(name, FileNames.setAside(name));
             }
         }
         disk.syncDirectory();
-        deleteAll(PREFIX);
+        deleteAll(ANY);
     }
 
-    private void deleteAll(String prefix) throws IOException {
-        for (String rest : after(prefix)) {
-            disk.delete(prefix + rest);
+    private void deleteAll(String start) throws IOException {
+        for (String rest : after(start)) {
+            disk.delete(start + rest);
         }
         disk.syncDirectory();
     }

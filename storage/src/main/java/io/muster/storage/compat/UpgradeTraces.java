@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads what a folder shows of its upgrades, and changes nothing. */
 public record UpgradeTraces(Disk folder) {
     static final String VERDICT = "upgrade-verdict";
-    private static final int ID_DIGITS = 16;
 
     /** The verdict that committed the folder to a format. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -25,17 +24,23 @@ public record UpgradeTraces(Disk folder) {
      * @param isNewest false if a later one is damaged
      * @param end begins the name of a trial of this very log: every start of a release begins a segment, and so changes it
      */
-    public record LogEnd(int format, boolean isOfEarlierRelease, boolean isNewest, String end) {}
+    public record LogEnd(long segment, int format, boolean isOfEarlierRelease, boolean isNewest, String end) {}
 
     public @Nullable Verdict verdict() throws IOException {
-        return read(isCommitCutShort() ? TrialFiles.WRITTEN + VERDICT : VERDICT);
+        TrialFiles unfinished = commitCutShort();
+        return read(unfinished == null ? VERDICT : unfinished.written() + VERDICT);
     }
 
-    /** It may be an earlier release's commit. */
-    boolean isCommitCutShort() throws IOException {
-        Verdict unmoved = read(TrialFiles.WRITTEN + VERDICT);
-        LogEnd log = unmoved == null ? null : logEnd();
-        return unmoved != null && log != null && log.format == unmoved.format;
+    @Nullable
+    TrialFiles commitCutShort() throws IOException {
+        for (TrialFiles files : List.of(new TrialFiles(folder), TrialFiles.ofFormat5(folder))) {
+            Verdict unmoved = read(files.written() + VERDICT);
+            LogEnd log = unmoved == null ? null : logEnd();
+            if (unmoved != null && log != null && log.format == unmoved.format) {
+                return files;
+            }
+        }
+        return null;
     }
 
     public @Nullable LogEnd logEnd() throws IOException {
@@ -47,6 +52,7 @@ public record UpgradeTraces(Disk folder) {
                 if (frames != null) {
                     boolean isOld = frames.isOfEarlierRelease();
                     return new LogEnd(
+                            FileNames.segmentNumber(name),
                             frames.version(),
                             isOld,
                             name.equals(segments.getLast()),
@@ -57,14 +63,14 @@ public record UpgradeTraces(Disk folder) {
         return null;
     }
 
-    /** The trial of a log that ends like this, or 0. The empty end stands for any. */
-    public long trialOf(String end) throws IOException {
-        return new TrialFiles(folder)
-                .after(TrialFiles.MARKER).stream()
-                        .filter(marker -> marker.startsWith(end) && marker.matches(".*-[0-9a-f]{" + ID_DIGITS + "}"))
-                        .map(marker -> HexFormat.fromHexDigitsToLong(marker.substring(marker.length() - ID_DIGITS)))
-                        .findFirst()
-                        .orElse(0L);
+    /** This release's trial of a log that ends like this, or 0. */
+    long trialOf(LogEnd log) throws IOException {
+        TrialFiles files = new TrialFiles(folder);
+        return files.after(files.marker() + log.end).stream()
+                .filter(id -> id.matches("[0-9a-f]{16}"))
+                .map(HexFormat::fromHexDigitsToLong)
+                .findFirst()
+                .orElse(0L);
     }
 
     private static String nameOf(FilePosition end) {

@@ -12,7 +12,7 @@ public final class Framing {
     static final int MAGIC = 0x5254534d; // "MSTR"
 
     /** Version 2 has the same frames. It keeps version 1's release from replaying entries that it would misread. */
-    static final int VERSION = 6;
+    public static final int VERSION = 6;
 
     static final int OLDEST_VERSION = 1;
 

@@ -3,8 +3,11 @@ package io.muster.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.muster.cli.local.JvmFlags;
+import io.muster.cli.local.NodeProcess;
 import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
+import io.muster.server.net.Address;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -15,7 +18,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,21 +54,25 @@ class StatusIT {
     @Test
     void itFailsWhileAnOutvotedCopyIsKept() throws Exception {
         String address = "127.0.0.1:" + SparePorts.reserve();
-        start(address, address);
         Shell shell = new Shell(scratch).with("MUSTER_CLUSTER", address);
-        shell.run("status --wait 2m").succeeds();
-        Path copy;
-        try (Stream<Path> found = Files.find(scratch, 3, (file, _) -> file.endsWith("identity"))) {
-            copy = found.findFirst().orElseThrow().resolveSibling("outvoted-snapshot-0-0123456789abcdef");
-        }
+        NodeProcess node = new NodeProcess(0, scratch, Address.parse(address));
+        shell.run("init --cluster-id lone --data", node.data(), "--address", address, "--members", address)
+                .succeeds();
+        Path copy = Files.createFile(node.data().resolve("outvoted-snapshot-0-0123456789abcdef"));
+        node.start(JvmFlags.forOneOf(3, false), List.of());
+        try {
+            var waited = shell.run("status --wait 2m");
+            assertThat(waited.out()).contains("is strained", "outvoted");
+            assertThat(waited.status()).isEqualTo(1);
+            assertThat(shell.run("status").status()).isEqualTo(1);
 
-        Files.createFile(copy);
-        while (!shell.run("status").out().contains("outvoted")) {
-            Thread.sleep(200);
+            Files.delete(copy);
+            while (shell.run("status").status() != 0) {
+                Thread.sleep(200);
+            }
+        } finally {
+            node.kill();
         }
-
-        assertThat(shell.run("status").status()).isEqualTo(1);
-        assertThat(shell.run("status --wait 1s").status()).isEqualTo(1);
     }
 
     @Test

@@ -184,7 +184,13 @@ public final class ClusterUpgrade {
         rollCall.onPollFrom(asker, clock.now());
         summary = poll.summary();
         HalfDoneWorkers workers = poll.decisive() ? findings.workersInShareOf(self) : new HalfDoneWorkers();
-        new Report(poll.askedAt(), standing.trial.id(), map.get().version(), findings.obstacle(), workers)
+        new Report(
+                        poll.askedAt(),
+                        standing.trial.id(),
+                        standing.trial.lastOldSegment(),
+                        map.get().version(),
+                        findings.obstacle(),
+                        workers)
                 .write(peers.begin(asker, poll.decisive() ? Lane.BULK : Lane.CONTROL, Topic.UPGRADE));
     }
 
@@ -193,14 +199,16 @@ public final class ClusterUpgrade {
             return;
         }
         TrialIds trials = new TrialIds();
+        Map<Integer, Long> lastOldSegments = new TreeMap<>();
         HalfDoneWorkers workers = new HalfDoneWorkers();
         reports.forEach((node, report) -> {
             trials.put(node, report.trial());
+            lastOldSegments.put(node, report.lastOldSegment());
             workers.addAll(report.workers());
         });
         workers.names()
                 .forEach(name -> LOG.warn("Client {} is past its last checkpoint, and cannot be run again", name));
-        standing.obey(new UpgradeVerdict(trials, noticeOf(workers)), "this node");
+        standing.obey(new UpgradeVerdict(trials, noticeOf(workers), lastOldSegments), "this node");
         reports.keySet().forEach(node -> new Greeting().write(peers.begin(node, Lane.CONTROL, Topic.UPGRADE)));
     }
 

@@ -62,7 +62,7 @@ final class Standing {
         if (!trial.isOn()) {
             return;
         }
-        if (!given.commits(self, trial.id())) {
+        if (given.trials().of(self) != trial.id()) {
             mustStopBecause =
                     ("%1$s was upgraded without this data folder, which is from release %2$s. If it is an old copy, empty"
                                     + " it and start the node with --join. If that release has served from it since, keep it, and"

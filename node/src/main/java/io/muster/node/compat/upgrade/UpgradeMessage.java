@@ -40,12 +40,17 @@ public sealed interface UpgradeMessage {
      * @param obstacle empty if it is ready
      * @param workers given only to a decisive poll
      */
-    record Report(long askedAt, long trial, long mapVersion, String obstacle, HalfDoneWorkers workers)
+    record Report(
+            long askedAt, long trial, long lastOldSegment, long mapVersion, String obstacle, HalfDoneWorkers workers)
             implements UpgradeMessage {
         @Override
         public void write(ByteWriter out) {
-            workers.write(
-                    out.u8(REPORT).i64(askedAt).i64(trial).varint(mapVersion).text(obstacle));
+            workers.write(out.u8(REPORT)
+                    .i64(askedAt)
+                    .i64(trial)
+                    .varint(lastOldSegment)
+                    .varint(mapVersion)
+                    .text(obstacle));
         }
     }
 
@@ -53,7 +58,7 @@ public sealed interface UpgradeMessage {
         return switch (in.upTo(REPORT)) {
             case GREETING -> new Greeting();
             case POLL -> new Poll(in.i64(), in.bool(), in.text());
-            default -> new Report(in.i64(), in.i64(), in.varint(), in.text(), HalfDoneWorkers.read(in));
+            default -> new Report(in.i64(), in.i64(), in.varint(), in.varint(), in.text(), HalfDoneWorkers.read(in));
         };
     }
 }
