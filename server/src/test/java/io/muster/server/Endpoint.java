@@ -15,6 +15,7 @@ import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.ReplyBatch;
+import io.muster.placement.map.Member;
 import io.muster.protocol.Values;
 import io.muster.server.client.ClientMemory;
 import io.muster.server.client.RelayHost;
@@ -230,7 +231,7 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
     }
 
     @Override
-    public List<String> addresses() {
+    public List<Member> servingMembers() {
         return List.of();
     }
 
