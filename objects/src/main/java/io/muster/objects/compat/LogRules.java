@@ -403,7 +403,6 @@ public enum LogRules {
     public boolean freesChosenNumbers() {
         return isSince(6);
     }
-    }
 
     /** Before, an old worker could run again if a restore had kept its refusal only as a floor above its checkpoint's. */
     public boolean heedsOldWorkersFloors() {
