@@ -46,6 +46,12 @@ public final class ClusterHealth {
         answers.forEach((node, replicas) -> replicas.forEach(replica -> replicasByGroup
                 .computeIfAbsent(replica.group(), _ -> new TreeMap<>())
                 .put(node, replica)));
+        // Where one group ends another begins, even if the map missed that split and no replica of the child is left.
+        answers.values().stream()
+                .flatMap(List::stream)
+                .map(ReplicaReport::end)
+                .filter(end -> end > 0 && end < Slots.COUNT)
+                .forEach(next -> replicasByGroup.computeIfAbsent(next, _ -> new TreeMap<>()));
     }
 
     /** {@code answers} holds the replicas of each node that answered, by the node's id. */
@@ -99,13 +105,13 @@ public final class ClusterHealth {
         return primary == null ? -1 : primary.primary();
     }
 
-    /** The group's voters by the newest word of its replicas, or else by the map. */
+    /** The group's voters by the newest word of its replicas, or else by the map, which may know only its parent. */
     public List<Integer> votersOf(int group) {
         return replicasOf(group).values().stream()
                 .filter(replica -> !replica.voters().isEmpty())
                 .max(Comparator.comparingLong(ReplicaReport::membershipVersion))
                 .map(ReplicaReport::voters)
-                .orElseGet(() -> map.nodesOf(group));
+                .orElseGet(() -> map.groupOwning(group).nodes());
     }
 
     /** The replicas know of a split before the map does, and for good while the directory is stuck too. */

@@ -122,6 +122,18 @@ class ClusterHealthTest {
     }
 
     @Test
+    void soIsOneOfWhichNoReplicaIsLeft() {
+        GroupPlacement parent = map.groupOwning(0);
+        int child = parent.end() / 2;
+        List<ReplicaReport> narrowed =
+                List.of(report(GroupPlacement.founded(0, child, parent.target(), 1), 0, List.of(), false));
+
+        assertThat(ClusterHealth.of(map, Map.of(0, narrowed, 1, narrowed, 2, narrowed))
+                        .stuckGroups())
+                .anyMatch(stuck -> stuck.group() == child && stuck.advice().contains("No running node has a copy"));
+    }
+
+    @Test
     void anOldCopyWaitsForTheNodesThatTheGroupMovedTo() {
         ClusterMap wide = Layouts.founded(6, 0);
         GroupPlacement moved = wide.groupOwning(0);
