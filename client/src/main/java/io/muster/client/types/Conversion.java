@@ -24,6 +24,7 @@ import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -129,11 +130,13 @@ public final class Conversion {
             Type[] parameters = generic.getActualTypeArguments();
             if (parameters.length == 1) {
                 Conversion collection = ofCollection(raw, of(parameters[0], place.inside("")));
-                return place.isStored() ? collection.keepingRepeats(place).keepingKind() : collection;
+                return place.isStored()
+                        ? collection.keepingRepeats(place).keepingKind()
+                        : collection.inOrderOfPolling();
             }
             if (raw.isAssignableFrom(TreeMap.class)) {
                 Conversion map = ofMap(raw, parameters[0], of(parameters[1], place.inside("")));
-                return place.isStored() ? map.keepingOrder() : map;
+                return place.isStored() ? map.keepingOrder() : map.refusingOrder();
             }
         } else if (type instanceof Class<?> plain) {
             if (plain == Object.class && place.isStored()) {
@@ -197,6 +200,17 @@ public final class Conversion {
         return (type == Queue.class || type == Deque.class) && elements(value).anyMatch(Objects::isNull);
     }
 
+    /** An argument or result arrives as a plain queue. */
+    private Conversion inOrderOfPolling() {
+        Function<Object, Object> polling = items -> encode.apply(
+                items instanceof PriorityQueue<?> queue
+                        ? Stream.generate(new PriorityQueue<>(queue)::poll)
+                                .limit(queue.size())
+                                .toList()
+                        : items);
+        return declared == Queue.class ? new Conversion(declared, polling, decode) : this;
+    }
+
     private Conversion keepingRepeats(Place place) {
         return new Conversion(declared, encode, value -> {
             Object items = decode.apply(value);
@@ -254,6 +268,19 @@ public final class Conversion {
                 value -> value instanceof List<?> pair && pair.size() == 2 && pair.get(0) instanceof String name
                         ? Order.named(name).fill(decode.apply(pair.get(1)))
                         : decode.apply(value));
+    }
+
+    /** An argument or result is a plain map, which other languages read too, and which arrives in natural order. */
+    private Conversion refusingOrder() {
+        Function<Object, Object> checking = map -> {
+            Order order = Order.of(map);
+            if (order != null && order.comparator() != null) {
+                throw new IllegalArgumentException("a " + declared.getSimpleName()
+                        + " can be sent only in natural order: send a List of records, or declare a Map");
+            }
+            return encode.apply(map);
+        };
+        return declared == Map.class ? this : new Conversion(declared, checking, decode);
     }
 
     /** What is declared as an Object is stored as a plain value, which has no place for an order. */
