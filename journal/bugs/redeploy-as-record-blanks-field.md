@@ -9,8 +9,8 @@
 **Fix.** A deploy compares the fields' shapes too (`FieldLayout`), and notes where a record is now read from something else. Below such a place a new component takes its key's value, the drops
 are noted instead, and a key that is neither a component nor dropped does not fit. That rule cannot hold everywhere, since 0.5.0 noted no drops, and its objects still hold dropped components.
 
-The same search found four more silent changes, each of which now fails the object's calls until a version fits: a `long` that a `double` rounds, the keys "1" and "01" under `Long`,
-a list with repeats under `Set`, and a map or `Collection` of records read as one record.
+The same search found five more silent changes, each of which now fails the object's calls until a version fits: a `long` that a `double` rounds, the keys "1" and "01" under `Long`,
+a list with repeats under `Set`, a map or `Collection` of records read as one record, and the name of a collection's kind shown as data in an `Object` or `Map`.
 
 **Cost.** An argument that would be rounded or folded in those ways gets `BAD_ARGUMENT`. Replicas no longer check outcomes that 0.5.0 logged, which would now seem not to be deterministic.
 

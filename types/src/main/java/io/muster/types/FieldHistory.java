@@ -11,12 +11,12 @@ import java.util.TreeMap;
 /**
  * For each field or component, the version before which whatever was stored under its name counts as dropped. An object
  * keeps a dropped field until its next change, so this tells it from a later field of that name. It also notes where a
- * version began to read a record or a set from something else. A deploy appends the history to its jar, and it goes
+ * version changed the containers, or began to read a record from something else. A deploy appends the history to its jar, and it goes
  * wherever the jar does.
  */
 final class FieldHistory {
     // Each of these follows a path.
-    static final String BECAME_SET = " set";
+    static final String RESHAPED = " reshaped";
     private static final String BECAME_RECORD = " record";
 
     private static final long MARK = 0x7364_6C65_6966_2E6DL;

@@ -64,14 +64,7 @@ record FieldLayout(Map<String, String> shapes) {
                 .toList();
     }
 
-    /** Likewise, for sets. */
-    List<String> newSetsSince(FieldLayout earlier) {
-        return changedSince(earlier).stream()
-                .filter(path -> shapeOf(path).contains(SET))
-                .toList();
-    }
-
-    private List<String> changedSince(FieldLayout earlier) {
+    List<String> changedSince(FieldLayout earlier) {
         return shapes.keySet().stream()
                 .filter(path ->
                         earlier.shapes.containsKey(path) && !shapeOf(path).equals(earlier.shapeOf(path)))

@@ -27,7 +27,7 @@ public final class NewVersion {
         // A new component of a former map takes up its key's value, so there it is the drop that is noted.
         gone.stream().filter(path -> isKeyOfFormerMap(type, path)).forEach(path -> history.add(type, path, version));
         after.newRecordsSince(before).forEach(path -> history.addRecord(type, path, version));
-        after.newSetsSince(before).forEach(path -> history.add(type, path + FieldHistory.BECAME_SET, version));
+        after.changedSince(before).forEach(path -> history.add(type, path + FieldHistory.RESHAPED, version));
         after.pathsNotIn(before).stream()
                 .filter(path -> !isKeyOfFormerMap(type, path))
                 .forEach(path -> history.add(type, path, version));

@@ -101,8 +101,10 @@ final class StoredFields implements Conversion.Past {
     }
 
     @Override
-    public boolean mayHaveRepeats(String path) {
-        return history.containsKey(path + FieldHistory.BECAME_SET) || mayHaveOtherKeys(path);
+    public boolean isReshaped(String path) {
+        return !path.isEmpty()
+                && (history.getOrDefault(path + FieldHistory.RESHAPED, 0L) > knewThrough
+                        || isReshaped(FieldHistory.parentOf(path)));
     }
 
     /** An instance for one call. A field whose initial value is sorted takes that order, which may be the class's own code. */

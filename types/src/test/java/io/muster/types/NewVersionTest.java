@@ -51,6 +51,9 @@ class NewVersionTest {
     record R(Long a) {} Collection<R> f = List.of(new R(1L)); | record R(Long a) {} R f; | no component for the key
     List<Long> f = List.of(1L, 1L); | Set<Long> f; | repeated items
     Collection<Long> f = List.of(1L, 1L); | Set<Long> f; | repeated items
+    Collection<Long> f = List.of(1L); | Object f; | a kind or an order
+    List<Set<Long>> f = List.of(new TreeSet<>(List.of(1L))); | Object f; | a kind or an order
+    Collection<Long> f = List.of(1L); | Map<String, List<Long>> f; | a kind or an order
     long f = (1L << 53) + 1; | double f; | does not fit a double
     long f = Long.MAX_VALUE; | double f; | does not fit a double
     long[] v = {(1L << 53) + 1}; long f; | double[] v; long f; | does not fit a double

@@ -74,8 +74,8 @@ public final class Conversion {
         /** Whether a record there may have been stored as a map with any keys. */
         boolean mayHaveOtherKeys(String path);
 
-        /** Whether a set there may have been stored as a list. */
-        boolean mayHaveRepeats(String path);
+        /** Whether what is stored there was written by a version that declared other containers. */
+        boolean isReshaped(String path);
     }
 
     /** Where a value lies. {@code past} is null unless that is in a stored field. */
@@ -96,8 +96,8 @@ public final class Conversion {
             return past != null && past.mayHaveOtherKeys(path);
         }
 
-        boolean mayHaveRepeats() {
-            return past != null && past.mayHaveRepeats(path);
+        boolean isReshaped() {
+            return past != null && past.isReshaped(path);
         }
     }
 
@@ -136,11 +136,12 @@ public final class Conversion {
             }
             if (raw.isAssignableFrom(TreeMap.class)) {
                 Conversion map = ofMap(raw, parameters[0], of(parameters[1], place.inside("")));
-                return place.isStored() ? map.keepingOrder() : map.refusingOrder();
+                return place.isStored() ? map.refusingMarks(place).keepingOrder() : map.refusingOrder();
             }
         } else if (type instanceof Class<?> plain) {
             if (plain == Object.class && place.isStored()) {
-                return new Conversion(plain, Conversion::requireNaturalOrders, Function.identity());
+                return new Conversion(plain, Conversion::requireNaturalOrders, Function.identity())
+                        .refusingMarks(place);
             }
             return plain.isRecord() ? ofRecord(plain, place) : ofSimple(plain);
         }
@@ -215,7 +216,7 @@ public final class Conversion {
         return new Conversion(declared, encode, value -> {
             Object items = decode.apply(value);
             if (items instanceof Set<?> set
-                    && place.mayHaveRepeats()
+                    && place.isReshaped()
                     && set.size() < elements(value).count()) {
                 throw new IllegalArgumentException("a Set cannot hold its repeated items");
             }
@@ -268,6 +269,34 @@ public final class Conversion {
                 value -> value instanceof List<?> pair && pair.size() == 2 && pair.get(0) instanceof String name
                         ? Order.named(name).fill(decode.apply(pair.get(1)))
                         : decode.apply(value));
+    }
+
+    /** A Map or an Object would show the name of an earlier container's kind as if it were data. */
+    private Conversion refusingMarks(Place place) {
+        return new Conversion(declared, encode, value -> {
+            if (place.isReshaped() && (declared == Object.class ? holdsMark(value) : isMarked(value))) {
+                throw new IllegalArgumentException(
+                        "expected " + declared.getSimpleName() + ", not a collection with a kind or an order");
+            }
+            return decode.apply(value);
+        });
+    }
+
+    private static boolean holdsMark(@Nullable Object value) {
+        return isMarked(value)
+                || ((value instanceof Map<?, ?> map ? map.values() : value) instanceof Collection<?> items
+                        && items.stream().anyMatch(Conversion::holdsMark));
+    }
+
+    private static boolean isMarked(@Nullable Object value) {
+        if (value instanceof Map<?, ?> map && map.size() == 1) {
+            return Stream.concat(Stream.of(DISTINCT, LISTED, STACKED), Order.names())
+                    .anyMatch(kind -> map.get(kind) instanceof List);
+        }
+        return value instanceof List<?> pair
+                && pair.size() == 2
+                && pair.get(1) instanceof Map
+                && Order.names().anyMatch(name -> name.equals(pair.get(0)));
     }
 
     /** An argument or result is a plain map, which other languages read too, and which arrives in natural order. */

@@ -18,6 +18,7 @@ import java.util.Spliterator;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +90,10 @@ public record Order(Kind kind, @Nullable Comparator<Object> comparator) {
                             + " the comparator to a field's initial value");
         }
         return kind + (comparator == null ? "" : REVERSED);
+    }
+
+    static Stream<String> names() {
+        return Arrays.stream(Kind.values()).flatMap(kind -> Stream.of(kind.name(), kind + REVERSED));
     }
 
     static Order named(String name) {
