@@ -6,7 +6,7 @@
 
 **Cause.** Only Python threads renewed leases.
 
-**Fix.** A process that holds a lease or a task starts one standby process. It tells the standby of each grant before the caller gets it, and again at each renewal, in one datagram. If half a period passes beyond a renewal's time with no word, the standby connects and renews in its place. It first looks at the holder's state, so a stopped holder loses its leases as before, and it ends with a socket that only the holder has open. It also covers a green thread that never yields.
+**Fix.** A process that holds a lease or a task starts one standby process. It tells the standby of each grant before the caller gets it, and of each renewal that has succeeded, in one datagram. If half a period passes beyond a renewal's time with no word, the standby connects and renews in its place. It first looks at the holder's state, so a stopped holder loses its leases as before, and it ends with a socket that only the holder has open. It also covers a green thread that never yields.
 
 The threads stay, because they bring back news such as an abort, and because the standby then needs no connection of its own while all is well. Longer leases were rejected, since a dead worker's call must run again within ten seconds. A standby that starts only when it is needed is impossible, since nothing in the holder can run by then.
 

@@ -125,7 +125,7 @@ def test_a_takes_item_ends_with_one_of_its_queue_its_caller_and_the_closer(kind,
         assert returned + in_doubt <= 1
         assert world.items + returned <= 1
         assert world.items + returned + in_doubt >= 1
-        if kind == "unnamed" and "heal" in events:
+        if "heal" in events and (kind == "unnamed" or events[:2] == ("close", "heal")):
             assert not in_doubt
 
 

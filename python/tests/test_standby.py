@@ -18,14 +18,14 @@ def compute(_task):
     print("holding", flush=True)
     until = time.monotonic() + int(seconds)
     while time.monotonic() < until:
-        ctypes.PyDLL(None).sleep(int(seconds))
+        ctypes.PyDLL(None).usleep(400_000 if name == "busy" else 1_000_000 * int(seconds))
 
 async def main():
     async with muster.AsyncClient(namespace=run) as client:
         async with client.semaphore(name + " lock").hold(), client.queue(name).receive():
             compute(None)
 
-if name == "asyncio":
+if name in ("asyncio", "busy"):
     asyncio.run(main())
 else:
     with muster.Client(namespace=run) as client, client.semaphore(name + " lock").hold(), client.queue(name).receive():
@@ -57,6 +57,10 @@ def so_does_a_coroutine(run, client):
     assert (output_of(start_holder(run, client, "asyncio", 15)), client.queue("asyncio").size()) == ("", 0)
 
 
+def so_does_one_that_makes_many_shorter_calls(run, client):
+    assert (output_of(start_holder(run, client, "busy", 15)), client.queue("busy").size()) == ("", 0)
+
+
 def a_stopped_holder_loses_all(run, client, name="stopped", number=signal.SIGSTOP):
     with start_holder(run, client, name, 600) as holder:
         try:
@@ -85,6 +89,7 @@ def test_what_takes_more_than_a_term(run, client):
     stories = [
         a_blocking_holder_keeps_all,
         so_does_a_coroutine,
+        so_does_one_that_makes_many_shorter_calls,
         a_stopped_holder_loses_all,
         so_does_a_killed_one_whose_child_lives,
         what_a_holder_has_dropped_is_not_kept_for_it,

@@ -12,7 +12,7 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager
 from functools import partial
 from time import monotonic
 
-from ._engine.leases import RENEW_EVERY, RENEWAL_TICK, LeaseName
+from ._engine.leases import RENEW_EVERY, RENEWAL_TICK, Lease, LeaseName
 from ._engine.request import Options, Request
 from ._errors import MusterError, Status
 from ._leased import Delivery
@@ -86,7 +86,7 @@ class LeaseKeeper:
         if self._held and not self._claim:
             _thread.start_new_thread(self._run, ())  # Unlike a `Thread`, it starts in one step.
         if lease is not None:
-            self._cover.extend(lease, lease.operation("renew"), RENEW_EVERY, lease.renews_at - monotonic())
+            self._cover.add(lease, lease.operation("renew"), RENEW_EVERY, lease.renews_at)
         return grant
 
     def _run(self) -> None:
@@ -109,20 +109,21 @@ class LeaseKeeper:
 
     def _renew_those_due(self, courier: _Courier) -> None:
         now = monotonic()
-        renewals: dict[LeaseName, Request[Any]] = {}
+        renewals: dict[Lease, Request[Any]] = {}
         for name, lease in self._held.copy().items():
             if lease.is_left is not None and lease.is_left():
                 self._held.pop(name, None)
             elif now >= lease.renews_at:
                 lease.plan_renewal(now)
-                renewals[name] = Request("change", Options(deadline=RENEW_EVERY), lease.operation("renew"))
-                renewals[name].is_clients_own = True
-                self._cover.extend(lease, renewals[name].operation, RENEW_EVERY, RENEW_EVERY)
+                renewals[lease] = Request("change", Options(deadline=RENEW_EVERY), lease.operation("renew"))
+                renewals[lease].is_clients_own = True
         self._sweep()
         courier.send(list(renewals.values()))
-        for name, renewal in renewals.items():
-            if isinstance(renewal.error, MusterError) and renewal.error.status in _LEASE_IS_GONE:
-                self._held.pop(name, None)
+        for lease, renewal in renewals.items():
+            if renewal.value:
+                self._cover.postpone(lease, lease.renews_at)
+            elif isinstance(renewal.error, MusterError) and renewal.error.status in _LEASE_IS_GONE:
+                self._held.pop(lease.name(), None)
 
 
 class Renewals:
@@ -148,7 +149,7 @@ class Renewals:
 
     def cover(self, holder: Holder, renewal: bytes) -> None:
         """Comes before a body that may leave no other thread a turn."""
-        self._cover.extend(holder, renewal, holder.period, holder.period)
+        self._cover.add(holder, renewal, holder.period, monotonic() + holder.period)
 
     def discard(self, holder: Holder) -> None:
         with self._changed:
@@ -159,23 +160,25 @@ class Renewals:
         with _Courier(self._own, self._spare_for) as courier:
             while (holders := self._await_due()) is not None and pid == os.getpid():
                 with _reporting_errors():
-                    renewals = self._renewals_of(holders)
-                    self._cover.keep_only(self._is_renewed)
-                    courier.send(renewals)
+                    self._renew(holders, courier)
         if pid == os.getpid():
             self._cover.keep_only(self._is_renewed)
 
     def _is_renewed(self, holder: Any) -> bool:
         return holder in self._due and self._own.engine.refusal is None and holder.holds_tasks()
 
-    def _renewals_of(self, holders: list[Holder]) -> list[Request[Any]]:
-        renewals = []
+    def _renew(self, holders: list[Holder], courier: _Courier) -> None:
+        began = monotonic()
+        renewals: dict[Holder, Request[Any]] = {}
         for holder in holders:
             with _reporting_errors():
                 if (renewal := holder.renewal()) is not None:
-                    renewals.append(renewal)
-                    self.cover(holder, renewal.operation)
-        return renewals
+                    renewals[holder] = renewal
+        self._cover.keep_only(self._is_renewed)
+        courier.send(list(renewals.values()))
+        for holder, renewal in renewals.items():
+            if renewal.value:
+                self._cover.postpone(holder, began + holder.period)
 
     def _await_due(self) -> list[Holder] | None:
         with self._changed:

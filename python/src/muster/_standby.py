@@ -1,6 +1,6 @@
 """A second process, which renews the leases that this one is late with, as when a call keeps the GIL.
 
-It is told of each lease before the holder gets that, and again at each renewal. So it usually never connects.
+It is told of each lease before the holder gets that, and of each renewal. So it usually never connects.
 """
 
 from __future__ import annotations
@@ -12,7 +12,7 @@ import struct
 import sys
 from contextlib import suppress
 from itertools import count
-from time import monotonic
+from time import CLOCK_MONOTONIC, clock_gettime, monotonic
 from weakref import ref
 
 from ._engine.settings import numpy_finder
@@ -49,12 +49,17 @@ class Cover:
         self._told: dict[int, tuple[int, ref[Any]]] = {}
         self._settings, self._settings_at = b"", -NEVER
 
-    def extend(self, holder: object, renewal: bytes, period: float, due_in: float) -> None:
-        """Unless this is called again by half a period after the renewal is due, the standby takes over."""
+    def add(self, holder: object, renewal: bytes, period: float, due: float) -> None:
+        """The standby takes over half a period after a renewal was due."""
         if settings := self._pickled_settings():
             number = next(_numbers)
             self._told[number] = id(holder), ref(holder)
-            _standby.tell((self._number, id(holder), number, (settings, renewal, period, due_in + period / 2)))
+            _standby.tell((self._number, id(holder), number, (settings, renewal, period, _by_shared_clock(due))))
+
+    def postpone(self, holder: object, due: float) -> None:
+        """Only after a renewal has succeeded: a thread that gets the GIL now and then may never finish one."""
+        if self._told:
+            _standby.tell((self._number, id(holder), next(_numbers), _by_shared_clock(due)))
 
     def keep_only(self, is_held: Callable[[Any], bool]) -> None:
         """A withdrawal names the message that it ends, so that it cannot end one which a caller sends meanwhile."""
@@ -79,6 +84,15 @@ class Cover:
             settings = settings._replace(client_name=None, numpy=numpy_finder("array"), seen_eras=None)
             self._settings, self._settings_at = pickle.dumps((settings, own.tls)), now
         return self._settings
+
+
+def shared_clock() -> float:
+    """Unlike `monotonic`, it is the same in all processes on every system."""
+    return clock_gettime(CLOCK_MONOTONIC)
+
+
+def _by_shared_clock(time: float) -> float:
+    return shared_clock() + time - monotonic()
 
 
 class _Standby:

@@ -13,7 +13,7 @@ from ._engine.request import Options, Request
 from ._errors import Status
 from ._net.blocking import BlockingDriver
 from ._renewals import send_together
-from ._standby import INBOX, LIFELINE, MOST_MESSAGE_BYTES
+from ._standby import INBOX, LIFELINE, MOST_MESSAGE_BYTES, shared_clock
 from ._typing import Any
 
 _TICK = 0.1
@@ -22,10 +22,13 @@ _ENDS = (Status.LEASE_LOST, Status.NO_NAMESPACE, Status.WRONG_TYPE, Status.ABORT
 
 
 class _Lease:
-    def __init__(self, message: int, settings: bytes, renewal: bytes, period: float, due_in: float) -> None:
+    def __init__(self, message: int, settings: bytes, renewal: bytes, period: float, due: float) -> None:
         self.message = message
         self.settings, self.renewal, self.period = settings, renewal, period
-        self.due = time.monotonic() + due_in
+        self.expect_renewal(due)
+
+    def expect_renewal(self, due: float) -> None:
+        self.holders_due, self.due = due, due + self.period / 2
 
 
 class _Client:
@@ -40,15 +43,16 @@ class _Client:
             self._thread.start()
 
     def _due(self) -> list[_Lease]:
-        now = time.monotonic()
+        now = shared_clock()
         return [lease for lease in self.leases.copy().values() if lease.due <= now]
 
     def _stand_in(self, first: _Lease, holder: int) -> None:
         """Until the holder has spoken of that lease again."""
         settings, tls = pickle.loads(first.settings)
+        missed = first.holders_due
         driver = BlockingDriver(Engine(settings), tls)
         try:
-            while first in self.leases.copy().values():
+            while first.holders_due == missed and first in self.leases.copy().values():
                 if (due := self._due()) and _is_running(holder):
                     _renew(due, driver)
                 time.sleep(_TICK)
@@ -57,7 +61,7 @@ class _Client:
 
 
 def _renew(leases: list[_Lease], driver: BlockingDriver) -> None:
-    began = time.monotonic()
+    began = shared_clock()
     renewals: list[Request[Any]] = [Request("change", Options(deadline=each.period), each.renewal) for each in leases]
     send_together(renewals, driver)
     for lease, renewal in zip(leases, renewals):
@@ -105,7 +109,9 @@ def serve() -> None:
             continue
         if terms is None:
             leases.pop(lease, None)
-        else:
+        elif isinstance(terms, tuple):
             leases[lease] = _Lease(message, *terms)
+        elif lease in leases:
+            leases[lease].expect_renewal(terms)
         if not leases:
             del clients[number]

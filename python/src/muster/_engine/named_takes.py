@@ -98,6 +98,9 @@ class _NamedTake(Recorded, Leasing):
             self.lease.confirm = call
         super().send(call)
 
+    def may_remove_item(self) -> bool:
+        return self.course is not None and self.has_caller() and self._item_at_stake() is not None
+
     def unanswered(self, why: str) -> MusterError:
         error = super().unanswered(why)
         self._add_item(error)
@@ -127,6 +130,8 @@ class _NamedTake(Recorded, Leasing):
 
     def _try_lease(self) -> Course[Result | None]:
         """Returns what was recorded, LEASE_LOST to try again, or None for a grant that the caller is to confirm."""
+        if self.procedures.is_closing and self._item_at_stake() is None:
+            raise RequestFailedError(self.unanswered("the client was closed"))
         receives = self.request.effect == "receive"
         asking = self.ask_for_sure_grant() if receives else self.ask()
         try:
