@@ -125,6 +125,17 @@ def test_a_key_that_is_used_again_keeps_its_attempts_across_a_checkpoint(run, cl
                 assert item == "b"
 
 
+def test_a_rerun_gets_a_released_item_that_only_a_step_followed(run, client):
+    for item in "ab":
+        client.queue("jobs").put(item)
+    for _ in range(2):
+        with worker(run) as me:
+            job = me.queue("jobs").receive()
+            me.queue("jobs").release(job.lease)
+            assert (job.value, me.step("tried").counter("tried").add()) == ("a", 1)
+        client.queue("jobs").poll()
+
+
 def test_a_reruns_release_is_told_that_the_lease_was_lost(run, client):
     client.queue("jobs").put("a")
     for is_rerun in False, True:

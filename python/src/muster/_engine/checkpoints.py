@@ -6,12 +6,12 @@ from .._errors import OutcomeUnknownError, Status
 from .._typing import Any
 from .._wire import frames, primitives
 from . import outcomes
+from .attempts import record_unconfirmed_steps
 from .calls import Call
 from .keys import Keys
 from .numbered import RecordOfItem
 from .procedures import Course, RequestFailedError, misuse
 from .program import CheckpointPlace, InLine
-from .steps import record_unconfirmed_steps
 
 #: More than the other arguments of a checkpoint take, apart from its keys.
 _OVERHEAD_BYTES = 64

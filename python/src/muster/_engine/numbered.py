@@ -7,13 +7,13 @@ from .._typing import Any
 from .._wire import frames
 from .._wire.frames import Result
 from . import outcomes
+from .attempts import record_unconfirmed_steps
 from .calls import CUT_OFF, Call, ChainCall
 from .items import Unconfirmed
 from .procedures import Course, RequestFailedError, misuse
 from .program import InLine, Recorded
 from .progress import ChainProgress
 from .request import WAITS, Options, Request
-from .steps import record_unconfirmed_steps
 from .timing import NEVER, draw
 
 #: A run that has lost its turn lets its twin get on for up to this long, which doubles each time.

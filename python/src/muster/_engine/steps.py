@@ -2,16 +2,19 @@
 
 from __future__ import annotations
 
+from itertools import takewhile
+
 from .._errors import LAST_RECORDED, Status
 from .._wire import frames
 from .._wire.frames import Result
-from .._wire.primitives import text
 from . import outcomes
+from .attempts import call_of_step, record_unconfirmed_steps
 from .calls import Call
 from .effect import BEGINS_LEASE
 from .keys import STEP, key_of
+from .numbered import RecordOfItem
 from .procedures import Course, RequestFailedError, misuse
-from .program import InLine, Program, Recorded
+from .program import Recorded
 from .timing import NEVER
 
 _MOST_KEYS = 1 << 20
@@ -22,6 +25,7 @@ class Step(Recorded):
 
     #: How many attempts its key had spent when it began.
     attempt: int | None = None
+    _is_recording = False
 
     def enter(self) -> Course[None]:
         program, step = self.program, self.request.options.step
@@ -30,6 +34,10 @@ class Step(Recorded):
                 self._note(step)
             self.join()
         yield from record_unconfirmed_steps(self)
+        if program.unconfirmed is not None and self._must_record_numbered_item():
+            self._is_recording = True
+            yield from RecordOfItem(self, program.unconfirmed).work()
+        self._is_recording = False
         if step is not None and self.attempt is None:
             self.attempt = program.spent_attempts[key_of(STEP, step)] if program.spent_attempts else 0
 
@@ -38,7 +46,7 @@ class Step(Recorded):
         if request.options.step is None:
             call = Call(operation, frames.CHOSEN, frames.sequenced(program.encoded_name, request.options.sequence, 0))
         else:
-            call = _call_of_step(operation, program, request.options.step, self.attempt)
+            call = call_of_step(operation, program, request.options.step, self.attempt)
         if request.effect == "unknown" or (request.may_wait() and request.effect not in BEGINS_LEASE):
             call.flags |= frames.EXTEND
         call.wait_limit_at = wait_limit_at
@@ -59,6 +67,12 @@ class Step(Recorded):
             self.fail_those_behind()
         self.step_out()
 
+    def _must_record_numbered_item(self) -> bool:
+        """The run goes on without that item too. Any request with a number that is ahead of it will see to this."""
+        line = self.program.line
+        ahead = takewhile(lambda earlier: earlier is not self, line)
+        return self in line and all(isinstance(earlier, Step) and not earlier._is_recording for earlier in ahead)
+
     def _note(self, step: str) -> None:
         program, receives = self.program, self.request.effect == "receive"
         if not program.loops and (receives or not program.items):
@@ -73,34 +87,3 @@ class Step(Recorded):
                 "make any call without a key first"
             )
         keys.add(key)
-
-
-def record_unconfirmed_steps(follower: InLine) -> Course[None]:
-    """The run goes on without those items, so its reruns must be given them. Their keys can then be used again."""
-    program = follower.program
-    if not program.unconfirmed_steps:
-        return
-    recorders = program.recorders
-    try:
-        recorders[follower] = None
-        while next(iter(recorders)) is not follower:
-            yield
-        while program.unconfirmed_steps:
-            step, item = next(iter(program.unconfirmed_steps.items()))
-            operation = yield from item.operation(follower)
-            result = yield from follower.make(_call_of_step(operation, program, step, item.number))
-            if result.status > LAST_RECORDED and result.status is not Status.CONFLICT:
-                raise RequestFailedError(outcomes.unknown(result))
-            if program.unconfirmed_steps.get(step) is item:
-                if item.is_settled_by(result):
-                    program.spent_attempts[key_of(STEP, step)] = item.number + 1
-                del program.unconfirmed_steps[step]
-    finally:
-        recorders.pop(follower, None)
-        if recorders:
-            follower.procedures.woken.append(next(iter(recorders)))
-
-
-def _call_of_step(operation: bytes, program: Program, step: str, attempt: int | None) -> Call:
-    name = f"$again/{key_of(STEP, step):x}/{attempt}" if attempt else step
-    return Call(operation, frames.STEP, program.encoded_name + text(name))
