@@ -77,6 +77,14 @@ final class Line extends LinkedItems<Line.Entry> {
         waits += entry.request.kind.waits() ? 1 : 0;
     }
 
+    boolean hasOnlyStepsBefore(Entry entry) {
+        Entry ahead = inOrder == 0 ? null : entry.older;
+        while (ahead != null && !ahead.isInOrder) {
+            ahead = ahead.older;
+        }
+        return ahead == null;
+    }
+
     /** Those to which a key belongs that is used now. */
     StepKeys latestKeys() {
         Entry last = newest();

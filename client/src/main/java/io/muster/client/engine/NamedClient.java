@@ -19,7 +19,7 @@ final class NamedClient {
         this.open = open;
         series = new Series(name, open.calls, environment);
         line = new Line(open);
-        steps = new Steps(series.nameBytes, line, open.calls);
+        steps = new Steps(series, line, open.calls);
     }
 
     long queuedBytes() {

@@ -56,6 +56,7 @@ final class NumberedCall implements Call.Listener {
             }
             whom.answered(result, then);
         };
+        series.dropTurnIfInDoubt();
         awaited = item;
         item.whenFinal(then -> send(item.record(), item.context, settler, then), now);
     }

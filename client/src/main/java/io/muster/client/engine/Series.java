@@ -94,6 +94,13 @@ final class Series {
         }
     }
 
+    /** For a call that is not the one in doubt, whose number it would otherwise share. */
+    void dropTurnIfInDoubt() {
+        if (doubt != null) {
+            dropTurn();
+        }
+    }
+
     /** Says whether the request resumes the one in doubt. Any other must take over, which stops that one's late copies. */
     boolean start(CallBody body, long context) {
         dropTurnIfBroken();

@@ -13,15 +13,19 @@ import org.jspecify.annotations.Nullable;
 final class Steps {
     final StepAttempts attempts;
     private final byte[] name;
+    private final Series series;
     private final Line line;
     private final Calls calls;
     /** The keys of the steps that may yet take effect, so that no numbered call could say whether it came after them. */
     private final Set<String> givenUp = new LinkedHashSet<>(0);
 
     private final Set<Long> givenUpNumbers = new HashSet<>(0);
+    /** Whether a step is recording the item of a numbered receive. Only one numbered call may be under way. */
+    private boolean isRecordingItem;
 
-    Steps(byte[] name, Line line, Calls calls) {
-        this.name = name;
+    Steps(Series series, Line line, Calls calls) {
+        this.series = series;
+        name = series.nameBytes;
         this.line = line;
         this.calls = calls;
         attempts = new StepAttempts(name, calls);
@@ -56,7 +60,9 @@ final class Steps {
         private final T chosen;
         private final Set<T> inDoubt;
         private final Supplier<Identity> identity;
-        private @Nullable Call call;
+
+        @Nullable
+        Call call;
 
         ChosenPlace(Request<?> request, T chosen, Set<T> inDoubt, Supplier<Identity> identity) {
             this.request = request;
@@ -115,6 +121,7 @@ final class Steps {
         private final String key;
         private final boolean entersFingerprint;
         private final Line.Entry entry;
+        private @Nullable NumberedCall itemsRecord;
 
         KeyedPlace(Request<?> request, String key, boolean entersFingerprint) {
             super(request, key, givenUp, () -> attempts.identityOf(key));
@@ -144,6 +151,36 @@ final class Steps {
             super.enter(starter, now);
         }
 
+        /** A numbered request that is ahead of it records the item itself, and one that is behind it has yet to start. */
+        @Override
+        public void send(CallBody body, Call.Listener listener, long now) {
+            if (series.unconfirmed == null || isRecordingItem || !line.hasOnlyStepsBefore(entry)) {
+                super.send(body, listener, now);
+                return;
+            }
+
+            Call.Listener goOn = (result, then) -> {
+                stopRecordingItem();
+                if (result.status().isRecorded()) {
+                    super.send(body, listener, then);
+                } else {
+                    listener.answered(result.inDoubt(), then);
+                }
+            };
+            call = null;
+            isRecordingItem = true;
+            itemsRecord = new NumberedCall(request, series, calls);
+            itemsRecord.record(series.unconfirmed, goOn, now);
+        }
+
+        private void stopRecordingItem() {
+            if (itemsRecord != null) {
+                itemsRecord.cancel();
+                itemsRecord = null;
+                isRecordingItem = false;
+            }
+        }
+
         /** After {@code CONFLICT} the key is another call's, so no copy of this one can run. */
         @Override
         public void leaveAfter(Result answer, long now) {
@@ -165,6 +202,7 @@ final class Steps {
 
         @Override
         public void leave(Use use, long now) {
+            stopRecordingItem();
             super.leave(use, now);
             if (use == Use.IN_DOUBT) {
                 line.leaveUnsettled(entry, now);

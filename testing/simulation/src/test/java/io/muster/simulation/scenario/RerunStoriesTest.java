@@ -29,8 +29,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RerunStoriesTest extends TaskStory {
     private static final byte[] STATE = {1};
 
-    @Test
-    void aRerunGetsTheItemThatItsFirstRunReleased() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRerunGetsTheItemThatItsFirstRunReleased(boolean goesOnWithAStep) {
         SharedQueue jobs = clientOf(c).muster().queue(ON_A);
         valueOf(jobs.putAsync("too hard"));
         for (int run = 0; run < 2; run++) {
@@ -38,7 +39,8 @@ class RerunStoriesTest extends TaskStory {
             var item = ada.queue(ON_A).receiveAsync();
             assertThat(valueOf(item.thenApply(SharedQueue.Item::value))).isEqualTo("too hard");
             valueOf(ada.callAsync("queue", ON_A, "release", item.join().lease()));
-            assertThat(valueOf(ada.counter(ON_B).incrementAndGetAsync())).isEqualTo(1L);
+            Muster next = goesOnWithAStep ? ada.step("next") : ada;
+            assertThat(valueOf(next.counter(ON_B).incrementAndGetAsync())).isEqualTo(1L);
             valueOf(jobs.deleteAsync());
         }
     }
@@ -201,5 +203,23 @@ class RerunStoriesTest extends TaskStory {
                 .isInstanceOfSatisfying(
                         ChainBrokenException.class,
                         broken -> assertThat(broken.status()).isEqualTo(Status.WAIT_LIMIT));
+    }
+
+    @Test
+    void aReleasedItemDoesNotTakeTheNumberOfACallInDoubt() {
+        valueOf(clientOf(c).muster().queue(ON_A).putAsync("job"));
+        Muster ada = clientNamed("ada", c).muster();
+        long lease = valueOf(ada.queue(ON_A).receiveAsync()).lease();
+        valueOf(clientOf(c).muster().queue(ON_A).releaseAsync(lease));
+        ada.queue(ON_A).confirmAsync(lease).cancel(false);
+        var wait = ada.awaitAsync("value", ON_B, "await");
+        world.runFor(SECOND);
+        wait.cancel(false);
+        var _ = ada.queue(ON_A).releaseAsync(lease);
+
+        var saved = ada.checkpointAsync(STATE);
+        world.runFor(SECOND);
+
+        assertThat(saved.exceptionNow()).hasMessageContaining("is not the call that an earlier run made there");
     }
 }

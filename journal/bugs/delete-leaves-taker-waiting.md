@@ -1,0 +1,16 @@
+# `delete` left takers and acquirers waiting
+
+**Found by** the independent test of the clients, in its case `clients/delete-leaves-taker-waiting`.
+
+**How it showed.** A driver put a last item and deleted the queue. About half of the takers then waited for ever, in a queue that their waits had made
+again.
+
+**Cause.** A delete between a grant and its confirm, or its time to live, gave `LEASE_LOST`. Clients took that for an expiry, and asked again.
+
+**Fix.** A request that is made again names the number of the grant that it lost. Numbers rise across deletes, and each queue and semaphore now
+remembers where its own began. So it answers `DELETED` for a lower one, even if another waiter has made the object again. A copy of a request whose
+grant was lost on its way gets the same answer. Older entries are kept apart by `LogRules.knowsDeletedLeases`.
+
+**Cost.** A queue or semaphore holds one more number, which is not charged.
+
+**Tests.** `GroupLeasesTest.aRequestThatLostItsGrantToADeleteEndsThoughTheQueueIsMadeAgain`, and the two stories of a delete in `LeaseStoriesTest`.
