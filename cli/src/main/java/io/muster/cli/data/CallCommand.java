@@ -158,7 +158,7 @@ public final class CallCommand implements Callable<Integer> {
     private void print(@Nullable Object result, Muster client) {
         String text = json
                 ? Json.line(Collections.singletonMap("result", ValueText.toJson(result)))
-                : ValueText.format(result);
+                : ValueText.formatResult(type, method, result);
         System.out.println(text);
         if (!System.out.checkError()) {
             return;

@@ -3,6 +3,7 @@ package io.muster.server.text;
 import io.muster.protocol.NdArray;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
+import java.lang.reflect.Array;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.LinkedHashMap;
@@ -20,11 +21,29 @@ final class TaggedJson {
     /** Around a map that would otherwise be taken for one of these. */
     private static final String MAP = "$map";
 
-    private static final List<String> TAGS = List.of(BYTES, DOUBLE, SPARSE, MAP);
+    /** Around a list that would otherwise be taken for a vector. */
+    private static final String LIST = "$list";
+
+    private static final List<String> TAGS = List.of(BYTES, DOUBLE, SPARSE, MAP, LIST);
 
     private TaggedJson() {}
 
+    /** For programs that read JSON, to which a vector and a list of numbers are the same. */
     static @Nullable Object write(@Nullable Object value) {
+        return write(value, TaggedJson::write);
+    }
+
+    /** So that {@link #read} gives the same value. */
+    static @Nullable Object writeExactly(@Nullable Object value) {
+        if (value instanceof List<?> list && isVector(list)) {
+            return Map.of(LIST, list.stream().map(TaggedJson::write).toList());
+        } else if ((value instanceof long[] || value instanceof double[]) && Array.getLength(value) == 0) {
+            return ArrayText.toJson(NdArray.from(value));
+        }
+        return write(value, TaggedJson::writeExactly);
+    }
+
+    private static @Nullable Object write(@Nullable Object value, UnaryOperator<@Nullable Object> writeItem) {
         return switch (value) {
             case null -> null;
             case long[] _ -> value;
@@ -33,9 +52,9 @@ final class TaggedJson {
             case byte[] bytes -> Map.of(BYTES, Base64.getEncoder().encodeToString(bytes));
             case SparseLongs _, SparseDoubles _ ->
                 Map.of(SPARSE, ValueText.format(value).substring(ValueText.SPARSE_PREFIX.length()));
-            case List<?> list -> list.stream().map(TaggedJson::write).toList();
-            case Map<?, ?> map when isTagged(map) -> Map.of(MAP, mapItems(map, TaggedJson::write));
-            case Map<?, ?> map -> mapItems(map, TaggedJson::write);
+            case List<?> list -> list.stream().map(writeItem).toList();
+            case Map<?, ?> map when isTagged(map) -> Map.of(MAP, mapItems(map, writeItem));
+            case Map<?, ?> map -> mapItems(map, writeItem);
             default -> NdArray.isArray(value) ? ArrayText.toJson(NdArray.from(value)) : value;
         };
     }
@@ -45,11 +64,15 @@ final class TaggedJson {
         if (parsed instanceof Map<?, ?> map) {
             return isTagged(map) ? readTagged(map) : mapItems(map, TaggedJson::read);
         } else if (parsed instanceof List<?> list) {
-            return !list.isEmpty() && list.stream().allMatch(Number.class::isInstance)
+            return isVector(list)
                     ? ValueText.vector(() -> list.stream().map(Number.class::cast))
                     : list.stream().map(TaggedJson::read).toList();
         }
         return parsed;
+    }
+
+    private static boolean isVector(List<?> list) {
+        return !list.isEmpty() && list.stream().allMatch(Number.class::isInstance);
     }
 
     private static boolean isTagged(Map<?, ?> map) {
@@ -65,6 +88,8 @@ final class TaggedJson {
             return ValueText.number(text).doubleValue();
         } else if (map.get(SPARSE) instanceof String text) {
             return ValueText.sparse(text);
+        } else if (map.get(LIST) instanceof List<?> list) {
+            return list.stream().map(TaggedJson::read).toList();
         } else if (map.get(MAP) instanceof Map<?, ?> inner) {
             return mapItems(inner, TaggedJson::read);
         }

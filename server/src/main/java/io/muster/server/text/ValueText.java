@@ -37,6 +37,8 @@ public final class ValueText {
     private static final Set<String> TAKING_NUMBERS =
             Set.of("map merge", "map merge-and-get", "allreduce reduce", "allreduce contribute");
 
+    private static final Set<String> STORING_VALUES = Set.of("value", "map", "queue");
+
     /** A number takes many times its digits while it is parsed. */
     private static final int MAX_LISTED_ELEMENTS = 2 << 20;
 
@@ -122,20 +124,27 @@ public final class ValueText {
         return switch (value) {
             case null -> "null";
             case String text when needsQuotes(text) -> JsonText.line(text);
-            case long[] longs when longs.length < 2 -> formatShortVector(longs, longs.length);
-            case double[] doubles when doubles.length < 2 -> formatShortVector(doubles, doubles.length);
+            case long[] longs when longs.length < 2 -> formatInJson(value);
+            case double[] doubles when doubles.length < 2 -> formatInJson(value);
             case long[] longs -> commas(Arrays.stream(longs).boxed());
             case double[] doubles -> commas(Arrays.stream(doubles).boxed());
             case byte[] bytes -> BYTES_PREFIX + Base64.getEncoder().encodeToString(bytes);
             case SparseLongs _, SparseDoubles _ -> NumberListText.of(value).whole();
-            case List<?> _, Map<?, ?> _ -> JsonText.line(toJson(value));
+            case List<?> _, Map<?, ?> _ -> formatInJson(value);
             default -> NdArray.isArray(value) ? ArrayText.format(NdArray.from(value)) : value.toString();
         };
     }
 
-    /** Without a comma it would be a number, and empty brackets are a list. */
-    private static String formatShortVector(Object vector, int length) {
-        return JsonText.line(length == 0 ? ArrayText.toJson(NdArray.from(vector)) : toJson(vector));
+    /** The same, unless the method has gathered values in a list or a map of its own, which nobody writes back. */
+    public static String formatResult(String type, String method, @Nullable Object result) {
+        boolean isStoredValue = STORING_VALUES.contains(type) && !method.equals("receive");
+        return !isStoredValue && (result instanceof List || result instanceof Map)
+                ? JsonText.line(toJson(result))
+                : format(result);
+    }
+
+    private static String formatInJson(Object value) {
+        return JsonText.line(TaggedJson.writeExactly(value));
     }
 
     /** The value as it is to be written in JSON, with tags for the kinds that JSON lacks. */

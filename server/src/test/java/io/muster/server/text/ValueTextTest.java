@@ -61,11 +61,28 @@ class ValueTextTest {
     @Test
     void whatIsPrintedCanBeComparedWith() {
         List<Object> values = List.of(
-                "", "\"", "float32:1", new long[0], new double[0], new double[] {Double.NaN}, new float[] {1, 2});
+                "",
+                "\"",
+                "float32:1",
+                Map.of("depths", List.of(4L, 8L), "none", new long[0]),
+                List.of((1L << 53) + 1, 0.5, Double.NaN),
+                Map.of("$list", List.of()),
+                new long[0],
+                new double[0],
+                new double[] {Double.NaN},
+                new float[] {1, 2});
         for (Object value : values) {
             Object read = ValueText.parseArgument("map", "compare-and-set", 1, ValueText.format(value));
             assertThat(Values.result(read)).isEqualTo(Values.result(value));
         }
+    }
+
+    @Test
+    void onlyAStoredListOfNumbersIsToldFromAVector() {
+        assertThat(ValueText.formatResult("value", "get", List.of(4L, 8L))).isEqualTo("{\"$list\":[4,8]}");
+        assertThat(ValueText.formatResult("queue", "receive", List.of(4L, 8L))).isEqualTo("[4,8]");
+        assertThat(ValueText.formatResult("allreduce", "allgather", List.of(4L, 8L)))
+                .isEqualTo("[4,8]");
     }
 
     @Test
