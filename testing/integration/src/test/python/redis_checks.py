@@ -189,7 +189,7 @@ def a_connection_that_has_gone_takes_nothing(port):
     client = redis.Redis(port=port)
     assert client.execute_command("MUSTER.CALL", "semaphore", "slots", "init", 1) == 1
     lease = client.execute_command("MUSTER.CALL", "semaphore", "slots", "acquire", 1)
-    for wait in (b"CLIENT gone SEQ 1 queue jobs take", b"CLIENT w SEQ 1 queue jobs take", b"semaphore slots acquire 1"):
+    for wait in (b"queue jobs receive", b"CLIENT w SEQ 1 queue jobs take", b"semaphore slots acquire 1"):
         with socket.create_connection(("127.0.0.1", port)) as gone:
             gone.sendall(b"MUSTER.CALL " + wait + b"\r\nSET behind-the-wait 1\r\n")
             gone.shutdown(socket.SHUT_WR)

@@ -11,6 +11,7 @@ import io.muster.node.relay.Role;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.ReplyBatch;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
@@ -127,6 +128,21 @@ class RedisConnectionTest {
         answer(next("renew"), TRUE);
 
         assertThat(rest()).isEqualTo(":2\r\n+OK\r\n");
+    }
+
+    @Test
+    void aWaitThatLostItsGrantNamesThatAndSoHearsOfADelete() throws Exception {
+        send("MUSTER.CALL queue jobs receive\r\nQUIT\r\n");
+        answer(next("receive"), Values.result(List.of(7L, "last")));
+        answer(next("renew"), LOST);
+        next("release");
+
+        Forwarded again = next("receive");
+        ByteReader arguments = again.call.arguments();
+        Values.read(arguments); // The key.
+        assertThat(Values.read(arguments)).isEqualTo(7L);
+        answer(again, Status.DELETED.result(""));
+        assertThat(rest()).startsWith("-DELETED");
     }
 
     @Test

@@ -55,13 +55,17 @@ record LeaseOrder(
         return method.equals("poll");
     }
 
-    SideCall.Content request(byte[] key, LongSupplier waitLimitMillis) {
+    /** Naming a grant that it has lost, if any, lets the group say that the object has been deleted since. */
+    SideCall.Content request(byte[] key, @Nullable Long lostGrant, LongSupplier waitLimitMillis) {
         return (caller, out) -> {
             caller.writeHeader(out, false, namespace, waitLimitMillis.getAsLong());
             if (permits > 0) {
                 writeOperation(out, "acquire", key, permits);
             } else {
                 writeOperation(out, isPoll() ? "try-receive" : "receive", key);
+            }
+            if (lostGrant != null && !isPoll()) {
+                Values.write(out, lostGrant);
             }
         };
     }

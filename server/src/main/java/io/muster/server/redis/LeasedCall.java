@@ -36,6 +36,7 @@ final class LeasedCall {
     /** Null while it has no lease. */
     private byte @Nullable [] key;
 
+    private @Nullable Long lastGrant;
     private @Nullable Future<?> renewal;
     private @Nullable String whyWithdrawn;
     private boolean isFinishing;
@@ -90,7 +91,7 @@ final class LeasedCall {
                 .toArray();
         key = itsKey;
         renewLater(itsKey);
-        call(order.request(itsKey, this::millisLeftToWait), this::onRequestAnswered);
+        call(order.request(itsKey, lastGrant, this::millisLeftToWait), this::onRequestAnswered);
     }
 
     private long millisLeftToWait() {
@@ -144,6 +145,7 @@ final class LeasedCall {
     }
 
     private void onGranted(ByteReader grant) {
+        lastGrant = readNumber(grant.duplicate());
         if (!order.confirms()) {
             giveTerm(grant);
             return;
@@ -242,10 +244,12 @@ final class LeasedCall {
         }
     }
 
-    /** Moves from the start of {@code [NUMBER, ITEM]} to the item. */
+    /** Moves from the start of {@code [NUMBER, ITEM]} to the item. A grant of permits is only its number. */
     private static long readNumber(ByteReader grant) {
-        grant.u8();
-        grant.count();
+        if (grant.peek() == Values.LIST) {
+            grant.u8();
+            grant.count();
+        }
         return (Long) Objects.requireNonNull(Values.read(grant));
     }
 
