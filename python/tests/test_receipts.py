@@ -1,5 +1,7 @@
 """Unnamed workers that have gone leave no results behind."""
 
+import asyncio
+import os
 import socket
 from array import array
 
@@ -41,6 +43,21 @@ def test_workers_that_vanish(client, run):
         output_of(python("-c", VANISHER, run))
     assert client.map("stats").get("root")[0] == 3
     eventually(lambda: result_bytes(client) < before + 4000)
+
+
+@pytest.mark.parametrize(("size", "calls", "maps"), [(200_000, 20, 1), (4000, 1000, 1), (4000, 1000, 50)])
+def test_results_that_come_beside_a_wait(client, run, size, calls, maps):
+    before = result_bytes(client)
+
+    async def main():
+        async with muster.AsyncClient(namespace=run) as worker:
+            stop = asyncio.ensure_future(worker.barrier("stop", 2).wait())
+            for call in range(calls):
+                await worker.map(f"model-{call % maps}").put("latest", os.urandom(size))
+            await asyncio.to_thread(eventually, lambda: result_bytes(client) < before + 1_000_000)
+            await asyncio.gather(stop, worker.barrier("stop", 2).wait())
+
+    asyncio.run(main())
 
 
 @pytest.mark.parametrize("size", [3000, 100_000])

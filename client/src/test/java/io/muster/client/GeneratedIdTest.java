@@ -7,10 +7,12 @@ import static io.muster.client.ScriptedCluster.threeNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.ScriptedCluster.Received;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
+import io.muster.protocol.Values;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,17 +47,30 @@ class GeneratedIdTest {
     }
 
     @Test
-    void aLargeResultGetsAReceiptOnceTheFloorHasPassedIt() {
+    void aLargeResultIsNamedInAReceiptThoughAnOlderCallHoldsTheFloor() {
         trees.incrementAndGetAsync();
         muster.map("jobs").removeAsync("first");
-        Received older = cluster.next();
+        cluster.next();
         cluster.next().answer(new byte[20_000]);
-        older.answer(1);
 
         CallView receipt = cluster.next().call().view();
         assertThat(receipt.name()).hasToString("jobs");
         assertThat(receipt.method()).hasToString("$receipt");
-        assertThat(receipt.floor()).isEqualTo(3);
+        assertThat(receipt.floor()).isEqualTo(1);
+        assertThat(Values.read(receipt.arguments())).isEqualTo(2L);
+    }
+
+    @Test
+    void smallerResultsThatTheFloorHoldsUpShareAReceipt() {
+        trees.incrementAndGetAsync();
+        cluster.next();
+        for (int i = 0; i < 2; i++) {
+            muster.map("jobs").removeAsync("first");
+            cluster.next().answer(new byte[10_000]);
+        }
+
+        ByteReader numbers = cluster.next().call().view().arguments();
+        assertThat(new Object[] {Values.read(numbers), Values.read(numbers)}).containsExactly(2L, 3L);
     }
 
     @Test

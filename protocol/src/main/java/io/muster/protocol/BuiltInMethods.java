@@ -11,7 +11,7 @@ public final class BuiltInMethods {
     /** The read that asks an object of a deployed type whether the method in its argument waits. */
     public static final String WAITS_QUESTION = "$waits";
 
-    /** Of any object. It does nothing, but like every call it brings the group its client's floor. */
+    /** Of any object. Like every call it brings its client's floor, and it may list later numbers whose results can go. */
     public static final String RECEIPT = "$receipt";
 
     private static final byte[] ENCODED_RECEIPT = RECEIPT.getBytes(UTF_8);

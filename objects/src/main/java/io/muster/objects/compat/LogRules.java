@@ -413,4 +413,9 @@ public enum LogRules {
     public boolean dropsExtremesOfZeros() {
         return this == VERSION_5;
     }
+
+    /** Before, an unnamed client's wait kept all its later results, whatever its receipts said and even once it had gone. */
+    public boolean freesResultsBesideWaits() {
+        return isSince(6);
+    }
 }

@@ -2,12 +2,15 @@ package io.muster.state.apply;
 
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.values.CommonResults;
+import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.LeaseCalls;
+import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
+import io.muster.protocol.Values;
 import io.muster.state.api.GroupState.Combined;
 import io.muster.state.compat.OldCalls;
 import io.muster.state.compat.Withdrawals;
@@ -106,6 +109,9 @@ final class ExactlyOnce {
         }
         if (client != null) {
             clients.heardFrom(client, call);
+            if (BuiltInMethods.isReceipt(call) && host.rules().freesResultsBesideWaits()) {
+                freeReceivedResults(client, envelope);
+            }
         }
         boolean ran = runs(space, client, envelope, callee, full, replies);
         int callers = host.callersTaken();
@@ -137,6 +143,18 @@ final class ExactlyOnce {
             finish(space, client == null ? create(clients, call) : client, envelope, replies);
         }
         host.releaseResult();
+    }
+
+    /** It comes before any check of room, as the floor does. The numbers end at the first argument that is none. */
+    private void freeReceivedResults(Client client, Envelope receipt) {
+        ByteReader in = receipt.call().arguments();
+        try {
+            while (in.hasMore() && in.u8() == Values.LONG) {
+                client.freeResult(in.signed(), Slots.ofKey(receipt.objectKey()), record);
+            }
+        } catch (MalformedException _) {
+            // Nobody reads a receipt's answer.
+        }
     }
 
     /** Answers a repeat, or a call that may not run now, and says whether it has. */

@@ -274,7 +274,7 @@ public final class StateMachine implements GroupState {
                     host.ring(space, alarm, replies);
                     work++;
                 } else {
-                    space.clients.reviewNext();
+                    space.clients.reviewNext(host.rules().freesResultsBesideWaits());
                     work += WORK_PER_REVIEW;
                 }
             }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import io.muster.state.table.Item;
 import io.muster.state.table.SavedItem;
@@ -27,6 +28,9 @@ public abstract class Client extends Item {
 
     private static final byte[] CHECKPOINT_PREFIX = TurnCalls.CHECKPOINT_PREFIX.getBytes(UTF_8);
     private static final long[] NO_WITHDRAWALS = {};
+
+    /** Short enough to be packed into its record. */
+    private static final byte[] FREED_RESULT = Status.EXPIRED.result("was freed");
 
     private static final int OVERHEAD_BYTES = 180;
     public static final int BYTES_PER_RECORD = 48;
@@ -156,6 +160,29 @@ public abstract class Client extends Item {
     /** Frees what the client will never ask for again. */
     protected void takeFloor(long newFloor) {
         raiseFloor(newFloor);
+    }
+
+    /** Frees the long result of a call in that slot. Its record stays, or a late copy would run. */
+    public void freeResult(long sequence, int slot, CallRecord scratch) {
+        if (findRecord(sequence, scratch) && scratch.form == CallRecord.SHARED && scratch.slot == slot) {
+            results.release(results.get(scratch.value));
+            scratch.setPacked(FREED_RESULT);
+            replaceRecord(scratch);
+        }
+    }
+
+    /** The group's horizon must refuse the other calls' copies from now on. */
+    void keepOnlyWaits() {
+        long[] cells = takeRecords();
+        CallRecord record = new CallRecord();
+        for (int at = 0; at < cells.length; at += CallRecord.CELLS) {
+            record.readFrom(cells, at);
+            if (record.form == CallRecord.PARKED) {
+                addRecord(record);
+            } else {
+                CallRecord.releaseResult(cells, at, results);
+            }
+        }
     }
 
     /** The name of the object that holds this client's checkpoint. */

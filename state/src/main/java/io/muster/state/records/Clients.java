@@ -166,7 +166,7 @@ public final class Clients {
     }
 
     /** Forgets the client whose review is due, or puts the review off until the client could have become idle. */
-    public void reviewNext() {
+    public void reviewNext(boolean freesBesideWaits) {
         Client client = reviews.remove();
         snapshots.beforeChange(namespace, client);
         long idleMillis = Math.min(clocks.now - client.touchedAt, clocks.clusterTime - client.stamp);
@@ -174,10 +174,25 @@ public final class Clients {
             clocks.horizon = Math.max(clocks.horizon, client.stamp + 1);
             table.remove(client.key, client);
             client.raiseFloor(Long.MAX_VALUE);
-        } else {
-            client.reviewAt = reviewTime(clocks.forgetAfterMillis - (client.waits > 0 ? 0 : Math.max(0, idleMillis)));
-            reviews.add(client);
+            return;
         }
+        long countedMillis = client.waits > 0 && !freesBesideWaits ? 0 : Math.max(0, idleMillis);
+        if (countedMillis >= clocks.forgetAfterMillis) {
+            forgetAllButWaits(client);
+            countedMillis = 0;
+        }
+        client.reviewAt = reviewTime(clocks.forgetAfterMillis - countedMillis);
+        reviews.add(client);
+    }
+
+    /** A client that is only waiting may well be alive. */
+    private void forgetAllButWaits(Client client) {
+        int records = client.recordCount();
+        client.keepOnlyWaits();
+        if (client.recordCount() < records) {
+            clocks.horizon = Math.max(clocks.horizon, client.stamp + 1);
+        }
+        table.reweigh(client.key, client);
     }
 
     /** Copies every floor and stamp to {@code upper}, and moves there the records of the slots from the given one. */

@@ -63,9 +63,55 @@ class FreedResultsTest {
                 .containsExactly(2L);
     }
 
+    @Test
+    void aReceiptFreesTheResultsThatItNamesAboveTheFloor() {
+        CallView wait = Caller.generated(1, 1).await("stop", 2);
+        group.send(wait);
+        CallView removal = removeLargeValue(Caller.generated(1, 2));
+        group.send(Caller.generated(1, 3).call("map", "m", "$receipt", 1, 4, "no number"));
+        assertThat((byte[]) group.call(removal)).hasSize(LARGE);
+
+        group.send(Caller.generated(1, 4).call("map", "m", "$receipt", 2, 2));
+
+        assertFreed(removal, Status.EXPIRED);
+        assertCountsOnce(wait);
+    }
+
+    @Test
+    void aWaiterThatHasFallenSilentKeepsOnlyItsWait() {
+        CallView wait = Caller.generated(1, 1).await("stop", 2);
+        group.send(wait);
+        group.pass(10_000);
+        CallView removal = removeLargeValue(Caller.generated(1, 2).stamp(group.state.clusterTime()));
+        group.pass(Replica.FORGET_MILLIS - 5000);
+        assertThat(group.state.view().bytes()).isGreaterThan(LARGE);
+
+        group.pass(10_000);
+
+        assertFreed(removal, Status.EXPIRED);
+        assertCountsOnce(wait);
+    }
+
+    @Test
+    void inALogOfVersion5AWaiterKeepsEverything() {
+        group.under(LogRules.VERSION_5).send(Caller.generated(1, 1).await("stop", 2));
+        CallView removal = removeLargeValue(Caller.generated(1, 2));
+        group.send(Caller.generated(1, 3).call("map", "m", "$receipt", 2));
+        group.pass(2 * Replica.FORGET_MILLIS);
+        assertThat((byte[]) group.call(removal)).hasSize(LARGE);
+    }
+
+    private void assertCountsOnce(CallView wait) {
+        long copy = group.send(wait);
+        assertThat(group.call(
+                        Caller.generated(2, 1).stamp(group.state.clusterTime()).await("stop", 2)))
+                .isEqualTo(0L);
+        assertThat(group.answer(copy)).isEqualTo(0L);
+    }
+
     private CallView removeLargeValue(Caller remover) {
         Caller writer =
-                Caller.generated(99, remover.sequence()).in(remover.namespace()).stamp(remover.stamp());
+                Caller.generated(99, remover.sequence()).in(remover.namespace()).stamp(remover.stamp() / 2);
         group.send(writer.call("map", "m", "set", "k", new byte[LARGE]));
         CallView removal = remover.call("map", "m", "remove", "k");
         assertThat((byte[]) group.call(removal)).hasSize(LARGE);
