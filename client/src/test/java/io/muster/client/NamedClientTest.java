@@ -47,6 +47,8 @@ class NamedClientTest {
 
     @Test
     void aReadByNameIsNumberedLikeAnyOther() {
+        ada.readAsync("tally", "colour", "$waits", "votes");
+        assertThat(cluster.next().call().identity()).isEqualTo("unrecorded");
         ada.readAsync("tally", "colour", "votes");
         ada.readAsync("counter", "trees", "get");
         Received deployed = cluster.next();

@@ -78,7 +78,9 @@ enum MethodEffect {
     }
 
     static boolean mayOnlyRead(String type, String method) {
-        return BuiltInMethods.isDeployed(type) ? !method.equals("delete") : of(type, method, new Object[0]) == READ;
+        return BuiltInMethods.isDeployed(type)
+                ? !method.equals("delete") && !method.equals(BuiltInMethods.WAITS_QUESTION)
+                : of(type, method, new Object[0]) == READ;
     }
 
     boolean arrives() {
