@@ -2,6 +2,7 @@
 
 import itertools
 
+import numpy
 import pytest
 from test_traces import ScriptedClient, answer
 
@@ -164,6 +165,17 @@ def test_a_lease_stays_with_its_holder_or_is_ended_or_is_reported(kind, method, 
             assert not getattr(report, "items", ())
         if "heal" in events:
             assert report is None
+
+
+@pytest.mark.parametrize("kind", [numpy.int32, numpy.uint16, numpy.float32])
+def test_times_in_numpys_narrow_types_keep_their_length(kind):
+    world = World(None, None, "reply")
+    world.node.now = 2.0**30
+    world.client.queue("jobs").renew(7, ttl=kind(43_201))
+    wait = world.client.with_deadline(kind(5)).value("model").wait(limit=kind(3))
+    world.node.turn()
+    renewal, waiting = world.node.calls
+    assert (renewal.words.split()[-1], waiting.limit, wait.done) == ("43201000", "3000", False)
 
 
 def test_a_repeated_confirm_takes_the_place_of_one_that_was_never_sent():

@@ -3,6 +3,7 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from conftest import eventually, output_of, python
 
 HOLDER = """
@@ -109,3 +110,25 @@ except ChildProcessError:
     print("none")
 """
     assert output_of(python("-c", program)) == "none\n"
+
+
+@pytest.mark.parametrize(
+    "is_frozen",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a frozen executable has no standby"))],
+)
+def test_a_short_lease_of_a_task_is_kept_too(run, client, is_frozen):
+    program = f"""
+import ctypes, muster, sys
+sys.frozen = {is_frozen}
+def compute(_task):
+    print(flush=True)
+    ctypes.PyDLL(None).sleep(600)
+muster.Client(namespace={run!r}).tasks("t", 1, lease=5).run(compute)
+"""
+    with python("-c", program) as holder:
+        try:
+            holder.stdout.readline()
+            client.value("never").wait(limit=7)
+            assert client.tasks("t", 1).status()["lapsed"] == 0
+        finally:
+            holder.kill()

@@ -105,19 +105,24 @@ def remote(describe: Callable[Concatenate[Any, P], Request[T]]) -> Method[P, T]:
     return cast("Method[P, T]", run)
 
 
+def _plain(seconds: float) -> float:
+    """Arithmetic in one of NumPy's narrow types would wrap or round. The sign refuses text."""
+    return float(+seconds)
+
+
 def checked_deadline(seconds: float) -> float:
     if not seconds > 0:
         raise ValueError(f"a deadline must be positive, not {seconds}")
-    return min(seconds, _LONGEST_SECONDS)
+    return min(_plain(seconds), _LONGEST_SECONDS)
 
 
 def with_wait_limit(options: Options, seconds: float) -> Options:
-    return options._replace(wait_limit=min(max(0.0, seconds), _LONGEST_SECONDS))
+    return options._replace(wait_limit=min(max(0.0, _plain(seconds)), _LONGEST_SECONDS))
 
 
 def millis(seconds: float | None) -> int | None:
     """Rounds down, as the Java client does, but does not take 0.29 for 0.28999."""
-    return None if seconds is None else round(seconds * 1_000_000) // 1000
+    return None if seconds is None else round(_plain(seconds) * 1_000_000) // 1000
 
 
 def given(argument: object) -> tuple[object, ...]:
