@@ -9,5 +9,6 @@
 **Fix.** It is a read like any other: numbered for a named client, and allowed in a chain. The system's objects stay unrecorded. So does a built-in method that is no read, so that the node still refuses it.
 
 **Cost.** Such reads take numbers and room, unless they go through `unrecorded()`. A client cannot tell a deployed method's kind, so a named worker's `read` of one that changes its object now runs it, once.
+A worker of 0.5.0 that made calls after such a read gets `DIVERGED` when it is rerun across the upgrade. The read left no trace, so the upgrade can neither give its result nor list the worker.
 
 **Tests.** `NamedClientTest.aReadByNameIsNumberedLikeAnyOther`, and `test_a_read_by_name_gives_a_rerun_its_original_result`.

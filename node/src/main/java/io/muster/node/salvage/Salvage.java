@@ -8,12 +8,14 @@ import io.muster.protocol.MalformedException;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Slots;
 import io.muster.state.snapshot.Reconciliation;
+import io.muster.state.types.StoredType;
 import io.muster.storage.compat.UpgradeTraces;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.log.SalvageReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -60,8 +62,9 @@ public final class Salvage {
         }
         AbandonedUpgrades.refuseAmong(folders);
         findOldCopies();
+        Map<Copy, List<StoredType>> types = new HashMap<>();
         for (SurveyedFolder folder : folders) {
-            folder.survey(states, reconciliation::noteTypesOf);
+            folder.survey(states, (copy, state) -> types.put(copy, Reconciliation.typesOf(state)));
             copies.addAll(folder.copies);
             folder.damage.forEach(damage -> remarks.add(folder.name + " is damaged: " + damage + "."));
         }
@@ -74,6 +77,8 @@ public final class Salvage {
                 .map(folder -> folder.identity.map())
                 .max(Comparator.comparingLong(ClusterMap::version))
                 .orElseThrow();
+        // Any other copy may end in a deploy that was never committed.
+        bounds().forEach(slot -> reconciliation.noteTypes(types.getOrDefault(latestCopyOf(slot), List.of())));
     }
 
     public String clusterId() {

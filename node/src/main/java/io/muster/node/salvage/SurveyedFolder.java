@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,7 @@ final class SurveyedFolder {
         return provenGroups.contains(group);
     }
 
-    void survey(GroupState.Factory states, Consumer<GroupState> onState) throws IOException {
+    void survey(GroupState.Factory states, BiConsumer<Copy, GroupState> onState) throws IOException {
         StoredReplicas latest = new StoredReplicas(identity, remains.latestWholeState(), states);
         List<String> failures = findCopies(latest, onState, copies::add);
         String logDamage = remains.damage();
@@ -95,7 +96,8 @@ final class SurveyedFolder {
     }
 
     /** Returns what could not be loaded. */
-    private List<String> findCopies(StoredReplicas source, Consumer<GroupState> onState, Consumer<Copy> onCopy) {
+    private List<String> findCopies(
+            StoredReplicas source, BiConsumer<Copy, GroupState> onState, Consumer<Copy> onCopy) {
         List<String> failures = new ArrayList<>();
         for (int root : source.roots()) {
             try {
@@ -105,9 +107,10 @@ final class SurveyedFolder {
                 }
                 for (StoredReplicas.Loaded replica : family) {
                     GroupState state = replica.state();
-                    onCopy.accept(new Copy(
-                            this, source, root, state.start(), state.end(), replica.recency(), replica.voters()));
-                    onState.accept(state);
+                    Copy copy = new Copy(
+                            this, source, root, state.start(), state.end(), replica.recency(), replica.voters());
+                    onCopy.accept(copy);
+                    onState.accept(copy, state);
                 }
             } catch (RuntimeException
                     | AssertionError e) { // Whatever keeps one replica from loading must not cost the others.

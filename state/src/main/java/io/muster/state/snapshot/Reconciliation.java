@@ -8,6 +8,7 @@ import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.types.StoredType;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -29,8 +30,12 @@ public final class Reconciliation {
                 .isUnsureOf(id -> state.start() <= Slots.ofKey(id) && Slots.ofKey(id) < state.end());
     }
 
-    public void noteTypesOf(GroupState state) {
-        for (StoredType type : ((StateMachine) state).types().stored().values()) {
+    public static List<StoredType> typesOf(GroupState state) {
+        return List.copyOf(((StateMachine) state).types().stored().values());
+    }
+
+    public void noteTypes(List<StoredType> types) {
+        for (StoredType type : types) {
             newestTypes.merge(type.name(), type, (known, other) -> other.supersedes(known) ? other : known);
         }
     }

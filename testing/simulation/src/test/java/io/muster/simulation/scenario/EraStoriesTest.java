@@ -295,10 +295,10 @@ class EraStoriesTest extends Story {
             valueOf(witness.getFirst().counter(TREES).addAndGetAsync(1));
         });
         long generation = lost.getFirst().generation();
-        assertGoneBack(witness.getFirst().counter(TREES).getAsync());
-
         Namespace next = valueOf(client(null).namespaces().createAsync("night"));
         assertThat(next.generation()).isNotEqualTo(generation);
+        assertGoneBack(witness.getFirst().counter(TREES).getAsync());
+
         assertThat(valueOf(client(next).counter(TREES).addAndGetAsync(1))).isEqualTo(1);
         assertThat(valueOf(client(null).namespaces().dropAsync("lost-" + generation)))
                 .isTrue();

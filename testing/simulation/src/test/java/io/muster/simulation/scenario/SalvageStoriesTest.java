@@ -1,5 +1,6 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +10,9 @@ import io.muster.node.salvage.SalvageFindings.Verdict;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.protocol.Operation;
 import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import io.muster.state.core.Slots;
@@ -267,6 +270,30 @@ class SalvageStoriesTest extends Story {
         assertThat(salvaged.verdictOn(LOW)).isEqualTo(Verdict.PERHAPS_OLD);
         assertThat(pendingDrops(salvaged)).containsExactly(dropped.generation());
         assertThat(salvaged.ask(Operation.RANGE_TYPE, "0", "types").toString()).contains("name=turn");
+    }
+
+    @Test
+    void aDeployThatOnlyACutOffPrimaryLoggedIsLeftOut() {
+        Machine old = primary();
+        SimulatedClient client = clientOnlyOf(old);
+        resultOf(client.call(ADD));
+        Cut cut = network.drop(around(old));
+        client.follow(client.muster()
+                .callAsync(
+                        Operation.RANGE_TYPE, "0", "deploy", 1, new byte[1], Map.of("turn", Map.of("get", "reads"))));
+        world.runFor(SECOND);
+        client.kill();
+        MemoryDisk.Copy overruled = folderOf(old);
+        old.crash();
+        cut.heal();
+        add(1);
+        assertThat(salvage(overruled).ask(Operation.RANGE_TYPE, "0", "types").toString())
+                .contains("name=turn");
+
+        Salvaged all = salvage(folderOf(a), folderOf(b), folderOf(c));
+        assertThat(all.ask(Operation.RANGE_TYPE, "0", "types").toString())
+                .contains("types")
+                .doesNotContain("name=turn");
     }
 
     private Namespace create(String name) {
