@@ -20,9 +20,10 @@ from conftest import eventually, fails_with, fill_quota, output_of, python
 
 import muster
 import muster.worker
-from muster._run import board, executor, fleet, serving
+from muster._run import board, fleet, results, serving
 from muster._run.board import Board, patiently
-from muster._run.data import LARGE_BYTES, Store
+from muster._run.data import Store
+from muster._run.pickling import LARGE_BYTES
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
@@ -101,7 +102,7 @@ def test_large_data_is_stored_once_cached_and_freed(name, tmp_path, in_files):
         doubled = night.executor.submit(lambda given: given["rows"] * 2, {"rows": shared}).result()
         assert numpy.array_equal(doubled, rows * 2)
         assert doubled.flags.writeable
-        night._store.free(shared.pickled)
+        night._inputs.store.free(shared.pickled)
         assert night.executor.submit(numpy.sum, shared).result() == rows.sum()
         assert "read-only" in str(night.executor.submit(lambda given: given.fill(0), shared).exception())
     with muster.Client(namespace=night.namespace) as client:
@@ -110,7 +111,7 @@ def test_large_data_is_stored_once_cached_and_freed(name, tmp_path, in_files):
 
 
 def test_results_past_the_bound_are_freed_once_delivered(night, monkeypatch):
-    monkeypatch.setattr(executor, "_KEPT_BYTES", 1 << 20)
+    monkeypatch.setattr(results, "_KEPT_BYTES", 1 << 20)
     assert list(night.executor.map(bytes, [400_000] * 6)) == [bytes(400_000)] * 6
     assert night.client.map("run/states").size() == night.client.map("run/data").size() == 2
 
@@ -178,14 +179,17 @@ def test_delivered_results_make_way_under_a_quota(night):
         assert night.executor.submit(bytes, size).result() == bytes(size)
 
 
-def test_joblib_sends_each_array_once_and_sees_later_changes(night):
+def test_joblib_stores_each_array_once_and_sees_later_changes(night):
+    def look(rows):
+        return rows.sum(), muster.worker.client().map("run/data").size(), os.getpid()
+
     rows = numpy.ones(100_000)
     with joblib.parallel_config(backend="muster"), joblib.Parallel() as parallel:
         for round in (1, 2):
-            results = parallel(joblib.delayed(lambda rows: (rows.sum(), os.getpid()))(rows) for _ in range(10))
-            assert {total for total, _ in results} == {100_000 * round}
-            assert os.getpid() not in {pid for _, pid in results}
-            assert night.client.map("run/data").size() == round
+            seen = parallel(joblib.delayed(look)(rows) for _ in range(10))
+            assert {(total, stored) for total, stored, _ in seen} == {(100_000 * round, 1)}
+            assert os.getpid() not in {pid for _, _, pid in seen}
+            assert night.client.map("run/data").size() == 0
             rows += 1
 
 
@@ -307,10 +311,11 @@ def test_a_worker_begins_no_call_that_it_cannot_finish(name):
         assert night.client.map("run/durations").get("abs") > 0
 
 
-def test_a_call_for_which_no_worker_has_time_fails(name):
+def test_one_call_that_outlasted_its_worker_does_not_fail_the_next(name):
     with muster.Run(name, workers=1, launch=lambda event: in_thread({**event, "seconds": 100})) as night:
         night.client.map("run/durations").set("count", 500.0)
-        assert "too little time" in str(night.executor.submit(count, "slow").exception())
+        assert night.executor.submit(count, "quick").result() == 1
+        assert night.client.map("run/durations").get("count") < 500
 
 
 def test_a_launch_that_raises_is_repeated_and_at_last_fails_the_futures(name, monkeypatch):
@@ -340,7 +345,7 @@ def test_a_runs_own_calls_wait_for_a_cluster_that_is_away_until_their_client_is_
         with muster.Client(f"127.0.0.1:{deaf.getsockname()[1]}", deadline=0.01) as client:
             calls = [
                 pool.submit(patiently, Board(client).finished(1).put, "key"),
-                pool.submit(Store(client).dump, bytes(LARGE_BYTES)),
+                pool.submit(Store(Board(client), None, 1).write, "digest", memoryview(bytes(LARGE_BYTES))),
             ]
             assert not concurrent.futures.wait(calls, timeout=0.5).done
         assert [call.exception().status for call in calls] == [muster.Status.NOT_SENT] * 2

@@ -15,6 +15,13 @@ def derive(parent: str, namespace: Namespace) -> str:
     return f"{claim}.{hmac.new(parent.encode(), claim.encode(), 'sha256').hexdigest()}"
 
 
+def without_signatures(data: bytes) -> bytes:
+    """Blanks the secret part of each run token. The length stays, so that a pickle still loads."""
+    import re
+
+    return re.sub(rb"(run\.[\w-]+\.)[0-9a-f]{64}", rb"\1" + b"*" * 64, data)
+
+
 def namespace_of(token: str) -> Namespace | None:
     """The namespace that a token claims, if it has a run token's form."""
     parts = token.split(".")

@@ -11,6 +11,7 @@ from ._engine.effect import effect_of
 from ._engine.keys import key_of
 from ._engine.request import Kind, Options, Request
 from ._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status
+from ._run_token import without_signatures
 from ._task_history import Trail
 from ._typing import Any, Callable, NamedTuple
 from ._wire import frames
@@ -247,11 +248,12 @@ def _described(error: Exception) -> tuple[str, bytes]:
 
     kind = type(error)
     trace = "".join(traceback.format_exception(kind, error, error.__traceback__)).encode(errors="backslashreplace")
-    return _short("".join(traceback.format_exception_only(kind, error)).strip()), trace[-_MAX_TRACEBACK_BYTES:]
+    summary = "".join(traceback.format_exception_only(kind, error)).strip()
+    return _short(summary), without_signatures(trace)[-_MAX_TRACEBACK_BYTES:]
 
 
 def _short(text: str) -> str:
-    return text[:_MAX_REASON_CHARACTERS].encode(errors="replace").decode()
+    return without_signatures(text.encode(errors="replace")).decode()[:_MAX_REASON_CHARACTERS]
 
 
 def _size(writes: list[bytes]) -> int:

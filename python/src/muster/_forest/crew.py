@@ -6,7 +6,7 @@ import importlib
 import pickle
 import zlib
 from collections.abc import Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import wait
 from functools import partial
 from typing import Any, Callable, NamedTuple, TypeVar
 
@@ -14,6 +14,7 @@ import cloudpickle
 
 from .._run.fleet import LocalFleet
 from .._run.run import Run
+from .._run.threads import on_threads
 
 T = TypeVar("T")
 
@@ -38,21 +39,22 @@ class Crew(NamedTuple):
         assert self.run is not None
         require_open = self.run.executor._require_open
         require_open()
-        threads = ThreadPoolExecutor(self.local_cores, "muster-forest")
-        try:
-            for future in [threads.submit(function, common, item) for item in items]:
+        with on_threads("muster-forest", self.local_cores, partial(function, common), items) as futures:
+            for future in futures:
                 while not wait([future], _LOOK_EVERY_SECONDS).done:
                     require_open()
                 require_open()
                 yield future.result()
-        finally:  # A thread cannot be interrupted, so each ends after its current item.
-            threads.shutdown(wait=False, cancel_futures=True)
 
     def map(self, function: Callable[[Any, Any], T], common: object, items: Iterable[Any]) -> Iterator[T]:
         """Calls `function(common, item)` for each item, and sends `common` only once."""
         if self.run is None:
             return map(partial(function, common), items)
-        results = self.run.executor.map(partial(_Compressing(function), self.run.share(common)), items)
+        shared = self.run.share(common)
+        try:
+            results = self.run.executor.map(partial(_Compressing(function), shared), items)
+        finally:
+            self.run._unshare(shared)
         return (pickle.loads(zlib.decompress(result)) for result in results)
 
     def begin_importing(self, module: str, most_workers: int) -> None:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import uuid
 from collections.abc import Iterator, Sequence
-from concurrent.futures import FIRST_COMPLETED, BrokenExecutor, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, BrokenExecutor, wait
 from functools import partial
 from typing import Any, Callable
 
@@ -12,7 +12,9 @@ import joblib
 
 from .._errors import OutcomeUnknownError, Status
 from .._run.board import patiently
+from .._run.pickling import Shared
 from .._run.run import Run
+from .._run.threads import map_on_threads
 from . import grove
 from .binning import Binned, Binning, part_of
 from .crew import Crew
@@ -41,14 +43,21 @@ class Levels:
             for _ in range(min(count, run.workers)):
                 run.executor.submit(grove.load_kernels, self._recipe, self._binning, part_of(rows, slice(2)))
         lots = Lots.of(rows)
+        shares: list[Shared] = []
 
         def prepare(number: int) -> Callable[[], Binned]:
             part = slice(total * number // count, total * (number + 1) // count)
             binned = self._binning.apply(part_of(rows, part), Lots(lots.tickets[part], lots.copies[part]))
-            return (lambda: binned) if run is None else partial(grove.fetch, run.share(binned).pickled)
+            if run is None:
+                return lambda: binned
+            shares.append(shared := run.share(binned))
+            return partial(grove.fetch, shared.pickled)
 
-        with ThreadPoolExecutor(min(count, _THREADS)) as threads:
-            return self.grow(list(threads.map(prepare, range(count))), on_pass)
+        try:
+            yield from self.grow(map_on_threads("muster-forest", _THREADS, prepare, range(count)), on_pass)
+        finally:
+            while run is not None and shares:
+                run._unshare(shares.pop())
 
     def grow(self, shards: Sequence[Callable[[], Binned]], on_pass: Callable[[int], object]) -> Iterator[Sapling]:
         run, seeds = self._crew.run, self._recipe.seeds
@@ -102,6 +111,7 @@ class _Job:
         return patiently(plan.decisions(client, number).all)
 
     def end(self) -> None:
+        self._run.executor._require_latest()  # A successor carries on with these objects.
         patiently(self._names.remove, self.fingerprint)
         plan, number = self._passes[-1]
         for tasks in (plan.counting, plan.splitting):
@@ -114,8 +124,10 @@ class _Job:
         shared = self._run.share(plan)
         calls = min(self._run.workers or len(plan.shards), len(plan.shards))
         submit: Callable[..., Any] = self._run.executor.submit
-        with ThreadPoolExecutor(min(calls, _THREADS)) as threads:
-            futures = list(threads.map(lambda _: submit(work_on_pass, shared, number), range(calls)))
+        try:
+            futures = map_on_threads("muster-forest", _THREADS, partial(submit, work_on_pass, shared), [number] * calls)
+        finally:
+            self._run._unshare(shared)
         for future in wait(futures, return_when=FIRST_COMPLETED).done:
             error = future.exception()
             if error is not None and not (isinstance(error, OutcomeUnknownError) and error.status is Status.NO_ANSWER):

@@ -3,47 +3,96 @@
 from __future__ import annotations
 
 from concurrent.futures import Future
-from typing import Any, Callable
+from contextvars import ContextVar
+from functools import partial
+from typing import Any, Callable, NamedTuple
 
-from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
+import joblib
+from joblib.parallel import AutoBatchingMixin, FallbackToBackend, ParallelBackendBase
 
-from .data import LARGE_BYTES, Shared, Store
 from .executor import Executor, name_of
+from .pickling import Access
+from .threads import Threads
+
+
+class _Offer(NamedTuple):
+    executor: Executor
+    workers: int
+
+
+_in_process: set[_Offer] = set()
+_in_context: ContextVar[tuple[_Offer, ...]] = ContextVar("the runs of this thread or task", default=())
+
+
+def offer(executor: Executor, workers: int) -> None:
+    """Makes a run the one that the backend "muster" means in this thread or task, until it is withdrawn."""
+    _in_process.add(_Offer(executor, workers))
+    _in_context.set((*(each for each in _in_context.get() if each in _in_process), _Offer(executor, workers)))
+    joblib.register_parallel_backend("muster", lambda **options: Backend(_meant(), **options))
+
+
+def withdraw(executor: Executor, workers: int) -> None:
+    _in_process.discard(_Offer(executor, workers))
+
+
+def _meant() -> _Offer:
+    own = _in_context.get()
+    offers = [each for each in own if each in _in_process][-1:] if own else list(_in_process)
+    if len(offers) != 1:
+        problem = "several runs are open" if offers else "its run has been closed"
+        raise RuntimeError(f'{problem}: choose the backend "muster" in a run\'s block, on the thread of that block')
+    return offers[0]
 
 
 class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
     default_n_jobs = -1
     supports_retrieve_callback = True
 
-    def __init__(self, executor: Executor, store: Store, workers: int, **options: Any) -> None:
+    def __init__(self, run: _Offer, **options: Any) -> None:
         super().__init__(**options)
-        self._executor = executor
-        self._store = store
-        self._workers = workers
-        #: By id, for one call of `Parallel`. Each array is kept, so that its id is not used again.
-        self._arrays: dict[int, tuple[Any, Shared]] = {}
-        self._futures: set[Future[Any]] = set()
+        self._run = run
 
     def effective_n_jobs(self, n_jobs: int | None) -> int:
         if n_jobs == 0:
             raise ValueError("n_jobs == 0 has no meaning")
         # With 1, joblib would make the calls in this process.
-        return n_jobs if n_jobs and n_jobs > 0 else max(2, self._workers + 1 + (n_jobs or -1))
+        return n_jobs if n_jobs and n_jobs > 0 else max(2, self._run.workers + 1 + (n_jobs or -1))
+
+    def configure(self, n_jobs: int = 1, parallel: Any = None, **options: Any) -> Any:
+        """All the `Parallel`s of a block are given one backend, but must not hold up or cancel each other's calls."""
+        raise FallbackToBackend(_BackendOfOneParallel(self._run, nesting_level=self.nesting_level))
+
+
+class _BackendOfOneParallel(Backend):
+    def configure(self, n_jobs: int = 1, parallel: Any = None, **options: Any) -> Any:
+        self.parallel = parallel
+        self._access_by_size = partial(_access, options.get("max_nbytes"), options.get("mmap_mode"))
+        self._futures: set[Future[Any]] = set()
+        #: A callback reads the input, which may wait for any other of the run's calls or callbacks.
+        self._callbacks = Threads("muster-joblib")
+        return self.effective_n_jobs(n_jobs)
 
     def submit(self, func: Any, callback: Callable[[Future[Any]], object] | None = None) -> Future[Any]:
-        pickled = self._store.dump((func, (), {}), stand_in=self._share_once)
-        future = self._executor._submit_pickled(name_of(func.items[0][0]), pickled)
+        try:
+            future = self._run.executor._submit(name_of(func.items[0][0]), (func, (), {}), self._access_by_size)
+        except Exception as error:  # Raised in a callback, it would reach nobody.
+            future = Future()
+            future.set_exception(error)
         self._futures.add(future)
-        future.add_done_callback(self._futures.discard)
+        Future.add_done_callback(future, self._futures.discard)
         if callback is not None:
-            future.add_done_callback(callback)
+            Future.add_done_callback(future, partial(self._callbacks.run, callback))
         return future
 
     def retrieve_result_callback(self, out: Future[Any]) -> Any:
-        return out.result()
-
-    def stop_call(self) -> None:
-        self._arrays.clear()
+        try:
+            return out.result()
+        except BaseException as error:
+            try:
+                error.__traceback__ = error.__traceback__
+            except Exception:  # joblib assigns to it, and would wait for ever if that failed.
+                raise RuntimeError(f"the call raised {error!r}") from error
+            raise
 
     def terminate(self) -> None:
         self.reset_batch_stats()
@@ -52,9 +101,9 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         for future in list(self._futures):
             future.cancel()
 
-    def _share_once(self, value: Any) -> Shared | None:
-        if type(value).__module__ != "numpy" or getattr(value, "nbytes", 0) < LARGE_BYTES:
-            return None
-        if id(value) not in self._arrays:
-            self._arrays[id(value)] = value, Shared(self._store.dump(value))
-        return self._arrays[id(value)][1]
+
+def _access(max_nbytes: int | None, mmap_mode: str | None, size: int) -> Access:
+    """As under joblib's own backend, which maps larger arrays into its workers' memory."""
+    if max_nbytes is None or size <= max_nbytes or mmap_mode in (None, "c"):
+        return "writable"
+    return "read-only" if mmap_mode == "r" else "watched"

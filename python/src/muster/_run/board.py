@@ -5,17 +5,21 @@ from __future__ import annotations
 import logging
 import math
 import time
+from concurrent.futures import BrokenExecutor
 from typing import Any, Callable, NamedTuple, TypeVar
 
 from .._client import Client
 from .._errors import DidNotHappenError, MusterError, Status
 from .._handle import Blocking
-from .._objects import Queue, Semaphore
+from .._objects import Map, Queue, Semaphore, Value
 
 T = TypeVar("T")
 
 #: A call's state is how many attempts at it have begun, and then its `Outcome`. It has none once nobody wants it.
 NOT_BEGUN = 0
+
+#: Drivers are numbered. One that ends the run skips to the next multiple of this, and so begins a generation.
+_DRIVERS_IN_GENERATION = 1_000_000
 
 #: Longer than the cluster keeps the results of a client that has vanished.
 _SECONDS_FOR_ROOM = 180.0
@@ -28,34 +32,81 @@ class Call(NamedTuple):
     #: Calls of one function are expected to take about as long as each other.
     function: str
     pickled: list[Any]
-    driver: int
+    #: Where its large data is, and its result's is to go, if not in the cluster.
+    folder: str | None
+    #: The driver's current folder and `sys.path`, if they have changed since it opened the run.
+    drivers_folders: list[bytes]
 
 
 class Outcome(NamedTuple):
     #: The result, or the exception if there is a traceback.
     pickled: list[Any]
     traceback: str | None
+    #: The outcomes that 0.5.0 stored lack the rest.
+    driver: int = 0
+    folder: str | None = None
+    attempt: str = ""
+    #: The key, among the run's codes, of the modules that its worker had imported.
+    code: str = ""
+
+
+def last_of_generation(driver: int) -> int:
+    """Results are reused only by the drivers of one generation."""
+    return (driver // _DRIVERS_IN_GENERATION + 1) * _DRIVERS_IN_GENERATION - 1
+
+
+def follows_unfinished(driver: int) -> bool:
+    return driver % _DRIVERS_IN_GENERATION > 1
 
 
 class Board:
     def __init__(self, client: Client) -> None:
         self.client = client
         client = self._patient = without_deadline(client)
-        #: How many drivers have opened the run. Only the latest is served.
+        #: The number of the latest driver, which alone is served.
         self.drivers = client.counter("run/drivers")
-        self.calls = client.queue("run/calls")
-        self.states = client.map("run/states")
+        #: For the name of each piece of large data: its size, its folder, and the last driver that may need it.
+        self.data = client.map("run/data")
         #: The most seconds that a call has taken, by function.
         self.durations = client.map("run/durations")
         #: The launches whose workers have yet to come.
         self.launches = client.map("run/launches")
+        #: How many launched workers have come, however late.
+        self.arrivals = client.counter("run/arrivals")
+
+    def calls(self, driver: int) -> Queue[Blocking]:
+        return self._patient.queue(f"run/calls/{driver}")
 
     def finished(self, driver: int) -> Queue[Blocking]:
         return self._patient.queue(f"run/finished/{driver}")
 
+    def states(self, driver: int) -> Map[Blocking]:
+        return self._of_generation("run/states", driver)
+
+    def codes(self, driver: int) -> Map[Blocking]:
+        return self._of_generation("run/codes", driver)
+
+    def part(self, name: str, number: int) -> Value[Blocking]:
+        return self._patient.value(f"run/data/{name}/{number}")
+
+    def require_latest(self, driver: int) -> None:
+        if patiently(self.drivers.get) != driver:
+            raise BrokenExecutor("another driver has opened the run")
+
+    def clear_before(self, driver: int, previous: int) -> None:
+        """Deletes nothing that this driver or a later one needs, so it does no harm however late it comes."""
+        ended = driver - _DRIVERS_IN_GENERATION
+        results = (self.states(ended), self.codes(ended)) if ended >= 0 else ()
+        for handle in (self.calls(previous), self.finished(previous), self.durations, self.launches, *results):
+            patiently(handle.delete)
+
     def places(self, workers: int) -> Semaphore[Blocking]:
         """A launched worker holds one, so late and repeated launches do not add to the fleet."""
         return self._patient.semaphore(f"run/places/{workers}")
+
+    def _of_generation(self, name: str, driver: int) -> Map[Blocking]:
+        generation = driver // _DRIVERS_IN_GENERATION
+        return self._patient.map(f"{name}/{generation}" if generation else name)
 
 
 def without_deadline(client: Client) -> Client:

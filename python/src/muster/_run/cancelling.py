@@ -1,4 +1,4 @@
-"""Interrupts a worker's call when its run is cancelled."""
+"""Interrupts a worker's call when its run is cancelled, or the driver that started it has been succeeded."""
 
 from __future__ import annotations
 
@@ -19,7 +19,7 @@ class RunCancelled(BaseException):
 
 
 @contextmanager
-def interrupted_by_cancelling(board: Board) -> Iterator[None]:
+def interrupted_by_cancelling(board: Board, driver: int | None) -> Iterator[None]:
     """Python can interrupt only its main thread. On any other, the block runs until it next calls the cluster."""
     if threading.current_thread() is not threading.main_thread():
         yield
@@ -30,15 +30,19 @@ def interrupted_by_cancelling(board: Board) -> Iterator[None]:
         if not ended.is_set():
             raise RunCancelled
 
+    def is_over() -> bool:
+        try:
+            return driver not in (board.drivers.get(), None)
+        except MusterError as error:
+            return error.status in GONE
+
     def watch() -> None:
         while not ended.wait(_LOOK_EVERY_SECONDS):
-            try:
-                board.drivers.get()
-            except MusterError as error:
+            if is_over():
                 with signalling:
-                    if error.status in GONE and not ended.is_set():
+                    if not ended.is_set():
                         signal.pthread_kill(worker, signal.SIGUSR2)
-                        return
+                return
 
     previous = signal.signal(signal.SIGUSR2, interrupt)
     try:

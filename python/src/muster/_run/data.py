@@ -1,201 +1,152 @@
-"""Pickles whose large parts are stored once, by their contents, and cached by each worker."""
+"""The large parts of pickles, in the cluster or in files. Each has one owner, so freeing it harms nobody else."""
 
 from __future__ import annotations
 
-import hashlib
-import io
-import pickle
+import logging
 import threading
-import uuid
-from concurrent.futures import ThreadPoolExecutor
-from contextvars import ContextVar
+from collections.abc import Iterable, Mapping
 from typing import Any, Callable
 
-import cloudpickle
-
-from .._client import Client
 from .._errors import DidNotHappenError, Status
-from .board import patiently, quota_of, without_deadline
+from . import storage
+from .board import Board, last_of_generation, patiently, quota_of
+from .pickling import Parts, digest_of
+from .threads import map_on_threads
 
-#: Shorter data travels inside its call or result.
-LARGE_BYTES = 256 << 10
 _PART_BYTES = 2 << 20
 _PARTS_AT_ONCE = 4
-_CACHED_BYTES = 1 << 30
-SMALLEST_QUOTA_BYTES = 1 << 20
-
-_reading: ContextVar[Store] = ContextVar("the store whose pickle is being loaded")
-
-
-class Shared:
-    """Stands for a value in a call's arguments, at any depth. The function gets the value, with read-only arrays."""
-
-    def __init__(self, pickled: list[Any]) -> None:
-        self.pickled = pickled
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return _load_shared, (self.pickled,)
-
-
-def _load_shared(pickled: list[Any]) -> Any:
-    store = _reading.get(None)
-    return Shared(pickled) if store is None else store.load(pickled, shared=True)
-
-
-class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    stand_in: Callable[[Any], Shared | None] | None = None
-
-    def reducer_override(self, value: Any) -> Any:
-        shared = self.stand_in(value) if self.stand_in else None
-        return super().reducer_override(value) if shared is None else shared.__reduce__()
+_SMALLEST_QUOTA_BYTES = 1 << 20
 
 
 class Store:
-    """A pickle is a list of its stream and its buffers. Each is bytes, or else `[name, size, url]`."""
+    """A driver's arguments and shared values, or with `attempt` the result of one attempt at one of its calls."""
 
-    def __init__(self, client: Client, url: str | None = None) -> None:
-        self._client = without_deadline(client)
-        self._url = url
-        #: For each name, its size, its URL and whether all of it has been written.
-        self._index = self._client.map("run/data")
-        self._cache: dict[str, memoryview] = {}
-        self._cache_lock = threading.Lock()
+    def __init__(self, board: Board, folder: str | None, driver: int, attempt: str = "") -> None:
+        self.folder = folder
+        self._board = board
+        self._suffix = f"-{driver}{attempt and '-'}{attempt}"
+        self._last_reader = last_of_generation(driver) if attempt else driver
 
-    def dump(self, value: Any, owner: str = "", stand_in: Callable[[Any], Shared | None] | None = None) -> list[Any]:
-        """Data that has an owner is not shared with equal data, and so can be freed."""
-        stream, buffers = io.BytesIO(), []
-
-        def keeps_inside(buffer: pickle.PickleBuffer) -> bool:
-            # Each buffer that is stored apart takes calls of its own, which sharing alone repays.
-            if buffer.raw().nbytes < (_PART_BYTES if owner else LARGE_BYTES):
-                return True
-            buffers.append(buffer.raw())
-            return False
-
-        pickler = _Pickler(stream, protocol=5, buffer_callback=keeps_inside)
-        pickler.stand_in = stand_in
-        pickler.dump(value)
-        parts = [stream.getbuffer(), *buffers]
-        self._require_within_quota(sum(data.nbytes for data in parts))
-        return [self._write(data, owner) for data in parts]
-
-    def load(self, pickled: list[Any], shared: bool = False) -> Any:
-        read = self._read_cached if shared else self._read
-        stream, *buffers = [part if isinstance(part, bytes) else read(*part) for part in pickled]
-        outer = _reading.set(self)
-        try:
-            return pickle.loads(stream, buffers=buffers)
-        finally:
-            _reading.reset(outer)
-
-    def free(self, pickled: list[Any]) -> None:
-        for part in pickled:
-            if not isinstance(part, bytes):
-                self._delete(*part)
-
-    def clear(self) -> None:
-        while entries := self._index.page(None, 1000)[0]:
-            for name, (size, url, _) in entries.items():
-                self._delete(name, size, url)
-
-    def _require_within_quota(self, size: int) -> None:
-        if not self._url and size > SMALLEST_QUOTA_BYTES and size > (quota := quota_of(self._client)):
+    def require_within_quota(self, data: Mapping[str, memoryview]) -> None:
+        size = 0 if self.folder else sum(map(len, data.values()))
+        if size > _SMALLEST_QUOTA_BYTES and size > (quota := quota_of(self._board.client)):
             raise DidNotHappenError(
                 Status.FULL,
                 f"{size} bytes can never fit in the namespace's quota of {quota}: raise that, or give the run storage=",
             )
 
-    def _write(self, data: memoryview, owner: str) -> bytes | list[Any]:
-        size = data.nbytes
-        if size < LARGE_BYTES:
-            return bytes(data)
-        name = hashlib.sha256(data).hexdigest()[:32] + owner
+    def write(self, digest: str, data: memoryview) -> None:
+        name = digest + self._suffix
         # Listed first, so that what a killed writer leaves is cleared too.
-        _, url, is_whole = patiently(self._index.put_if_absent, name, [size, self._url, False]) or (0, self._url, False)
-        if not is_whole:
-            if url:
-                _write_file(f"{url}/{name}", data)
-            else:
-                self._for_parts(name, size, lambda part, span: patiently(part.set, bytes(data[span])))
-            patiently(self._index.set, name, [size, url, True])
-        return [name, size, url]
+        patiently(self._board.data.set, name, [len(data), self.folder, self._last_reader])
+        if self.folder:
+            storage.write(self.folder, name, data)
+        else:
+            self._for_parts(name, len(data), lambda part, span: patiently(part.set, bytes(data[span])))
 
-    def _read(self, name: str, size: int, url: str | None) -> memoryview:
-        data = memoryview(bytearray(size))
+    def read(self, digest: str, size: int) -> memoryview:
+        name, data = digest + self._suffix, memoryview(bytearray(size))
 
-        def fetch(part: Any, span: slice) -> int:
+        def fetch(part: Any, span: slice) -> None:
             found = patiently(part.get) or b""
             data[span][: len(found)] = found
-            return len(found)
 
-        if url:
-            files, path = _locate(f"{url}/{name}")
-            with files.open(path, "rb") as file:
-                filled = file.readinto(data)
+        if self.folder:
+            storage.read_into(data, self.folder, name)
         else:
-            filled = sum(self._for_parts(name, size, fetch))
-        if filled < size:
-            raise EOFError(f"the run's data {name} has only {filled} of its {size} bytes in {url or 'the cluster'}")
+            self._for_parts(name, size, fetch)
+        if digest_of(data) != digest:
+            raise OSError(
+                f"the run's data {name} is missing or damaged in the {'storage' if self.folder else 'cluster'}"
+            )
         return data
 
-    def _read_cached(self, name: str, size: int, url: str | None) -> memoryview:
-        with self._cache_lock:
-            data = self._cache.pop(name, None)
-            if data is None:
-                while self._cache and sum(map(len, self._cache.values())) > _CACHED_BYTES:
-                    del self._cache[next(iter(self._cache))]
-                data = self._read(name, size, url).toreadonly()
-            self._cache[name] = data
-            return data
+    def delete(self, digest: str, size: int) -> None:
+        _delete(self._board, digest + self._suffix, size, self.folder)
 
-    def _delete(self, name: str, size: int, url: str | None) -> None:
-        patiently(self._mark_as_broken, name, size, url)
-        if url:
-            files, path = _locate(f"{url}/{name}")
-            if files.exists(path):
-                files.rm_file(path)
-        else:
-            for start in range(0, size, _PART_BYTES):
-                patiently(self._part(name, start).delete)
-        patiently(self._index.remove, name)
+    def free(self, pickled: Parts) -> None:
+        for part in pickled:
+            if not isinstance(part, bytes):
+                self.delete(*part)
 
-    def _mark_as_broken(self, name: str, size: int, url: str | None) -> None:
+    def _for_parts(self, name: str, size: int, action: Callable[[Any, slice], object]) -> None:
+        def on_part(start: int) -> None:
+            action(self._board.part(name, start // _PART_BYTES), slice(start, start + _PART_BYTES))
+
+        map_on_threads("muster-data", _PARTS_AT_ONCE, on_part, range(0, size, _PART_BYTES))
+
+
+def clear_before(board: Board, driver: int) -> None:
+    """Deletes the data that neither this driver nor a later one can need."""
+    after = None
+    while entries := patiently(board.data.page, after, 1000)[0]:
+        for name, (size, folder, last_reader) in entries.items():
+            if last_reader < driver:
+                _delete(board, name, size, folder)
+            after = name
+
+
+def _delete(board: Board, name: str, size: int, folder: str | None) -> None:
+    if folder:
         try:
-            self._index.set(name, [size, url, False])
-        except DidNotHappenError as error:
-            if error.status is not Status.FULL:
-                raise
-            self._index.remove(name)  # What makes room must not wait for room.
-
-    def _for_parts(self, name: str, size: int, action: Callable[[Any, slice], Any]) -> list[Any]:
-        def on_part(start: int) -> Any:
-            return action(self._part(name, start), slice(start, start + _PART_BYTES))
-
-        pool = ThreadPoolExecutor(_PARTS_AT_ONCE)
-        try:
-            return list(pool.map(on_part, range(0, size, _PART_BYTES)))
-        finally:  # An interrupt must not wait for a cluster that is away.
-            pool.shutdown(wait=False, cancel_futures=True)
-
-    def _part(self, name: str, start: int) -> Any:
-        return self._client.value(f"run/data/{name}/{start // _PART_BYTES}")
+            storage.delete(folder, name)
+        except Exception as error:  # An earlier driver's storage may be out of reach for good.
+            logging.getLogger("muster").warning("The run's file %s cannot be deleted: %r", name, error)
+    else:
+        for start in range(0, size, _PART_BYTES):
+            patiently(board.part(name, start // _PART_BYTES).delete)
+    patiently(board.data.remove, name)
 
 
-def size_of(pickled: list[Any]) -> int:
-    return sum(len(part) if isinstance(part, bytes) else part[1] for part in pickled)
+class _Input:
+    def __init__(self) -> None:
+        self.holders = 0
+        #: 0 until its writing begins.
+        self.size = 0
+        self.is_whole = False
+        self.changing = threading.Lock()
 
 
-def _locate(url: str) -> Any:
-    import fsspec
+class Inputs:
+    """Stores equal data once, for as long as any of a driver's calls or shared values holds it."""
 
-    return fsspec.url_to_fs(url)
+    def __init__(self, store: Store) -> None:
+        self.store = store
+        self.stored_bytes = 0
+        self._held: dict[str, _Input] = {}
+        self._lock = threading.Lock()
 
+    def hold(self, digests: Iterable[str]) -> None:
+        with self._lock:
+            for digest in digests:
+                self._held.setdefault(digest, _Input()).holders += 1
 
-def _write_file(url: str, data: memoryview) -> None:
-    """It appears whole or not at all, since another writer's copy may already have readers."""
-    files, path = _locate(url)
-    files.makedirs(path.rpartition("/")[0], exist_ok=True)
-    draft = f"{path}.{uuid.uuid4().hex}"
-    with files.open(draft, "wb") as file:
-        file.write(data)
-    files.mv(draft, path)
+    def write(self, held: Mapping[str, memoryview]) -> None:
+        for digest, data in held.items():
+            entry = self._held[digest]
+            with entry.changing:
+                if not entry.is_whole:
+                    self._resize(entry, len(data))
+                    self.store.write(digest, data)
+                    entry.is_whole = True
+
+    def release(self, digests: Iterable[str]) -> None:
+        for digest in digests:
+            with self._lock:
+                entry = self._held[digest]
+                entry.holders -= 1
+                if entry.holders:
+                    continue
+            with entry.changing:
+                if entry.size and not entry.holders:
+                    entry.is_whole = False
+                    self.store.delete(digest, entry.size)
+                    self._resize(entry, 0)
+                with self._lock:
+                    if not entry.holders and not entry.size and self._held.get(digest) is entry:
+                        del self._held[digest]
+
+    def _resize(self, entry: _Input, size: int) -> None:
+        with self._lock:
+            self.stored_bytes += size - entry.size
+            entry.size = size

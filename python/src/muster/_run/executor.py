@@ -3,69 +3,84 @@
 from __future__ import annotations
 
 import concurrent.futures
-import hashlib
-import math
 import pickle
 import threading
 import time
-from collections import Counter, deque
+from collections import Counter
 from concurrent.futures import BrokenExecutor, Future
-from contextlib import suppress
 from functools import partial
 from typing import Any, Callable, TypeVar
+from weakref import WeakValueDictionary
 
 from .._errors import MusterError, Status
-from .board import NOT_BEGUN, Board, Call, Outcome, patiently, quota_of
-from .data import SMALLEST_QUOTA_BYTES, Store, size_of
+from .board import NOT_BEGUN, Board, Call, Outcome, follows_unfinished, patiently
+from .code import Imports, current_folders
+from .data import Inputs
+from .intake import Intake, Load
+from .pickling import Access, CallPickler, Classes, Pickle, digest_of
+from .results import Ending, Results
+from .threads import Threads
 
 T = TypeVar("T")
 
-#: So much of the latest results stays in the cluster, for a driver that is started again.
-_KEPT_BYTES = 64 << 20
-_KEPT_SHARE_OF_QUOTA = 1 / 8
-_BYTES_PER_OUTCOME = 200
+_BYTES_PER_CALL = 800
 _LOOK_EVERY_SECONDS = 1
 
 
-class WorkerTraceback(Exception):
-    """The cause of an exception that a call raised, which shows where."""
-
-
-class _RemoteFuture(Future[T]):
+class RemoteFuture(Future[T]):
     def __init__(self, executor: Executor, key: str) -> None:
         super().__init__()
         self._executor = executor
         self._key = key
+        #: The digests of the data that its call holds.
+        self._held: list[str] = []
+        #: Whether workers may have its call, and whether its ending is decided. The executor's lock guards both.
+        self._is_posted = self._is_decided = False
+        #: Held from the removal of its call's state until that has decided it.
+        self._withdrawing = threading.RLock()
 
     def cancel(self) -> bool:
-        if not self.done() and self._executor._withdraw(self._key) and super().cancel():
+        if not self.done() and self._executor._withdraw(self) and super().cancel():
             self.set_running_or_notify_cancel()
         return self.cancelled()
 
     def running(self) -> bool:
-        return not self.done() and self._executor._has_begun(self._key)
+        return self._is_posted and not self.done() and bool(patiently(self._executor._states.get, self._key))
+
+    def add_done_callback(self, fn: Callable[[Future[T]], object]) -> None:
+        """A callback may wait for another future, so it must not hold up the thread that collects results."""
+        was_done, threads = self.done(), self._executor._callbacks
+        super().add_done_callback(lambda done: fn(done) if was_done or done.cancelled() else threads.run(fn, done))
 
 
 class Executor(concurrent.futures.Executor):
     """A call is run again if its worker dies, and the first outcome that is stored is its only one."""
 
-    def __init__(self, board: Board, store: Store, driver: int) -> None:
+    def __init__(self, board: Board, inputs: Inputs, driver: int) -> None:
         self._board = board
-        self._store = store
+        self._inputs = inputs
         self._driver = driver
-        self._lock = threading.Lock()
-        self._pending: dict[str, Future[Any]] = {}
+        self._states = board.states(driver)
+        self._classes = Classes()
+        self._imports = Imports()
+        self._first_folders = current_folders()
+        self._intake = Intake(board, inputs, self._is_taken)
+        self._results = Results(board, driver, self._classes, self._intake.room)
+        self._callbacks = Threads("muster-callbacks")
+        self._freeing = Threads("muster-freeing")
+        self._lock = threading.Condition()
+        self._pending: dict[str, RemoteFuture[Any]] = {}
+        #: A cancelled call stays until a worker has taken it from the queue, since it takes room for so long.
+        self._posted: dict[str, tuple[RemoteFuture[Any], Call]] = {}
         self._equal_calls: Counter[str] = Counter()
         self._refusal: BaseException | None = None
         self._ended = False
-        self._kept: deque[tuple[str, list[Any], int]] = deque()
-        self._kept_bytes = 0
-        self._quota = math.inf
-        self._quota_read_at = -math.inf
+        if follows_unfinished(driver):
+            self._results.inherit()
         threading.Thread(target=self._collect, name="muster-results", daemon=True).start()
 
     def submit(self, function: Callable[..., T], /, *arguments: Any, **keywords: Any) -> Future[T]:
-        return self._submit_pickled(name_of(function), self._store.dump((function, arguments, keywords)))
+        return self._submit(name_of(function), (function, arguments, keywords))
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         with self._lock:
@@ -75,29 +90,146 @@ class Executor(concurrent.futures.Executor):
             for future in reversed(futures):
                 future.cancel()
         if wait:
-            concurrent.futures.wait(futures)
+            with self._lock:
+                self._lock.wait_for(lambda: not self._pending)
+            self._callbacks.join()
 
-    def _submit_pickled(self, function: str, pickled: list[Any]) -> Future[Any]:
-        key = self._numbered(hashlib.sha256(pickle.dumps(pickled)).hexdigest()[:32])
-        with self._lock:
-            self._require_open()
-            future = self._pending[key] = _RemoteFuture(self, key)
+    def _submit(
+        self, function: str, value: object, access_by_size: Callable[[int], Access] | None = None
+    ) -> Future[Any]:
+        self._require_open()
+        made = CallPickler(self._classes, access_by_size).pickle(value)
+        self._imports.look()
+        store, folders = self._inputs.store, current_folders()
+        store.require_within_quota(made.data)
+        key = self._numbered(digest_of(pickle.dumps(made.parts)))
+        call = Call(key, function, made.parts, store.folder, [] if folders == self._first_folders else folders)
+        future: RemoteFuture[Any] = RemoteFuture(self, key)
         try:
-            earlier = patiently(self._board.states.put_if_absent, key, NOT_BEGUN)
-            if isinstance(earlier, list) and Outcome(*earlier).traceback is None:
-                patiently(self._board.finished(self._driver).put, key)
-                return future
-            if earlier:  # An earlier driver's failure may have been mended since.
-                patiently(self._board.states.compare_and_set, key, earlier, NOT_BEGUN)
-            patiently(self._board.calls.put, list(Call(key, function, pickled, self._driver)))
-        except BaseException:
-            self._pending.pop(key, None)
+            with self._lock:
+                self._require_open()
+                self._inputs.hold([*made.data, *made.needs])
+                future._held = [*made.data, *made.needs]
+                self._pending[key] = future
+            self._admit(future, call, made)
+        except BaseException as error:
+            self._settle(future, Ending(failure=error))
+            self._freeing.run(self._abandon, future)  # An interrupt must not wait for a cluster that is away.
             raise
         return future
+
+    def _admit(self, future: RemoteFuture[Any], call: Call, made: Pickle) -> None:
+        data = made.data
+        if call.folder:  # Files take none of the cluster's room, so they need not wait in the driver's memory.
+            self._inputs.write(data)
+            data = {}
+        own_bytes = made.inline_bytes + sum(map(len, call.drivers_folders)) + _BYTES_PER_CALL
+        load = Load(own_bytes, {digest: len(view) for digest, view in data.items()})
+        if self._intake.admit_at_once(call.key, load):
+            self._send(future, call, data)
+        else:
+            copies = {digest: _copy_of(digest, view) for digest, view in data.items()}
+            self._intake.admit_later(call.key, load, partial(self._send_or_fail, future, call, copies), self._break)
+
+    def _send_or_fail(self, future: RemoteFuture[Any], call: Call, data: dict[str, memoryview]) -> None:
+        try:
+            self._send(future, call, data)
+        except BaseException as error:
+            self._settle(future, Ending(failure=error))
+            self._abandon(future)
+
+    def _send(self, future: RemoteFuture[Any], call: Call, data: dict[str, memoryview]) -> None:
+        earlier = patiently(self._states.put_if_absent, call.key, NOT_BEGUN)
+        if earlier and self._end_or_reset(future, earlier):
+            return
+        self._inputs.write(data)
+        with self._lock:
+            if not future._is_decided:
+                future._is_posted, self._posted[call.key] = True, (future, call)
+        if future._is_posted:
+            patiently(self._board.calls(self._driver).put, list(call))
+        else:
+            self._abandon(future)
+
+    def _end_or_reset(self, future: RemoteFuture[Any], state: Any) -> bool:
+        """Says whether the state has ended the future. If not, the call is to be made afresh."""
+        outcome = Outcome(*state) if isinstance(state, list) else None
+        ending = None if outcome is None else self._results.read(outcome)
+        if ending is None or ending.failure is not None:
+            self._require_latest()  # Or it may be a successor's state, or have failed for the data that it cleared.
+        if outcome is None or ending is None:
+            if patiently(self._states.compare_and_set, future._key, state, NOT_BEGUN) and outcome:
+                self._results.store_of(outcome).free(outcome.pickled)
+            return False
+        is_mine = self._decide(future)
+        try:
+            self._free(future)
+            self._results.keep(future._key, outcome)
+        finally:
+            if is_mine:
+                self._announce(future, ending)
+        return True
+
+    def _settle(self, future: RemoteFuture[Any], ending: Ending) -> None:
+        if self._decide(future):
+            self._announce(future, ending)
+
+    def _decide(self, future: RemoteFuture[Any]) -> bool:
+        """Says whether the caller is the one to end the future."""
+        with self._lock:
+            was_decided, future._is_decided = future._is_decided, True
+            return not was_decided
+
+    def _announce(self, future: RemoteFuture[Any], ending: Ending) -> None:
+        if not future.done():
+            future.set_result(ending.value) if ending.failure is None else future.set_exception(ending.failure)
+        self._forget(future)
+
+    def _forget(self, future: RemoteFuture[Any]) -> None:
+        with self._lock:
+            self._pending.pop(future._key, None)
+            self._lock.notify_all()
+
+    def _free(self, future: RemoteFuture[Any]) -> None:
+        with self._lock:
+            self._posted.pop(future._key, None)
+            held, future._held = future._held, []
+        self._inputs.release(held)
+        self._intake.leave(future._key)
+
+    def _abandon(self, future: RemoteFuture[Any]) -> None:
+        try:
+            if not self._ended:
+                self._require_latest()
+                patiently(self._states.remove, future._key)
+                self._free(future)
+        except Exception as error:
+            self._break(error)
+
+    def _withdraw(self, future: RemoteFuture[Any]) -> bool:
+        key, states = future._key, self._states
+        with self._lock:
+            is_posted = future._is_posted
+            is_withdrawn = not is_posted and self._decide(future)
+        if is_posted:
+            with future._withdrawing:
+                gone = patiently(states.compare_and_set, key, NOT_BEGUN, None) or patiently(states.get, key) is None
+                is_withdrawn = gone and self._decide(future)
+        if is_withdrawn:
+            self._forget(future)
+            if self._intake.withdraw(key):
+                self._freeing.run(self._abandon, future)
+        return is_withdrawn
+
+    def _is_taken(self, key: str) -> bool:
+        return key in self._posted and patiently(self._states.get, key) != NOT_BEGUN
 
     def _require_open(self) -> None:
         if self._refusal is not None:
             raise self._refusal
+
+    def _require_latest(self) -> None:
+        self._board.require_latest(self._driver)
 
     def _numbered(self, digest: str) -> str:
         """Tells this driver's equal pieces of work apart, as the next driver will."""
@@ -112,76 +244,63 @@ class Executor(concurrent.futures.Executor):
         """Fails the futures that are left. Their calls may still run, for a later driver."""
         with self._lock:
             self._refusal, self._ended = self._refusal or reason, True
-        with suppress(KeyError):
-            while True:
-                self._pending.popitem()[1].set_exception(reason)
+            futures = list(self._pending.values())
+        self._intake.withdraw_all()
+        for future in futures:
+            self._settle(future, Ending(failure=reason))
 
-    def _withdraw(self, key: str) -> bool:
-        states = self._board.states
-        gone = patiently(states.compare_and_set, key, NOT_BEGUN, None) or patiently(states.get, key) is None
-        return gone and self._pending.pop(key, None) is not None
-
-    def _has_begun(self, key: str) -> bool:
-        return bool(patiently(self._board.states.get, key))
+    def _break(self, error: BaseException) -> None:
+        broken = BrokenExecutor(f"the run cannot go on: {error}")
+        broken.__cause__ = error
+        self._end(broken)
 
     def _collect(self) -> None:
         try:
             while not self._ended:
-                self._collect_one()
-                self._free_oldest()
+                for key in self._keys_to_look_at():
+                    self._look_at(key)
+                self._results.free_oldest()
         except BaseException as error:
-            broken = BrokenExecutor(f"the run's results cannot be collected: {error}")
-            broken.__cause__ = error
-            self._end(broken)
+            self._break(error)
 
-    def _collect_one(self) -> None:
+    def _keys_to_look_at(self) -> list[str]:
+        keys = []
         try:
-            keys = [self._board.finished(self._driver).take(limit=_LOOK_EVERY_SECONDS)]
+            if key := self._board.finished(self._driver).take(limit=_LOOK_EVERY_SECONDS):
+                return [key]
         except MusterError as error:
             if error.status is Status.FULL:  # There is no room even to wait, but reads need none.
                 time.sleep(_LOOK_EVERY_SECONDS)
             elif error.status not in (Status.NO_ANSWER, Status.EXPIRED, Status.DELETED):
                 raise
-            keys = [None, *list(self._pending)]
-        if None in keys and patiently(self._board.drivers.get) != self._driver:
-            raise RuntimeError("another driver has opened the run")
-        for key in keys:
-            state = patiently(self._board.states.get, key) if key in self._pending else None
-            if isinstance(state, list):
-                self._deliver(key, Outcome(*state))
+            keys = list(self._posted)
+        self._require_latest()
+        return keys
 
-    def _deliver(self, key: str, outcome: Outcome) -> None:
-        failure: BaseException | None = None
-        try:
-            value = self._store.load(outcome.pickled)
-            failure = None if outcome.traceback is None else value
-        except MusterError:
-            raise
-        except Exception as error:
-            failure = error
-        if failure is not None and outcome.traceback is not None:
-            failure.__cause__ = WorkerTraceback("\n" + outcome.traceback.rstrip())
-        self._keep(key, outcome.pickled)
-        future = self._pending.pop(key, None)
-        if future is not None:
-            future.set_result(value) if failure is None else future.set_exception(failure)
+    def _look_at(self, key: str) -> None:
+        if posted := self._posted.get(key):
+            future, call = posted
+            state = patiently(self._states.get, key)
+            if state is None and future._is_decided:
+                self._free(future)
+            elif state is None or (isinstance(state, list) and not self._end_or_reset(future, state)):
+                self._post_again(future, call)
 
-    def _keep(self, key: str, pickled: list[Any]) -> None:
-        size = size_of(pickled) + _BYTES_PER_OUTCOME
-        self._kept.append((key, [part for part in pickled if not isinstance(part, bytes)], size))
-        self._kept_bytes += size
-        self._free_oldest()
+    def _post_again(self, future: RemoteFuture[Any], call: Call) -> None:
+        """An earlier driver that was paused may have removed the call's state, or its worker stored an outcome."""
+        with future._withdrawing:
+            if not future._is_decided:
+                self._require_latest()
+                patiently(self._states.put_if_absent, call.key, NOT_BEGUN)
+        patiently(self._board.calls(self._driver).put, list(call))
 
-    def _free_oldest(self) -> None:
-        """Or the run would wait for the room that its own results take."""
-        may_matter = self._kept_bytes > SMALLEST_QUOTA_BYTES * _KEPT_SHARE_OF_QUOTA
-        if may_matter and time.monotonic() > self._quota_read_at + _LOOK_EVERY_SECONDS:
-            self._quota, self._quota_read_at = quota_of(self._board.client), time.monotonic()
-        while self._kept_bytes > min(_KEPT_BYTES, self._quota * _KEPT_SHARE_OF_QUOTA):
-            oldest, stored, size = self._kept.popleft()
-            self._kept_bytes -= size
-            patiently(self._board.states.remove, oldest)
-            self._store.free(stored)
+
+_copies: WeakValueDictionary[str, memoryview] = WeakValueDictionary()
+
+
+def _copy_of(digest: str, data: memoryview) -> memoryview:
+    """A call gets its arguments as they were when it was submitted. Waiting calls share a copy of equal ones."""
+    return _copies.get(digest) or _copies.setdefault(digest, memoryview(bytes(data)))
 
 
 def name_of(function: Callable[..., Any]) -> str:

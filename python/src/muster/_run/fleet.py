@@ -4,14 +4,20 @@ from __future__ import annotations
 
 import logging
 import os
+import signal
+import socket
 import subprocess
 import sys
 import threading
 import time
+import traceback
 import uuid
 from concurrent.futures import BrokenExecutor
+from contextlib import suppress
 from typing import Callable
 
+from .._errors import MusterError, Status
+from .._run_token import without_signatures
 from .board import Board, patiently
 
 #: What a worker is told. As a variable of its environment, a key is in capitals after `MUSTER_`.
@@ -23,6 +29,44 @@ CANNOT_JOIN = 78
 _MOST_FAILURES_IN_A_ROW = 8
 _SECONDS_TO_COME = 30
 _FIRST_PAUSE_SECONDS = 0.1
+#: For a local worker's call to run its `finally` blocks.
+SECONDS_TO_UNWIND = 1.0
+#: As `-m` would, but without the current folder ahead of the driver's path.
+_RUN_MODULE = """import sys
+sys.path[:] = filter(None, sys.path)
+import runpy
+runpy.run_module(sys.argv.pop(1), run_name="__main__", alter_sys=True)"""
+
+
+class LaunchTraceback(Exception):
+    """Stands for the exception that a launch raised, which may quote the run's token."""
+
+
+class _LocalWorker(subprocess.Popen[bytes]):
+    """Its input is a socket, on which it says that it has started, and is told to end."""
+
+    def __init__(self, environment: dict[str, str], false_starts: int) -> None:
+        self.false_starts = false_starts
+        self._lifeline, its_end = socket.socketpair()
+        self._lifeline.setblocking(False)
+        command = [sys.executable, "-u", "-c", _RUN_MODULE, "muster.worker", "--parent", str(os.getpid())]
+        with its_end:  # In a session of its own, since a terminal's Ctrl-C is for the driver.
+            super().__init__(command, env=environment, stdin=its_end.fileno(), start_new_session=True)
+
+    def has_started(self) -> bool:
+        with suppress(OSError):
+            return bool(self._lifeline.recv(1, socket.MSG_PEEK))
+        return False
+
+    def ask_to_end(self) -> None:
+        with suppress(OSError):  # Unlike closing, this works even if a forked child has the socket too.
+            self._lifeline.shutdown(socket.SHUT_WR)
+
+    def end_with_its_programs(self) -> None:
+        with suppress(ProcessLookupError, PermissionError):
+            os.killpg(self.pid, signal.SIGKILL)
+        self.wait()
+        self._lifeline.close()
 
 
 class LocalFleet:
@@ -43,20 +87,46 @@ class LocalFleet:
             if process.poll() == CANNOT_JOIN:
                 raise BrokenExecutor("a worker could not join the run or had no room in it, and has printed why")
             if process.returncode is not None:
-                process.communicate()
-                self.processes[index] = self._start()
+                false_starts = 0 if process.has_started() else process.false_starts + 1
+                if false_starts == _MOST_FAILURES_IN_A_ROW:
+                    raise BrokenExecutor(
+                        f"{false_starts} workers in a row ended as they started, the last with {process.returncode}"
+                    )
+                process.end_with_its_programs()
+                self.processes[index] = self._start(false_starts)
 
     def stop(self) -> None:
         for process in self.processes:
-            process.kill()
+            process.ask_to_end()
+        end = time.monotonic() + SECONDS_TO_UNWIND
         for process in self.processes:
-            process.communicate()
+            with suppress(subprocess.TimeoutExpired):
+                process.wait(max(0, end - time.monotonic()) if process.has_started() else 0)
+            process.end_with_its_programs()
 
-    def _start(self) -> subprocess.Popen[bytes]:
-        command = [sys.executable, "-u", "-m", "muster.worker", "--with-parent"]
-        environment = {**self._environment, **{f"MUSTER_{key.upper()}": value for key, value in self._event().items()}}
-        # In a session of its own, since a terminal's Ctrl-C is for the driver.
-        return subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, start_new_session=True)
+    def _start(self, false_starts: int = 0) -> _LocalWorker:
+        variables = {f"MUSTER_{key.upper()}": value for key, value in self._event().items()}
+        return _LocalWorker({**self._environment, **variables}, false_starts)
+
+
+class Place:
+    """A launched worker's place in its fleet. It goes to another if the worker is paused or cut off."""
+
+    def __init__(self, board: Board, workers: int, ticket: str) -> None:
+        self._places = board.places(workers)
+        self.lease = patiently(self._places.try_acquire)
+        patiently(board.arrivals.add)
+        patiently(board.launches.remove, ticket)
+
+    def keep(self) -> bool:
+        try:
+            if self.lease is not None and patiently(self._places.renew, self.lease):
+                return True
+        except MusterError as error:
+            if error.status is not Status.LEASE_LOST:
+                raise
+        self.lease = patiently(self._places.try_acquire)
+        return self.lease is not None
 
 
 class LaunchedFleet:
@@ -73,7 +143,9 @@ class LaunchedFleet:
         patiently(self._places.init, workers)
         self._coming: dict[str, float] = {}
         self._errors: dict[str, Exception] = {}
-        self._failures = 0
+        self._arrivals = 0
+        #: Since a worker last came, and since one was last at work.
+        self._failures = self._failures_without_workers = 0
         self._last_failure = 0.0
 
     def tend(self, unfinished: int) -> None:
@@ -82,12 +154,16 @@ class LaunchedFleet:
         # Before the places are counted, since a worker takes its place and then says that it has come.
         awaited = set(patiently(self._board.launches.keys)) if self._coming else set()
         working = self._workers - patiently(self._places.available)
+        if self._failures and (arrivals := patiently(self._board.arrivals.get)) != self._arrivals:
+            self._arrivals, self._failures = arrivals, 0
+        if working or not self._failures:
+            self._failures_without_workers = 0
         for ticket, launched_at in list(self._coming.items()):
             if ticket not in awaited:
                 del self._coming[ticket]
                 self._failures = 0
             elif ticket in self._errors or time.monotonic() > launched_at + _SECONDS_TO_COME:
-                self._give_up_on(ticket, working)
+                self._give_up_on(ticket)
         if time.monotonic() > self._last_failure + _FIRST_PAUSE_SECONDS * 2**self._failures:
             for _ in range(min(self._workers, unfinished) - working - len(self._coming)):
                 self._start()
@@ -95,16 +171,23 @@ class LaunchedFleet:
     def stop(self) -> None:
         """Its workers leave by themselves once they are idle."""
 
-    def _give_up_on(self, ticket: str, working: int) -> None:
+    def _give_up_on(self, ticket: str) -> None:
         error = self._errors.pop(ticket, None)
         patiently(self._board.launches.remove, ticket)
         if self._coming.pop(ticket) < self._last_failure:  # Those that were under way together count once.
             return
+        if not self._failures:
+            self._arrivals = patiently(self._board.arrivals.get)
         self._failures = min(self._failures + 1, _MOST_FAILURES_IN_A_ROW)
+        self._failures_without_workers += 1
         self._last_failure = time.monotonic()
-        cause = f"raised {error!r}" if error else f"brought no worker in {_SECONDS_TO_COME} s"
-        if self._failures == _MOST_FAILURES_IN_A_ROW and not working:
-            raise BrokenExecutor(f"{self._failures} launches in a row have failed, and the last {cause}") from error
+        cause = f"brought no worker in {_SECONDS_TO_COME} s" if error is None else _public(f"raised {error!r}")
+        if self._failures_without_workers == _MOST_FAILURES_IN_A_ROW:
+            broken = BrokenExecutor(f"{_MOST_FAILURES_IN_A_ROW} launches in a row have failed, and the last {cause}")
+            if error is not None:
+                lines = traceback.format_exception(type(error), error, error.__traceback__)
+                broken.__cause__ = LaunchTraceback(_public("\n" + "".join(lines).rstrip()))
+            raise broken
         logging.getLogger("muster").warning("A launch %s", cause)
 
     def _start(self) -> None:
@@ -121,3 +204,7 @@ class LaunchedFleet:
 
         # The callable may return only when its worker has.
         threading.Thread(target=launch, name="muster-launch", daemon=True).start()
+
+
+def _public(text: str) -> str:
+    return without_signatures(text.encode(errors="backslashreplace")).decode()

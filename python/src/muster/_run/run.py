@@ -2,22 +2,29 @@
 
 from __future__ import annotations
 
+import atexit
 import os
 import sys
 import threading
 from collections.abc import Sequence
 from concurrent.futures import BrokenExecutor
+from contextlib import suppress
 from functools import partial
 from importlib.util import find_spec
 from typing import Any, Callable
 
 from .._client import Client
-from .._errors import DidNotHappenError, Status
+from .._errors import DidNotHappenError, MusterError, Status
+from .._handle import Blocking
 from .._namespaces import Namespace
-from .board import Board, patiently
-from .data import Shared, Store
+from .._objects import Counter
+from .board import Board, last_of_generation, patiently
+from .cancelling import GONE
+from .data import Inputs, Store, clear_before
 from .executor import Executor
 from .fleet import Event, LaunchedFleet, LocalFleet
+from .pickling import Shared, SharedPickler
+from .storage import delete_folder, folder_in
 
 _WEEK_SECONDS = 7 * 24 * 3600
 _TENDING_SECONDS = 0.05
@@ -56,23 +63,31 @@ class Run:
             self.namespace = _create_or_reopen(opener, name, ttl)
         #: A client in the run's namespace. Names that begin with "run/" are the run's own.
         self.client = Client(cluster, namespace=self.namespace, **settings)
-        url = None if storage is None else _folder_in(os.fspath(storage), self.namespace)
+        self._folder = None if storage is None else folder_in(os.fspath(storage), self.namespace)
         self._board = Board(self.client)
-        self._store = Store(self.client, url)
         self._driver = patiently(self._board.drivers.add)
-        self._clear_queues(self._driver - 1)
-        self._event = partial(_event_for, self.client, self.namespace, url)
-        self.executor = Executor(self._board, self._store, self._driver)
+        self._clear_before(self._driver, self._driver - 1)
+        self._inputs = Inputs(Store(self._board, self._folder, self._driver))
+        self.executor = Executor(self._board, self._inputs, self._driver)
+        self._event = partial(_event_for, self.client, self.namespace)
+
+        def own_event() -> Event:
+            return {**self._event(is_local=launch is None), "driver": str(self._driver)}
+
         self._fleet = (
-            LocalFleet(self.workers, partial(self._event, is_local=True))
+            LocalFleet(self.workers, own_event)
             if launch is None
-            else LaunchedFleet(self.workers, self._event, self._board, launch)
+            else LaunchedFleet(self.workers, own_event, self._board, launch)
         )
+        self._pid = os.getpid()
+        self._is_left = False
+        self._cancelling = threading.RLock()
         self._closing = threading.Event()
         self._tender = threading.Thread(target=self._tend, name="muster-fleet", daemon=True)
         self._tender.start()
-        if "joblib" in sys.modules or find_spec("joblib"):
-            self._register_with_joblib()
+        self._has_joblib = "joblib" in sys.modules or find_spec("joblib") is not None
+        self._offer_to_joblib()
+        atexit.register(self._end_with_program)
 
     @property
     def event(self) -> Event:
@@ -81,36 +96,59 @@ class Run:
 
     def share(self, value: object) -> Shared:
         """Stores a large value once. Pass the result to calls in its place; a worker fetches it only once."""
-        return Shared(self._store.dump(value))
+        made = SharedPickler().pickle(value)
+        self._inputs.store.require_within_quota(made.data)
+        shared = Shared(made.parts, made.classes)
+        shared.needs = [*made.data, *made.needs]
+        self._inputs.hold(shared.needs)
+        try:
+            self._inputs.write(made.data)
+        except Exception:
+            self._unshare(shared)
+            raise
+        return shared
 
     def close(self) -> None:
         """Waits for the calls, ends the workers, and frees the results and shared data. Other objects stay."""
-        if self._closing.is_set():
+        if self._is_left or self._pid != os.getpid():
             return
         try:
             self.executor.shutdown()
+            self.executor._end(BrokenExecutor("the run has been closed"))
             self._stop_workers()
-            if not self.executor._ended and self._board.drivers.get() == self._driver:
-                self._board.states.delete()
-                self._store.clear()
-                self._clear_queues(self._driver)
+            if not self._is_left and patiently(self._end_generation, self._board.drivers):
+                self._clear_before(last_of_generation(self._driver) + 1, self._driver)
+        except MusterError as error:
+            if error.status not in GONE and not self._is_left:
+                raise
         finally:
             self._leave()
 
     def cancel(self) -> None:
         """Drops the namespace, which fails the futures and all waiters, and interrupts the workers' calls."""
-        self.executor._end(BrokenExecutor("the run has been cancelled"))
         try:
-            self.client.namespaces.drop(self.namespace)
+            with self._cancelling:
+                self._is_left = True
+                self.executor._end(BrokenExecutor("the run has been cancelled"))
+                self.client.namespaces.drop(self.namespace)
         finally:
             self._leave()
+        if self._folder:
+            with suppress(OSError):  # A worker elsewhere may still be writing there.
+                delete_folder(self._folder)
 
     def __enter__(self) -> Run:
+        atexit.unregister(self._end_with_program)
+        self._offer_to_joblib()
         return self
 
     def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
-        """After an exception the run is left as it is, for the next driver."""
-        self.close() if error is None else self._leave()
+        """After a failure the run is left as it is, for the next driver. A forked child leaves it to its parent."""
+        if self._pid != os.getpid():
+            return
+        if isinstance(error, GeneratorExit):  # Its reader wants no more results.
+            self.executor._end(BrokenExecutor("the run has been closed"))
+        self._leave() if _is_failure(error) else self.close()
 
     def __repr__(self) -> str:
         return f"Run({self.namespace.name!r}, workers={self.workers})"
@@ -123,37 +161,69 @@ class Run:
         """In a pickle it becomes None, so that a saved estimator holds no secret, and loads after the run."""
         return type(None), ()
 
+    def _unshare(self, shared: Shared) -> None:
+        """Frees a shared value once the calls that have been submitted with it have ended."""
+
+        def release() -> None:
+            with suppress(MusterError):  # The run is over, and its data goes with it.
+                self._inputs.release(shared.needs)
+
+        self.executor._freeing.run(release)
+
+    def _end_generation(self, drivers: Counter[Blocking]) -> bool:
+        """Says whether no driver will use its results any more, as opposed to one having taken over."""
+        last = last_of_generation(self._driver)
+        return drivers.compare_and_set(self._driver, last + 1) or drivers.get() > last
+
+    def _end_with_program(self) -> None:
+        """A program that never closes its run has still not failed, unless an exception has ended it."""
+        if self._pid == os.getpid() and not hasattr(sys, "last_value"):
+            with suppress(MusterError):
+                self._end_generation(self.client.counter(self._board.drivers.name))
+
+    def _clear_before(self, driver: int, previous: int) -> None:
+        self._board.clear_before(driver, previous)
+        clear_before(self._board, driver)
+
     def _leave(self) -> None:
+        with self._cancelling:  # Another thread's drop must not be cut short.
+            self._is_left = True
+        atexit.unregister(self._end_with_program)
         self.executor._end(BrokenExecutor("the run has been closed"))
+        if self._has_joblib:
+            from .backend import withdraw
+
+            withdraw(self.executor, self.workers)
         try:
             self.client.close()  # First, since the tender may be waiting for a cluster that is away.
         finally:
             self._stop_workers()
 
     def _stop_workers(self) -> None:
-        if not self._closing.is_set():
-            self._closing.set()
-            self._tender.join()
-            self._fleet.stop()
-
-    def _clear_queues(self, driver: int) -> None:
-        board = self._board
-        for handle in (board.calls, board.finished(driver), board.durations, board.launches):
-            handle.delete()
+        self._closing.set()
+        self._tender.join()
 
     def _tend(self) -> None:
         try:
-            while not self._closing.wait(_TENDING_SECONDS):
+            while not self._closing.wait(_TENDING_SECONDS) and not self.executor._ended:
                 self._fleet.tend(self.executor._unfinished())
         except Exception as error:
             self.executor._end(error)
+        finally:
+            self._fleet.stop()
 
-    def _register_with_joblib(self) -> None:
-        import joblib
+    def _offer_to_joblib(self) -> None:
+        if self._has_joblib:
+            from .backend import offer
 
-        from .backend import Backend
+            offer(self.executor, self.workers)
 
-        joblib.register_parallel_backend("muster", partial(Backend, self.executor, self._store, self.workers))
+
+def _is_failure(error: BaseException | None) -> bool:
+    if isinstance(error, SystemExit):
+        return error.code not in (None, 0)
+    # Click and Typer end a command with an exception of their own.
+    return not (error is None or isinstance(error, GeneratorExit) or getattr(error, "exit_code", None) == 0)
 
 
 def _create_or_reopen(client: Client, name: str, ttl: float | None) -> Namespace:
@@ -166,23 +236,12 @@ def _create_or_reopen(client: Client, name: str, ttl: float | None) -> Namespace
         return client.namespaces.extend(found, ttl).namespace
 
 
-def _folder_in(storage: str, namespace: Namespace) -> str:
-    import hashlib
-
-    import fsspec
-
-    files, path = fsspec.url_to_fs(storage)
-    return f"{files.unstrip_protocol(path)}/muster-{hashlib.sha256(namespace.token.encode()).hexdigest()[:16]}"
-
-
-def _event_for(client: Client, namespace: Namespace, storage: str | None, is_local: bool = False) -> Event:
+def _event_for(client: Client, namespace: Namespace, is_local: bool = False) -> Event:
     driver = client._session.driver()
     settings = driver.engine.settings
     event = {"cluster": ",".join(settings.addresses), "nodes": settings.nodes, "namespace": namespace.token}
     if driver.engine.home.learned.nodes:
         event["known_nodes"] = ",".join(driver.engine.home.learned.nodes)
-    if storage is not None:
-        event["storage"] = storage
     if driver.tls is not None:
         from .._net.tls import certificates_of, file_of
 

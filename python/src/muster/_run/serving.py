@@ -3,16 +3,15 @@
 from __future__ import annotations
 
 import math
-import pickle
 import time
-import traceback
 from concurrent.futures import BrokenExecutor
 from contextlib import suppress
-from typing import Any
-
-import cloudpickle
+from contextvars import ContextVar
+from typing import Callable
 
 from .._errors import MusterError, Status
+from .._leased import Delivery
+from .attempts import Attempts
 from .board import Board, Call, Outcome, patiently
 from .cancelling import GONE, RunCancelled, interrupted_by_cancelling
 from .data import Store
@@ -20,112 +19,129 @@ from .data import Store
 MAX_ATTEMPTS = 10
 
 #: A call may take this much longer than any of its function has so far.
-_MARGIN = 1.25
+MARGIN = 1.25
 _SECONDS_TO_LEAVE = 0.5
-_LONGEST_TRACEBACK = 20_000
+_LONGEST_WAIT_SECONDS = 5.0
 
-#: A new driver has emptied the queue, this worker was thought dead, or the cluster was away.
+#: A new driver has deleted the queue, this worker was thought dead, or the cluster was away.
 _PASSING = (Status.DELETED, Status.LEASE_LOST, Status.NO_ANSWER, Status.EXPIRED)
+
+#: The workers of this process that are making a call.
+busy: list[Worker] = []
+_calling: ContextVar[Worker] = ContextVar("the worker whose call this is")
+
+
+def current_worker() -> Worker:
+    """A thread that a call has started lacks its context, but can only be of one run if no other is served here."""
+    if (own := _calling.get(None)) is not None:
+        return own
+    workers = list(busy)
+    if not workers:
+        raise RuntimeError("this process is not a worker of a run, or is making no call")
+    if len({worker.namespace for worker in workers}) > 1:
+        raise RuntimeError("this process works for several runs, so ask on the thread on which the call began")
+    return workers[-1]
 
 
 class Worker:
-    #: The one that is running a call in this process.
-    current: Worker | None = None
-
-    def __init__(self, board: Board, storage: str | None, seconds: float) -> None:
+    def __init__(self, board: Board, namespace: str, seconds: float, only_driver: int | None, is_local: bool) -> None:
+        """One that no driver has started has no `only_driver`, and serves each in turn."""
         self.board = board
-        self._store = Store(board.client, storage)
+        self.namespace = namespace
+        self.attempts = Attempts(board, only_driver or 0, is_local)
+        self._only_driver = only_driver
         self._end = time.monotonic() + seconds - _SECONDS_TO_LEAVE
         self._calls_made = 0
 
     def seconds_left(self) -> float:
         return self._end - time.monotonic()
 
-    def serve(self, idle_seconds: float) -> int:
-        """Returns how many calls it made, once it is idle or short of time, or its run is cancelled."""
-        Worker.current = self
-        with suppress(RunCancelled), interrupted_by_cancelling(self.board):
-            self._make_calls(idle_seconds)
+    def serve(self, idle_seconds: float, has_place: Callable[[], bool]) -> int:
+        """Returns how many calls it made, once it is idle, short of time or not needed, or its run is cancelled."""
+        with suppress(RunCancelled), interrupted_by_cancelling(self.board, self._only_driver):
+            self._make_calls(idle_seconds, has_place)
         return self._calls_made
 
-    def _make_calls(self, idle_seconds: float) -> None:
-        def receive() -> Any:
-            limit = max(0, min(idle_seconds, self.seconds_left()))
-            return self.board.calls.receive(limit=None if math.isinf(limit) else limit)
-
+    def _make_calls(self, idle_seconds: float, has_place: Callable[[], bool]) -> None:
         while self.seconds_left() > 0:
             try:
-                delivery = patiently(receive)
-                if delivery.lease is None:
-                    break
-                call = Call(*delivery.value)
-                if not self._has_time_for(call) and not self._gives_up_on(call):
-                    self.board.calls.release(delivery.lease)
-                    break
-                with delivery:
-                    self._attempt(call)
+                if not self._follow_driver():
+                    return
+                while delivery := self._receive(idle_seconds):
+                    call = Call(*delivery.value)
+                    if not (self._has_time_for(call) and has_place()):
+                        with suppress(MusterError):  # Closing its client gives the call back too.
+                            self.board.calls(self.attempts.driver).release(delivery.lease or 0)
+                        return
+                    with delivery:
+                        self._attempt(call)
+                return
             except MusterError as error:
                 if error.status in GONE and self._calls_made:
-                    break
+                    return
                 if error.status not in _PASSING:
                     raise
+
+    def _follow_driver(self) -> bool:
+        latest = patiently(self.board.drivers.get)
+        if self._only_driver is None and latest != self.attempts.driver:
+            self.attempts = Attempts(self.board, latest, is_local=False)
+        return latest == self.attempts.driver
+
+    def _receive(self, idle_seconds: float) -> Delivery | None:
+        def receive() -> Delivery:
+            limit = max(0, min(end - time.monotonic(), _LONGEST_WAIT_SECONDS))
+            return self.board.calls(self.attempts.driver).receive(limit=limit)
+
+        end = min(self._end, time.monotonic() + idle_seconds)
+        while self.seconds_left() > 0:
+            delivery = patiently(receive)
+            if delivery.lease is not None:
+                return delivery
+            served = self.attempts
+            if not self._follow_driver() or (time.monotonic() >= end and self.attempts is served):
+                break
+        return None
 
     def _has_time_for(self, call: Call) -> bool:
         if math.isinf(self._end):
             return True
-        longest: float = self.board.durations.get(call.function) or 0.0
-        return self.seconds_left() > longest * (_MARGIN if self._calls_made else 1)
-
-    def _gives_up_on(self, call: Call) -> bool:
-        """If even new workers have too little time, that must count, or they would be launched for ever."""
-        begun = None if self._calls_made else self.board.states.get(call.key)
-        if isinstance(begun, int) and begun < MAX_ATTEMPTS:
-            patiently(self.board.states.compare_and_set, call.key, begun, begun + 1)
-            return False
-        return not self._calls_made
+        longest: float = patiently(self.board.durations.get, call.function) or 0.0
+        if self._calls_made:
+            return self.seconds_left() > longest * MARGIN
+        # No worker will have more time than a new one, and a call that outlasted one says little about the next.
+        if longest > self.seconds_left():
+            patiently(self.board.durations.remove, call.function)
+        return True
 
     def _attempt(self, call: Call) -> None:
-        states = self.board.states
+        driver = self.attempts.driver
+        states = self.board.states(driver)
         state = patiently(states.get, call.key)
         while isinstance(state, int) and not patiently(states.compare_and_set, call.key, state, state + 1):
             state = patiently(states.get, call.key)
         if isinstance(state, int):
-            outcome = self._run(call) if state < MAX_ATTEMPTS else self._failure(_too_many_attempts(call), call)
+            outcome = self._run(call) if state < MAX_ATTEMPTS else self.attempts.fail(call, _too_many_attempts(call))
             state += 1
             while isinstance(state, int) and not patiently(states.compare_and_set, call.key, state, list(outcome)):
                 state = patiently(states.get, call.key)
-        if state is not None:
-            patiently(self.board.finished(call.driver).put, call.key)
+            if state is None or (isinstance(state, list) and Outcome(*state).attempt != outcome.attempt):
+                Store(self.board, call.folder, driver, outcome.attempt).free(outcome.pickled)
+        patiently(self.board.finished(driver).put, call.key)
 
     def _run(self, call: Call) -> Outcome:
         self._calls_made += 1
-        start = time.monotonic()
+        start, outer = time.monotonic(), _calling.set(self)
+        busy.append(self)
         try:
-            function, arguments, keywords = self._store.load(call.pickled)
-            return Outcome(self._store.dump(function(*arguments, **keywords), call.key), None)
-        except (KeyboardInterrupt, RunCancelled):
-            raise
-        except BaseException as error:
-            return self._failure(error, call)
+            outcome = self.attempts.make(call)
         finally:
-            if not math.isinf(self._end):
-                patiently(self.board.durations.merge, call.function, time.monotonic() - start, "max")
-
-    def _failure(self, error: BaseException, call: Call) -> Outcome:
-        text = "".join(traceback.format_exception(type(error), error, error.__traceback__))
-        sendable = text[-_LONGEST_TRACEBACK:].encode(errors="backslashreplace").decode()
-        return Outcome(self._store.dump(_picklable(error), call.key), sendable)
+            busy.remove(self)
+            _calling.reset(outer)
+        if not math.isinf(self._end):
+            patiently(self.board.durations.merge, call.function, time.monotonic() - start, "max")
+        return outcome
 
 
 def _too_many_attempts(call: Call) -> BrokenExecutor:
-    return BrokenExecutor(
-        f"{MAX_ATTEMPTS} workers died during a call of {call.function}, or had too little time for it"
-    )
-
-
-def _picklable(error: BaseException) -> Any:
-    try:
-        pickle.loads(cloudpickle.dumps(error))
-    except Exception:
-        return RuntimeError(f"the call raised {error!r}, which cannot be pickled")
-    return error
+    return BrokenExecutor(f"{MAX_ATTEMPTS} workers died during a call of {call.function}, or were paused or cut off")

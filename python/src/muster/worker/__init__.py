@@ -8,7 +8,8 @@ from typing import Any
 
 from .._client import Client
 from .._run.board import Board, patiently
-from .._run.serving import Worker
+from .._run.fleet import Place
+from .._run.serving import Worker, current_worker
 
 __all__ = ["client", "handler", "seconds_left"]
 
@@ -23,7 +24,7 @@ def handler(event: Mapping[str, Any], context: Any = None) -> dict[str, int]:
         context: Lambda's, which gives the time limit.
     """
     if not event.get("namespace"):
-        raise ValueError("a worker needs its run's token, as `namespace` in its event or as MUSTER_NAMESPACE")
+        raise ValueError("a worker needs its namespace's token, as `namespace` in its event or as MUSTER_NAMESPACE")
     seconds = float(event.get("seconds", math.inf))
     if hasattr(context, "get_remaining_time_in_millis"):
         seconds = min(seconds, context.get_remaining_time_in_millis() / 1000)
@@ -32,25 +33,21 @@ def handler(event: Mapping[str, Any], context: Any = None) -> dict[str, int]:
         if event.get("known_nodes") and settings["nodes"] != "only-given":
             own._session.driver().engine.home.learned.nodes = tuple(event["known_nodes"].split(","))
         board = Board(own)
-        worker = Worker(board, event.get("storage"), seconds)
+        driver = int(event["driver"]) if "driver" in event else None
+        worker = Worker(board, event["namespace"], seconds, driver, is_local="parent" in event)
         patiently(own.ready)
-        has_place = "ticket" not in event or patiently(board.places(int(event["workers"])).try_acquire) is not None
-        if "ticket" in event:
-            board.launches.remove(event["ticket"])
-        return {"calls": worker.serve(float(event.get("idle", IDLE_SECONDS))) if has_place else 0}
+        idle = float(event.get("idle", IDLE_SECONDS))
+        if "ticket" not in event:
+            return {"calls": worker.serve(idle, lambda: True)}
+        place = Place(board, int(event["workers"]), event["ticket"])
+        return {"calls": 0 if place.lease is None else worker.serve(idle, place.keep)}
 
 
 def client() -> Client:
     """For a function that a worker is running: a client in its run's namespace, which it must not close."""
-    return _current().board.client
+    return current_worker().board.client
 
 
 def seconds_left() -> float:
     """For a function that a worker is running: how long it has before the worker's time limit, which may be inf."""
-    return _current().seconds_left()
-
-
-def _current() -> Worker:
-    if Worker.current is None:
-        raise RuntimeError("this process is not a worker of a run")
-    return Worker.current
+    return current_worker().seconds_left()

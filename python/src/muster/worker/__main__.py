@@ -5,38 +5,59 @@ from __future__ import annotations
 import argparse
 import math
 import os
+import select
+import signal
+import socket
 import sys
 import threading
+import time
+from contextlib import suppress
 
 from .._errors import MusterError, Status
-from .._run.fleet import CANNOT_JOIN
+from .._run.fleet import CANNOT_JOIN, SECONDS_TO_UNWIND
+from .._run.serving import busy
 from . import IDLE_SECONDS, handler
 
+_LOOK_EVERY_SECONDS = 0.2
+#: Held while the worker is being ended, so that it does not exit before the programs that its calls started.
+_ending = threading.Lock()
 
-def _end_with_parent() -> None:
-    """The parent holds the other end of this process's input."""
-    lifeline = os.dup(0)
+
+def _end_with_parent(parent: int) -> None:
+    """The parent holds the other end of this process's input. So do its forked children, which may outlive it."""
+    lifeline = socket.socket(fileno=os.dup(0))
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+    signal.signal(signal.SIGUSR2, lambda *_: None)
+    with suppress(BrokenPipeError):
+        lifeline.send(b"!")
 
     def watch() -> None:
-        os.read(lifeline, 1)
-        os._exit(0)
+        while os.getppid() == parent and not select.select([lifeline], [], [], _LOOK_EVERY_SECONDS)[0]:
+            pass
+        with _ending:
+            if busy:
+                signal.pthread_kill(main, signal.SIGUSR2)
+            end = time.monotonic() + SECONDS_TO_UNWIND
+            while busy and time.monotonic() < end:
+                time.sleep(0.01)
+            os.killpg(os.getpid(), signal.SIGKILL)
 
+    main = threading.get_ident()
     threading.Thread(target=watch, name="muster-parent", daemon=True).start()
 
 
 def _main() -> None:
     parser = argparse.ArgumentParser(
         "python -m muster.worker",
-        description="Makes the calls of the run whose token is MUSTER_NAMESPACE, in the cluster at MUSTER_CLUSTER.",
+        description="Makes the calls of the run in MUSTER_NAMESPACE, in the cluster at MUSTER_CLUSTER.",
         argument_default=argparse.SUPPRESS,
     )
     parser.add_argument("--seconds", type=float, help="its time limit, within which it plans to leave")
     parser.add_argument("--idle", type=float, help=f"it leaves after so many idle seconds (default {IDLE_SECONDS:g})")
-    parser.add_argument("--with-parent", action="store_true", help="it stays until its standard input ends")
+    parser.add_argument("--parent", type=int, help=argparse.SUPPRESS)
     options = vars(parser.parse_args())
-    if options.pop("with_parent", False):
-        _end_with_parent()
+    if "parent" in options:
+        _end_with_parent(options["parent"])
         options.setdefault("idle", math.inf)
     given = {key[len("MUSTER_") :].lower(): value for key, value in os.environ.items() if key.startswith("MUSTER_")}
     try:
@@ -44,6 +65,9 @@ def _main() -> None:
     except (MusterError, ValueError) as error:
         print(f"muster.worker: {error}", file=sys.stderr)
         sys.exit(1 if getattr(error, "status", None) is Status.NO_ANSWER else CANNOT_JOIN)
+    finally:
+        with _ending:
+            pass
 
 
 if __name__ == "__main__":

@@ -1,0 +1,241 @@
+"""Pickles whose large parts are set apart and named by their contents, and whose classes stay the driver's."""
+
+from __future__ import annotations
+
+import hashlib
+import io
+import mmap
+import pickle
+import sys
+import threading
+from collections import Counter
+from collections.abc import Sequence
+from contextvars import ContextVar
+from typing import Any, Callable, Literal, NamedTuple, TypeVar
+
+import cloudpickle
+
+#: Shorter data travels inside its call or result.
+LARGE_BYTES = 256 << 10
+#: Each buffer that is stored apart takes calls of its own, which only sharing repays.
+_LARGE_RESULT_BUFFER_BYTES = 2 << 20
+
+#: A pickle's stream and then its buffers. Each is bytes, or else `[digest, size]`.
+Parts = list[Any]
+#: What a call may do to its copy of an array. A change to a watched one fails the call, since it was meant for others.
+Access = Literal["read-only", "writable", "watched"]
+Read = Callable[[str, int], memoryview]
+
+
+class Shared:
+    """Stands for a value in a call's arguments, at any depth. The function gets the value, with read-only arrays."""
+
+    def __init__(self, pickled: Parts, classes: Sequence[type], access: Access = "read-only") -> None:
+        self.pickled = pickled
+        #: The digests of the stored data that it needs.
+        self.needs: list[str] = []
+        #: They travel with each call, which so gets them as they are then.
+        self._classes = classes
+        self._access = access
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _load_shared, (self.pickled, self._classes, self._access)
+
+
+class Pickle(NamedTuple):
+    parts: Parts
+    #: The large parts, by their digests. They are views of the value's own memory.
+    data: dict[str, memoryview]
+    #: The digests that the shared values in it need.
+    needs: list[str]
+    #: Those that a shared value refers to by number.
+    classes: list[type]
+
+    @property
+    def inline_bytes(self) -> int:
+        return sum(len(part) for part in self.parts if isinstance(part, bytes))
+
+
+class Classes:
+    """One driver's classes that travel by value. Their names, unlike cloudpickle's, are the next driver's too."""
+
+    def __init__(self) -> None:
+        self.by_name: dict[str, type] = {}
+        self.names: dict[int, str] = {}
+        self._namesakes: Counter[str] = Counter()
+        self._lock = threading.Lock()
+
+    def name(self, kind: type) -> str:
+        with self._lock:
+            if id(kind) not in self.names:
+                self._namesakes[kind.__qualname__] += 1
+                self.add(f"{kind.__qualname__}-{self._namesakes[kind.__qualname__]}", kind)
+            return self.names[id(kind)]
+
+    def add(self, name: str, kind: type) -> None:
+        self.by_name[name], self.names[id(kind)] = kind, name
+
+
+def digest_of(data: bytes | memoryview) -> str:
+    return hashlib.sha256(data).hexdigest()[:32]
+
+
+def size_of(pickled: Parts) -> int:
+    return sum(len(part) if isinstance(part, bytes) else part[1] for part in pickled)
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """Each makes one pickle."""
+
+    def __init__(self, large_buffer_bytes: int = LARGE_BYTES) -> None:
+        buffers: list[memoryview] = []
+
+        def keeps_inside(buffer: pickle.PickleBuffer) -> bool:
+            if buffer.raw().nbytes < large_buffer_bytes:
+                return True
+            buffers.append(buffer.raw())
+            return False
+
+        self._stream, self._buffers, self._made = io.BytesIO(), buffers, Pickle([], {}, [], [])
+        super().__init__(self._stream, protocol=5, buffer_callback=keeps_inside)
+
+    def pickle(self, value: object, edit: Callable[[bytes], bytes] = bytes) -> Pickle:
+        self.dump(value)
+        for data in (memoryview(edit(self._stream.getvalue())), *self._buffers):
+            if data.nbytes < LARGE_BYTES:
+                self._made.parts.append(bytes(data))
+            else:
+                digest = digest_of(data)
+                self._made.data[digest] = data
+                self._made.parts.append([digest, data.nbytes])
+        return self._made
+
+
+class ResultPickler(_Pickler):
+    """Only names the driver's classes. Loading a copy of one would overwrite it."""
+
+    def __init__(self, classes: Classes) -> None:
+        super().__init__(_LARGE_RESULT_BUFFER_BYTES)
+        self._classes = classes
+
+    def reducer_override(self, value: Any) -> Any:
+        name = self._classes.names.get(id(value))
+        return super().reducer_override(value) if name is None else (_named_class, (name,))
+
+
+class SharedPickler(_Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        if type(value) is Shared:
+            self._made.needs.extend(value.needs)
+        elif type(value) is TypeVar:
+            make, (*arguments, _random_id) = self.dispatch_table[TypeVar](value)
+            return make, (*arguments, None)
+        elif _is_array(value) and (access := self._access_if_apart(value)):
+            array = _ArrayPickler().pickle(value)
+            self._made.data.update(array.data)
+            return Shared(array.parts, array.classes, access).__reduce__()
+        reduced = super().reducer_override(value)
+        is_class_by_value = issubclass(type(value), type) and reduced is not NotImplemented and len(reduced) > 2
+        return self._reduce_class(value, reduced) if is_class_by_value else reduced
+
+    def _access_if_apart(self, array: Any) -> Access | None:
+        return "watched" if _is_shared_memory(array) else None
+
+    def _reduce_class(self, kind: type, _by_value: tuple[Any, ...]) -> tuple[Any, ...]:
+        self._made.classes.append(kind)
+        return _numbered_class, (len(self._made.classes) - 1,)
+
+
+class _ArrayPickler(SharedPickler):
+    def _access_if_apart(self, array: Any) -> None:
+        return None
+
+
+class CallPickler(SharedPickler):
+    def __init__(self, classes: Classes, access_by_size: Callable[[int], Access] | None = None) -> None:
+        """With `access_by_size`, workers cache each large array as if it had been shared."""
+        super().__init__()
+        self._classes = classes
+        self._access_by_size = access_by_size
+
+    def _access_if_apart(self, array: Any) -> Access | None:
+        access = super()._access_if_apart(array)
+        if access is None and self._access_by_size and array.nbytes >= LARGE_BYTES:
+            return self._access_by_size(array.nbytes)
+        return access
+
+    def _reduce_class(self, kind: type, by_value: tuple[Any, ...]) -> tuple[Any, ...]:
+        make, (*arguments, _random_id, extra), *filling = by_value
+        return _define_class, (self._classes.name(kind), make, (*arguments, None, extra)), *filling
+
+
+def _is_array(value: object) -> bool:
+    return issubclass(type(value), getattr(sys.modules.get("numpy"), "ndarray", ()))
+
+
+def _is_shared_memory(array: Any) -> bool:
+    """Whether other processes would see a write to it."""
+    owner = array if array.flags.writeable else None
+    while owner is not None and not isinstance(owner, mmap.mmap):
+        if type(owner).__name__ == "memmap" and owner.mode == "c":
+            return False
+        owner = owner.obj if isinstance(owner, memoryview) else getattr(owner, "base", None)
+    return owner is not None
+
+
+class Loader:
+    """Loads one call or result. Each `Read` must give memory that nobody else has."""
+
+    def __init__(self, classes: Classes, read: Read, read_shared: Read | None = None) -> None:
+        self.classes = classes
+        self._read = read
+        self._read_shared = read_shared or read
+        self._watched: list[tuple[Any, str]] = []
+
+    def load(self, pickled: Parts) -> Any:
+        return self._load(pickled, self._read, ())
+
+    def load_shared(self, pickled: Parts, classes: Sequence[type], access: Access) -> Any:
+        def read(digest: str, size: int) -> memoryview:
+            data = self._read_shared(digest, size)
+            return data.toreadonly() if access == "read-only" else data
+
+        value = self._load(pickled, read, classes)
+        if access == "watched":
+            self._watched.append((value, digest_of(value.tobytes())))
+        return value
+
+    def require_no_lost_writes(self) -> None:
+        if any(digest_of(array.tobytes()) != digest for array, digest in self._watched):
+            raise ValueError("the call wrote to a memory-mapped array, of which it has only a copy: return the values")
+
+    def _load(self, pickled: Parts, read: Read, classes: Sequence[type]) -> Any:
+        stream, *buffers = [part if isinstance(part, bytes) else read(*part) for part in pickled]
+        outer = _loading.set((self, classes))
+        try:
+            return pickle.loads(stream, buffers=buffers)
+        finally:
+            _loading.reset(outer)
+
+
+_loading: ContextVar[tuple[Loader, Sequence[type]]] = ContextVar("the loader at work, and its pickle's classes")
+
+
+def _load_shared(pickled: Parts, classes: Sequence[type], access: Access) -> Any:
+    loading = _loading.get(None)
+    return Shared(pickled, classes, access) if loading is None else loading[0].load_shared(pickled, classes, access)
+
+
+def _numbered_class(number: int) -> type:
+    return _loading.get()[1][number]
+
+
+def _named_class(name: str) -> type:
+    return _loading.get()[0].classes.by_name[name]
+
+
+def _define_class(name: str, make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
+    classes = _loading.get()[0].classes
+    if name not in classes.by_name:
+        classes.add(name, make(*arguments))
+    return classes.by_name[name]

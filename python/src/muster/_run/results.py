@@ -1,0 +1,124 @@
+"""A driver's reading of outcomes, and the results that it keeps in the cluster for a driver that is started again."""
+
+from __future__ import annotations
+
+import logging
+import threading
+from collections import deque
+from typing import Any, Callable, NamedTuple
+
+from .board import Board, Outcome, patiently
+from .code import WorkersCode
+from .data import Store
+from .pickling import Classes, Loader, size_of
+
+_KEPT_BYTES = 64 << 20
+_KEPT_SHARE_OF_ROOM = 1 / 8
+_BYTES_PER_OUTCOME = 400
+
+
+class WorkerTraceback(Exception):
+    """The cause of an exception that a call raised, which shows where."""
+
+
+class Ending(NamedTuple):
+    value: Any = None
+    failure: BaseException | None = None
+
+
+class _Kept(NamedTuple):
+    key: str
+    size: int
+    #: With only what is needed to free it.
+    outcome: Outcome
+
+    @staticmethod
+    def of(key: str, outcome: Outcome) -> _Kept:
+        size = size_of(outcome.pickled) + len(outcome.traceback or "") + _BYTES_PER_OUTCOME
+        stored = [part for part in outcome.pickled if not isinstance(part, bytes)]
+        return _Kept(key, size, outcome._replace(pickled=stored, traceback=None))
+
+
+class Results:
+    def __init__(self, board: Board, driver: int, classes: Classes, room: Callable[[], float]) -> None:
+        self._board = board
+        self._driver = driver
+        self._states = board.states(driver)
+        self._classes = classes
+        self._room = room
+        self._codes: dict[str, WorkersCode] = {}
+        self._kept: deque[_Kept] = deque()
+        self._kept_bytes = 0
+        self._keeping = threading.Lock()
+
+    def inherit(self) -> None:
+        """Keeps the latest driver's results, and older ones within the bound, or failing drivers would fill the run."""
+        found, after = [], None
+        while states := patiently(self._states.page, after, 100)[0]:
+            for key, state in states.items():
+                if isinstance(state, list):
+                    found.append(_Kept.of(key, Outcome(*state)))
+                after = key
+        found.sort(key=lambda kept: -kept.outcome.driver)
+        left = self._bound()
+        for kept in found:
+            left -= kept.size
+            if left < 0 and kept.outcome.driver < min(found[0].outcome.driver, self._driver):
+                self._free(kept)
+        logging.getLogger("muster").warning(
+            "The run is carrying on from an earlier driver, which did not end: equal calls get the results that it left"
+        )
+
+    def read(self, outcome: Outcome) -> Ending | None:
+        """Returns None if the call must be made again. Whatever failed for an earlier driver may have been mended."""
+        if outcome.driver == self._driver:
+            return self._load(outcome)
+        if outcome.traceback is not None or not outcome.code or not self._code_of(outcome).is_on_disk():
+            return None
+        ending = self._load(outcome)
+        return ending if ending.failure is None else None
+
+    def keep(self, key: str, outcome: Outcome) -> None:
+        with self._keeping:
+            self._kept.append(_Kept.of(key, outcome))
+            self._kept_bytes += self._kept[-1].size
+        self.free_oldest()
+
+    def free_oldest(self) -> None:
+        """Or the run would wait for the room that its own results take."""
+        with self._keeping:
+            while self._kept and self._kept_bytes > self._bound():
+                self._kept_bytes -= self._kept[0].size
+                self._free(self._kept.popleft())
+
+    def store_of(self, outcome: Outcome) -> Store:
+        return Store(self._board, outcome.folder, outcome.driver, outcome.attempt)
+
+    def _bound(self) -> float:
+        return min(_KEPT_BYTES, self._room() * _KEPT_SHARE_OF_ROOM)
+
+    def _free(self, kept: _Kept) -> None:
+        patiently(self._states.remove, kept.key)
+        self.store_of(kept.outcome).free(kept.outcome.pickled)
+
+    def _load(self, outcome: Outcome) -> Ending:
+        code = self._code_of(outcome)
+        try:
+            code.require_drivers()
+            value = Loader(self._classes, self.store_of(outcome).read).load(outcome.pickled)
+            if outcome.traceback is None:
+                return Ending(value)
+            failure = value if isinstance(value, BaseException) else RuntimeError(f"the call raised {value!r}")
+        except BaseException as error:
+            if isinstance(error, KeyboardInterrupt) and outcome.driver != self._driver:
+                raise  # Only an earlier driver's are read on the program's own threads.
+            failure = error
+        if outcome.traceback is not None:
+            cause = WorkerTraceback("\n" + outcome.traceback.rstrip())
+            BaseException.__setattr__(failure, "__cause__", cause)  # Its own class may forbid assignments.
+        return Ending(failure=failure)
+
+    def _code_of(self, outcome: Outcome) -> WorkersCode:
+        if outcome.code not in self._codes:
+            self._codes[outcome.code] = WorkersCode(patiently(self._board.codes(self._driver).get, outcome.code))
+        return self._codes[outcome.code]

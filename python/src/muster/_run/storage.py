@@ -1,0 +1,68 @@
+"""The files under `storage=`. A run's folder is written as the user's URL, a slash, and the folder's own name."""
+
+from __future__ import annotations
+
+import hashlib
+import os
+from typing import Any
+
+from .._namespaces import Namespace
+
+
+def folder_in(url: str, namespace: Namespace) -> str:
+    """Only a local path is rewritten, since fsspec's paths leave out the host, the options and the rest of a chain."""
+    import fsspec
+
+    files, path = fsspec.url_to_fs(url)
+    return f"{path if _is_local(files) else url}/muster-{hashlib.sha256(namespace.token.encode()).hexdigest()[:16]}"
+
+
+def write(folder: str, name: str, data: memoryview) -> None:
+    files, path = _locate(folder)
+    files.makedirs(path, exist_ok=True)
+    with files.open(f"{path}/{name}", "wb") as file:
+        file.write(data)
+    if _is_local(files):
+        for changed in (f"{path}/{name}", path, os.path.dirname(path)):
+            _sync(changed)
+
+
+def read_into(data: memoryview, folder: str, name: str) -> None:
+    files, path = _locate(folder)
+    with files.open(f"{path}/{name}", "rb") as file:
+        file.readinto(data)
+
+
+def delete(folder: str, name: str) -> None:
+    files, path = _locate(folder)
+    if files.exists(f"{path}/{name}"):
+        files.rm_file(f"{path}/{name}")
+
+
+def delete_folder(folder: str) -> None:
+    files, path = _locate(folder)
+    if files.exists(path):
+        files.rm(path, recursive=True)
+
+
+def _locate(folder: str) -> tuple[Any, str]:
+    import fsspec
+
+    url, _, name = folder.rpartition("/")
+    files, path = fsspec.url_to_fs(url)
+    files.invalidate_cache()  # Other processes write there too.
+    return files, f"{path.rstrip('/')}/{name}" if path else name
+
+
+def _is_local(files: Any) -> bool:
+    import fsspec
+
+    return type(files) is fsspec.get_filesystem_class("file")
+
+
+def _sync(path: str) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

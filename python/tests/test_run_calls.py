@@ -1,0 +1,306 @@
+"""A call on a run gives what it gives elsewhere, every future ends, and a run's room is bounded."""
+
+import dataclasses
+import os
+import subprocess
+import sys
+import threading
+import time
+import traceback
+import uuid
+import weakref
+from concurrent.futures import Future
+
+import cloudpickle
+import joblib
+import numpy
+import pytest
+from conftest import eventually, output_of, python
+from joblib import Parallel, delayed
+
+import muster
+import muster.worker
+from muster import _run_token
+from muster._run import fleet, intake
+
+cloudpickle.register_pickle_by_value(sys.modules[__name__])
+
+
+@pytest.fixture
+def name(run):
+    return uuid.uuid4().hex
+
+
+@pytest.fixture
+def night(name):
+    with muster.Run(name, workers=2) as night, joblib.parallel_config(backend="muster"):
+        yield night
+        night.cancel()
+
+
+def in_thread(event):
+    return muster.worker.handler({**event, "idle": 0.3})
+
+
+def spoil(rows):
+    """As compiled code may, it ignores that the array is read-only."""
+    import ctypes
+
+    total = rows.sum()
+    ctypes.memset(rows.ctypes.data, 1, rows.nbytes)
+    return total
+
+
+def fill(out, row):
+    out[row] = 1
+
+
+@pytest.mark.parametrize("size", [50_000, 2_200_000])
+def test_no_call_changes_what_another_gets(night, size):
+    assert Parallel()(delayed(spoil)(numpy.zeros(size)) for _ in range(5)) == [0] * 5
+    assert list(night.executor.map(spoil, [night.share(numpy.zeros(size))] * 5)) == [0] * 5
+
+
+def test_joblibs_arrays_are_writable_where_its_own_backends_are(night):
+    assert Parallel()([delayed(fill)(numpy.zeros(50_000), 0)]) == [None]
+    for settings in ({"mmap_mode": "c"}, {"max_nbytes": None}):
+        assert Parallel(**settings)([delayed(fill)(numpy.zeros(500_000), 0)]) == [None]
+    with pytest.raises(ValueError, match="read-only"):
+        Parallel()([delayed(fill)(numpy.zeros(500_000), 0)])
+
+
+@pytest.mark.parametrize("columns", [1, 100_000])
+def test_a_write_to_a_memmap_is_refused_and_a_read_is_not(night, tmp_path, columns):
+    out = numpy.memmap(tmp_path / "out", float, "w+", shape=(4, columns))
+    for view in (out, out[::2], numpy.asarray(out)):
+        assert Parallel()([delayed(numpy.sum)(view)]) == [0]
+        with pytest.raises(ValueError, match="memory-mapped"):
+            Parallel()([delayed(fill)(view, 0)])
+    assert "memory-mapped" in str(night.executor.submit(fill, out, 0).exception())
+    assert "memory-mapped" in str(night.executor.submit(fill, night.share(out), 0).exception())
+    private = numpy.memmap(tmp_path / "out", float, "c")
+    assert Parallel()(delayed(fill)(own, 0) for own in (private, out.copy())) == [None] * 2
+
+
+def test_overlapping_parallels_see_changed_arrays_and_fail_apart(night):
+    def first_of(weights, waits):
+        if waits:
+            muster.worker.client().value("go").wait()
+        return weights[0]
+
+    weights = numpy.zeros(200_000)
+    outer = Parallel(return_as="generator")(delayed(first_of)(weights, waits) for waits in (False, True))
+    assert next(outer) == 0
+    weights += 1
+    inner = Parallel()([delayed(first_of)(weights, False)])
+    queued = Parallel(return_as="generator")(delayed(first_of)([2], True) for _ in range(4))
+    with pytest.raises(TypeError, match="pickle"):
+        Parallel()([delayed(id)(threading.Lock())])
+    night.client.value("go").set(True)
+    assert (inner, list(outer), list(queued)) == ([1], [0], [2] * 4)
+
+
+def test_a_result_leaves_its_class_alone_and_a_call_gets_the_class_as_it_is(night):
+    class Score:
+        threshold = 1
+
+        def limit(self):
+            return self.threshold
+
+    def when_told():
+        muster.worker.client().value("go").wait()
+        return Score()
+
+    method, shared, future = Score.limit, night.share(Score()), night.executor.submit(when_told)
+    Score.threshold = 2
+    night.client.value("go").set(True)
+    assert type(future.result()) is Score
+    assert (Score.threshold, Score.limit) == (2, method)
+    assert night.executor.submit(lambda score: score.limit(), shared).result() == 2
+
+
+def test_joblib_raises_for_a_late_item_that_cannot_be_submitted(night):
+    with pytest.raises(TypeError, match="pickle"):
+        Parallel(timeout=30)(delayed(id)(threading.Lock() if n == 50 else n) for n in range(100))
+
+
+def test_the_run_can_feed_joblib_and_a_callback_can_wait_for_it(night):
+    one_by_one = (night.executor.submit(abs, -n).result(30) for n in range(20))
+    texts = Parallel(return_as="generator", timeout=30)(delayed(str)(n) for n in one_by_one)
+    assert Parallel(timeout=30)(delayed(int)(text) for text in texts) == list(range(20))
+
+    chained = Future()
+    first = night.executor.submit(lambda: muster.worker.client().value("go").wait())
+    first.add_done_callback(lambda done: chained.set_result(night.executor.submit(abs, done.result()).result(30)))
+    night.client.value("go").set(-1)
+    assert chained.result(30) == 1
+
+
+def test_shutting_down_waits_for_the_callbacks(night):
+    seen = []
+    for n in range(4):
+        night.executor.submit(abs, n).add_done_callback(lambda done: time.sleep(0.05) or seen.append(done.result()))
+    night.executor.shutdown()
+    assert sorted(seen) == [0, 1, 2, 3]
+
+
+def test_joblib_keeps_only_the_chunks_that_it_reads_ahead(night):
+    made, alive = [], []
+
+    def chunks():
+        for n in range(40):
+            made.append(weakref.ref(chunk := numpy.full(50_000, n)))
+            alive.append(sum(each() is not None for each in made))
+            yield chunk
+
+    assert Parallel(2, batch_size=1)(delayed(numpy.max)(chunk) for chunk in chunks()) == list(range(40))
+    assert max(alive) <= 8
+
+
+@pytest.mark.parametrize("rows", [12_500, 125_000])
+def test_ten_quotas_of_arguments_pass_through_a_run(night, rows, caplog):
+    def checked(chunk, _shared):
+        muster.worker.client().value("go").wait()
+        if chunk[0] % 7 == 3:
+            raise ValueError(chunk[0])
+        return chunk[: rows // 4] * 2
+
+    night.client.namespaces.set_quota(night.namespace, 4 << 20)
+    shared = night.share(numpy.ones(200_000))
+    chunk, futures = numpy.zeros(rows), []
+    for n in range((40 << 20) // chunk.nbytes):
+        chunk[:] = n
+        futures.append(night.executor.submit(checked, chunk, shared))
+        assert "waiting for room" not in caplog.text
+    cancelled = [future for future in futures[2::5] if future.cancel()]
+    assert cancelled
+    night.client.value("go").set(True)
+    for n, future in enumerate(futures):
+        if future not in cancelled:
+            assert future.exception(60).args == (n,) if n % 7 == 3 else set(future.result(60)) == {2 * n}
+    eventually(lambda: night._inputs.stored_bytes == 1_600_000)
+
+
+def test_an_argument_is_freed_when_the_last_call_that_has_it_ends(night):
+    def total(rows, value):
+        muster.worker.client().value(value).wait()
+        return rows.sum()
+
+    futures = [night.executor.submit(total, numpy.ones(100_000), value) for value in ("a", "b", "b", "b")]
+    night.client.value("a").set(True)
+    assert (futures[0].result(), night.client.map("run/data").size()) == (100_000, 1)
+    night.client.value("b").set(True)
+    assert [future.result() for future in futures] == [100_000] * 4
+    assert night.client.map("run/data").size() == 0
+
+
+@pytest.mark.parametrize("quota", [None, 4 << 20])
+def test_calls_with_large_arguments_can_wait_for_each_other(night, monkeypatch, quota):
+    def meet(rows):
+        muster.worker.client().barrier("both", 2).wait()
+        return rows[0]
+
+    monkeypatch.setattr(intake, "_QUEUED_BYTES", 1)
+    monkeypatch.setattr(intake, "_STALLED_SECONDS", 0.3)
+    night.client.namespaces.set_quota(night.namespace, quota)
+    assert list(night.executor.map(meet, [numpy.full(200_000, n) for n in (1, 2)], timeout=60)) == [1, 2]
+
+
+def test_an_odd_exception_or_result_fails_only_its_own_future(night):
+    @dataclasses.dataclass(frozen=True)
+    class Frozen(Exception):
+        pass
+
+    class Mute(Exception):
+        def __repr__(self):
+            raise ValueError
+
+        __str__ = __reduce__ = __repr__
+
+    class ExitsWhenLoaded:
+        def __reduce__(self):
+            return sys.exit, (3,)
+
+    def throw(kind):
+        raise kind
+
+    frozen = night.executor.submit(throw, Frozen).exception()
+    assert type(frozen) is Frozen
+    assert "in throw" in str(frozen.__cause__)
+    assert "Mute" in str(night.executor.submit(throw, Mute).exception())
+    assert isinstance(night.executor.submit(ExitsWhenLoaded).exception(), SystemExit)
+    with pytest.raises(RuntimeError, match="Frozen"):
+        Parallel(timeout=30)([delayed(throw)(Frozen)])
+    assert night.executor.submit(abs, -1).result() == 1
+
+
+AFTER_MAIN = """
+import sys, threading, muster
+
+def job():
+    with muster.Run(sys.argv[1], workers=1) as run:
+        opened.set()
+        threading.main_thread().join()
+        print(len(run.executor.submit(bytes, run.share(bytes(5_000_000))).result()))
+
+opened = threading.Event()
+threading.Thread(target=job).start()
+opened.wait()
+"""
+
+
+def test_large_values_travel_after_the_main_thread_has_ended(name):
+    assert output_of(python("-c", AFTER_MAIN, name)) == "5000000\n"
+
+
+def test_a_worker_whose_place_has_gone_to_another_begins_no_more_calls(name, monkeypatch):
+    leases, ended, try_acquire = [], [], muster.Semaphore.try_acquire
+    monkeypatch.setattr(muster.Semaphore, "try_acquire", lambda own: leases.append(try_acquire(own)) or leases[-1])
+    with muster.Run(name, 1, launch=lambda event: ended.append(muster.worker.handler({**event, "idle": 600}))) as night:
+        night.executor.submit(int).result()
+        places = night.client.semaphore("run/places/1")
+        places.release(leases[0])
+        places.acquire()
+        future = night.executor.submit(int)
+        eventually(lambda: {"calls": 1} in ended or future.done())
+        assert future.cancel()
+
+
+def test_launches_that_are_all_late_do_not_fail_a_run(name, monkeypatch):
+    def launch(event):
+        with muster.Client(namespace=event["namespace"]) as client:
+            eventually(lambda: not client.map("run/launches").get(event["ticket"]))
+            client.map("run/durations").set("abs", 90.0)  # So that each worker makes one call.
+        in_thread({**event, "seconds": 100})
+
+    monkeypatch.setattr(fleet, "_FIRST_PAUSE_SECONDS", 0.0001)
+    monkeypatch.setattr(fleet, "_SECONDS_TO_COME", 0.3)
+    monkeypatch.setattr(muster.Semaphore, "available", lambda _: 1)  # No look at the places finds one at work.
+    with muster.Run(name, workers=1, launch=launch) as night:
+        assert list(night.executor.map(abs, range(12))) == list(range(12))
+
+
+def test_no_run_token_is_quoted_from_a_failed_launch_call_or_task(night, name, monkeypatch, caplog):
+    token = _run_token.derive("parent", night.namespace)
+
+    def fail(_):
+        raise subprocess.CalledProcessError(127, ["env", f"MUSTER_TOKEN={token}"])
+
+    monkeypatch.setattr(fleet, "_FIRST_PAUSE_SECONDS", 0.0001)
+    with muster.Run(f"{name}-launched", workers=1, launch=fail) as launched:
+        errors = [launched.executor.submit(int).exception(), night.executor.submit(fail, 0).exception()]
+    assert errors[1].returncode == 127
+    with pytest.raises(subprocess.CalledProcessError):
+        night.client.tasks("set", 1).run(fail)
+    texts = ["".join(traceback.format_exception(type(error), error, None)) for error in errors]
+    for text in (*texts, caplog.text, str(night.client.tasks("set", 1).failures())):
+        assert "MUSTER_TOKEN=run." in text
+        assert token[-64:-50] not in text
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("MUSTER_DRAWN_DRIVERS", "2"))))
+def test_a_drawn_program_sees_what_it_sees_with_a_process_pool_and_joblibs_own_backend(name, seed):
+    driver = os.path.join(os.path.dirname(__file__), "drawn_driver.py")
+    on_run, standard = (output_of(python(driver, seed, how)).splitlines() for how in (name, "standard"))
+    assert len(standard) == 30
+    assert on_run == standard

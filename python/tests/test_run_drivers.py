@@ -1,0 +1,352 @@
+"""Which results a run's later drivers get, and which code and which run a call belongs to."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import threading
+import uuid
+from concurrent.futures import BrokenExecutor, ThreadPoolExecutor
+from pathlib import Path
+
+import cloudpickle
+import joblib
+import numpy
+import pytest
+from conftest import eventually
+
+import muster
+import muster.worker
+from muster._run import results, storage
+
+cloudpickle.register_pickle_by_value(sys.modules[__name__])
+
+
+@pytest.fixture
+def name(run):
+    return uuid.uuid4().hex
+
+
+@pytest.fixture
+def program(name, tmp_path):
+    """Runs a script that lies in `tmp_path` from another folder. It ends only when its workers close its output."""
+    (tmp_path / "current").mkdir()
+    environment = {**os.environ, "PYTHONPATH": str(Path(muster.__file__).parents[1]), "PYTHONDONTWRITEBYTECODE": "1"}
+
+    def run(text, *arguments):
+        (tmp_path / "driver.py").write_text(f"import os, sys, time, muster, muster.worker\nNAME = {name!r}\n{text}")
+        command = [sys.executable, "-u", tmp_path / "driver.py", *map(str, arguments)]
+        options = {"cwd": tmp_path / "current", "env": environment, "timeout": 120}
+        return subprocess.run(command, stdout=subprocess.PIPE, text=True, **options).stdout.strip()
+
+    return run
+
+
+@contextlib.contextmanager
+def failing(name, **settings):
+    with contextlib.suppress(ConnectionAbortedError), muster.Run(name, **{"workers": 1, **settings}) as night:
+        yield night
+        raise ConnectionAbortedError
+
+
+def count(*_):
+    return muster.worker.client().counter("made").add()
+
+
+def in_thread(event):
+    return muster.worker.handler({**event, "idle": 0.3})
+
+
+ENDINGS = """
+def calls():
+    with muster.Run(NAME, workers=1) as run:
+        yield call(run)
+
+def call(run):
+    print(run.executor.submit(lambda: muster.worker.client().counter("made").add()).result())
+
+if sys.argv[1] == "abandoned generator":
+    next(calls())
+elif sys.argv[1] == "never closed":
+    call(muster.Run(NAME, workers=1))
+else:
+    with muster.Run(NAME, workers=1) as run:
+        call(run)
+        exec(sys.argv[1])
+"""
+
+
+@pytest.mark.parametrize(
+    ("ending", "second"),
+    [
+        ("sys.exit(0)", "2"),
+        ("sys.exit()", "2"),
+        ("abandoned generator", "2"),
+        ("never closed", "2"),
+        ("run.executor.submit(os._exit, 78).exception()", "2"),
+        ("sys.exit(1)", "1"),
+        ("os.fork() or sys.exit(0); os.wait(); sys.exit(1)", "1"),
+    ],
+)
+def test_only_a_driver_that_failed_leaves_its_results(program, ending, second):
+    assert [program(ENDINGS, ending), program(ENDINGS, ending)] == ["1", second]
+
+
+def test_a_driver_says_once_that_it_carries_on(name, caplog):
+    with failing(name, workers=0):
+        assert "carrying on" not in caplog.text
+    for _ in range(2):
+        muster.Run(name, workers=0).close()
+    assert caplog.text.count("carrying on") == 1
+
+
+def test_an_ended_runs_worker_does_not_answer_the_next(name):
+    def slow_at_first():
+        if (number := count()) == 1:
+            muster.worker.client().value("go").wait()
+        return number
+
+    with ThreadPoolExecutor() as pool:
+        with failing(name, workers=0) as first:
+            first.executor.submit(slow_at_first)
+            late = pool.submit(in_thread, first.event)
+            eventually(first.client.counter("made").get)
+        muster.Run(name, workers=0).close()
+        with muster.Run(name, workers=0) as last:
+            future = last.executor.submit(slow_at_first)
+            last.client.value("go").set(True)
+            late.result()
+            in_thread(last.event)
+            assert future.result() == 2
+
+
+EDITED = """
+import dataclasses, typing, pricing
+
+@dataclasses.dataclass
+class Order(typing.Generic[typing.TypeVar("T")]):
+    net: int
+
+def bill(order):
+    return Order(pricing.price(order.net)), muster.worker.client().counter("made").add()
+
+with muster.Run(NAME, workers=1) as run:
+    order, made = run.executor.submit(bill, Order(100)).result()
+    print(type(order) is Order, order.net, made)
+    os.kill(os.getpid(), 9)
+"""
+
+
+def test_a_result_is_reused_unless_a_module_that_its_worker_imported_has_changed(program, tmp_path):
+    (tmp_path / "pricing.py").write_text("def price(net):\n    from taxes.vat import RATE\n    return net + RATE")
+    (tmp_path / "taxes").mkdir()
+    (tmp_path / "taxes/vat.py").write_text("RATE = 20")
+    assert [program(EDITED), program(EDITED)] == ["True 120 1"] * 2
+    (tmp_path / "taxes/vat.py").write_text("RATE = 25")
+    assert program(EDITED) == "True 125 2"
+    (tmp_path / "pricing.py").write_text("def price(net): return net")
+    assert program(EDITED) == "True 100 3"
+
+
+def test_a_worker_that_has_other_code_than_the_driver_gives_no_result(program, tmp_path):
+    (tmp_path / "pricing.py").write_text("def price(): return 1")
+    text = """
+import pricing
+with muster.Run(NAME, workers=1) as run:
+    with open(pricing.__file__, "w") as file:
+        file.write("def price(): return 2")
+    print(run.executor.submit(pricing.price).exception())
+"""
+    assert "another version of the module pricing" in program(text)
+
+
+def test_local_workers_find_modules_and_files_as_the_driver_does(program, tmp_path):
+    (tmp_path / "added").mkdir()
+    for path in ("features.py", "current/features.py", "added/extras.py"):
+        (tmp_path / path).write_text(f"def where(): return {path!r}")
+    (tmp_path / "current/logging.py").write_text("raise ImportError")
+    text = """
+import features
+with muster.Run(NAME, workers=1) as run:
+    print(run.executor.submit(features.where).result(30))
+    sys.path.append(sys.argv[1])
+    os.chdir(sys.argv[1])
+    import extras
+    print(run.executor.submit(extras.where).result(), *run.executor.submit(os.listdir).result())
+"""
+    assert program(text, tmp_path / "added").split() == ["features.py", "added/extras.py", "extras.py"]
+
+
+def test_workers_that_cannot_start_fail_the_run(name, monkeypatch):
+    monkeypatch.setenv("PYTHONHASHSEED", "not a number")
+    with pytest.raises(BrokenExecutor, match="ended as they started"), muster.Run(name, workers=1) as night:
+        night.executor.submit(int).result(30)
+
+
+def test_workers_end_with_a_killed_driver_whose_forked_child_lives_on(program, tmp_path):
+    text = """
+with muster.Run(NAME, workers=1) as run:
+    print(run.executor.submit(abs, -1).result())
+    if child := os.fork():
+        with open(sys.argv[1], "w") as file:
+            print(child, file=file)
+        os.kill(os.getpid(), 9)
+    os.close(1)
+    time.sleep(200)
+"""
+    try:
+        assert program(text, tmp_path / "child") == "1"
+    finally:
+        os.kill(int((tmp_path / "child").read_text()), signal.SIGKILL)
+
+
+def test_a_launched_worker_serves_only_the_driver_that_launched_it(name):
+    ended = []
+    with failing(name, launch=lambda event: ended.append(muster.worker.handler({**event, "idle": 600}))) as first:
+        first.executor.submit(int).result()
+    with failing(name, workers=0) as second:
+        future = second.executor.submit(float)
+        eventually(lambda: ended or future.done())
+        assert ended == [{"calls": 1}]
+
+
+@pytest.mark.parametrize("ending", ["run.cancel()", "raise KeyboardInterrupt", "os.kill(os.getpid(), 9)"])
+def test_the_programs_that_a_call_started_end_with_its_worker(program, ending):
+    text = """
+import subprocess
+with muster.Run(NAME, workers=1) as run:
+    run.executor.submit(subprocess.run, "(touch begun; sleep 60; echo outlived) & wait", shell=True)
+    while not os.path.exists("begun"):
+        time.sleep(0.01)
+    print("begun")
+    exec(sys.argv[1])
+"""
+    assert program(text, ending) == "begun"
+
+
+def test_workers_on_threads_of_one_process_each_belong_to_their_own_run(name):
+    def count_when_told():
+        client = muster.worker.client()
+        client.value("begun").set(True)
+        client.value("go").wait()
+        with ThreadPoolExecutor() as pool:
+            return count(), repr(pool.submit(count).exception())
+
+    with failing(name, launch=in_thread) as one, failing(f"{name}-2", launch=in_thread) as other:
+        futures, seen = [], []
+        for night in (one, other):
+            futures.append(night.executor.submit(count_when_told))
+            night.client.value("begun").wait()
+        for night, future in zip((one, other), futures):
+            night.client.value("go").set(True)
+            seen.append(future.result()[1])
+        assert [night.client.counter("made").get() for night in (one, other)] == [1, 2]
+        assert "several runs" in seen[0]
+
+
+def test_joblib_uses_the_run_of_its_own_thread(name):
+    both_open = threading.Barrier(3, timeout=60)
+
+    def count_by_joblib(calls):
+        with joblib.parallel_config(backend="muster"):
+            return max(joblib.Parallel()(joblib.delayed(count)() for _ in range(calls)))
+
+    def drive(calls):
+        with muster.Run(f"{name}-{calls}", workers=1) as night:
+            both_open.wait()
+            count_by_joblib(calls)
+            both_open.wait()
+            return night.client.counter("made").get()
+
+    with ThreadPoolExecutor() as pool:
+        made = pool.map(drive, [3, 5])
+        both_open.wait()
+        of_neither = pool.submit(count_by_joblib, 1).exception()
+        both_open.wait()
+        assert list(made) == [3, 5]
+    assert "several runs" in str(of_neither)
+    with muster.Run(name, workers=1), ThreadPoolExecutor() as pool:
+        muster.Run(f"{name}-inner", workers=0).close()
+        assert (count_by_joblib(1), pool.submit(count_by_joblib, 1).result()) == (1, 2)
+
+
+def doubled(first, second):
+    return first + second, count()
+
+
+def double_on(night):
+    rows = numpy.arange(400_000.0)
+    total, made = night.executor.submit(doubled, night.share(rows - 1), night.share(rows + 1)).result()
+    assert numpy.array_equal(total, rows * 2)
+    return made
+
+
+def test_a_restart_with_storage_redoes_nothing(name, tmp_path):
+    for _ in range(2):
+        with failing(name, storage=tmp_path) as night:
+            assert double_on(night) == 1
+
+
+@pytest.mark.parametrize("harm", [Path.unlink, lambda file: file.write_bytes(bytes(file.stat().st_size))])
+@pytest.mark.parametrize("second_folder", ["first", "second"])
+def test_a_restart_does_without_the_files_that_were_lost_or_damaged(name, tmp_path, harm, second_folder):
+    with failing(name, storage=tmp_path / "first") as night:
+        assert double_on(night) == 1
+    for file in list(tmp_path.glob("first/*/*")):
+        harm(file)
+    with muster.Run(name, workers=1, storage=tmp_path / second_folder) as night:
+        assert double_on(night) == 2
+    assert not list(tmp_path.glob("*/*/*"))
+
+
+def test_files_are_synced_and_checked_and_go_when_the_run_is_cancelled(name, tmp_path, monkeypatch):
+    synced = []
+    monkeypatch.setattr(storage.os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    with muster.Run(name, workers=1, storage=tmp_path) as night:
+        shared = night.share(numpy.ones(100_000))
+        (file,) = tmp_path.glob("*/*")
+        file.write_bytes(bytes(800_000))
+        assert "damaged" in str(night.executor.submit(numpy.sum, shared).exception())
+        assert {file.stat().st_ino, file.parent.stat().st_ino} <= set(synced)
+        night.cancel()
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("url", ["dir://inner::file://{}", "simplecache::file://{}/inner"])
+def test_the_storages_url_keeps_its_chain(name, tmp_path, url):
+    with muster.Run(name, workers=1, storage=url.format(tmp_path)) as night:
+        assert double_on(night) == 1
+        assert len(list(tmp_path.glob("inner/*/*"))) == 3
+    assert not list(tmp_path.glob("inner/*/*"))
+
+
+def test_a_driver_that_is_slow_to_close_deletes_nothing_of_its_successors(name, monkeypatch):
+    is_clearing, may_clear, delete = threading.Event(), threading.Event(), muster.Map.delete
+
+    def delete_late(handle):
+        if not is_clearing.is_set():
+            is_clearing.set()
+            may_clear.wait(60)
+        return delete(handle)
+
+    first = muster.Run(name, workers=0)
+    first.share(numpy.ones(100_000))
+    monkeypatch.setattr(muster.Map, "delete", delete_late)
+    with ThreadPoolExecutor() as pool:
+        closing = pool.submit(first.close)
+        assert is_clearing.wait(60)
+        with failing(name, workers=0) as second:
+            future = second.executor.submit(numpy.sum, second.share(numpy.ones(100_000)))
+            may_clear.set()
+            closing.result()
+            in_thread(second.event)
+            assert future.result(30) == 100_000
+
+
+def test_the_results_of_drivers_that_keep_failing_do_not_pile_up(name, monkeypatch):
+    monkeypatch.setattr(results, "_KEPT_BYTES", 1 << 20)
+    for number in range(5):
+        with failing(name, launch=in_thread) as night:
+            assert night.client.map("run/data").size() == min(number, 2)
+            night.executor.submit(bytes, night.share(bytes(400_000 + number))).result()
