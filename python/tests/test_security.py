@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import importlib.util
+import os
 import pickle
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -187,10 +188,12 @@ def test_a_wait_ends_when_its_token_is_withdrawn(secured, worker, monkeypatch):
 
 def test_a_runs_workers_get_only_a_run_token_and_not_in_their_arguments(secured, worker):
     def secrets():
-        import os
         import sys
 
         return os.environ["MUSTER_TOKEN"], sys.argv[1:]
 
     with muster.Run("secured", workers=1, cluster=secured.nodes, credentials=worker) as run:
-        assert run.executor.submit(secrets).result() == (run.client.run_token(run.namespace), ["--with-parent"])
+        assert run.executor.submit(secrets).result() == (
+            run.client.run_token(run.namespace),
+            ["--parent", str(os.getpid())],
+        )
