@@ -8,8 +8,4 @@
 
 **Fix.** If the newest segment cannot be read, a verdict of this format decides.
 
-**Two more, by reading.** Format 6 is the first whose trial can meet an earlier trial's files. Its commit wrote over the last upgrade's verdict
-before it was committed, and a new trial would have deleted the files of a commit that 0.5.0 had not finished. The old verdict now stays until
-the commit, and an unfinished commit of any release is finished first.
-
-**Tests.** `TrialTest.damageToTheOnlyNewSegmentDoesNotBeginAnotherTrial` and `aCommitThatIsCutShortLeavesTheLastUpgradesVerdictAsItWas`.
+**Tests.** `TrialTest.damageToTheOnlyNewSegmentDoesNotBeginAnotherTrial`.

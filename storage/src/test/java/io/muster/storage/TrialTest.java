@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.storage.Store.Contents;
 import io.muster.storage.memory.EarlierRelease;
+import io.muster.storage.memory.MemoryDisk;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
@@ -195,6 +196,31 @@ class TrialTest {
         assertThat(machine.files("trial-"))
                 .anyMatch(name -> name.contains("deleted-log"))
                 .noneMatch(name -> name.matches("trial-(file|deleted|damaged|of)-.*"));
+    }
+
+    @Test
+    void aCommitThatRelease050HadBegunIsFinishedBeforeTheNextTrial() throws IOException {
+        runEarlierRelease(1);
+        machine.start();
+        Model committed = new Workload(machine, old).run(200).settle();
+        MemoryDisk.Copy onTrial = machine.disk.copy();
+        for (int step = 0; EarlierRelease.startsOn(machine.disk); step++) {
+            crash(false);
+            machine.disk.restoreSnapshot(onTrial);
+            machine.start();
+            machine.settle();
+            machine.disk.haltAfter(step);
+            machine.trial.commit(VERDICT);
+            crash(false);
+        }
+        String renamed = machine.files("log-").getLast();
+        EarlierRelease.relabel(machine.disk, name -> name.equals(renamed) || name.startsWith("trial-"), 5);
+        for (String name : machine.files("trial-")) {
+            machine.disk.rename(name, name.replaceFirst("-[0-9]+-", "-"));
+        }
+
+        assertThat(Model.of(machine.start())).isEqualTo(committed);
+        assertThat(machine.trial.earlierRelease()).isEqualTo("0.5.0");
     }
 
     private void runEarlierRelease(long seed) {
