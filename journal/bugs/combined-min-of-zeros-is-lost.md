@@ -34,4 +34,5 @@ Where every replica's snapshot covers the merge, nothing shows which key it was.
 
 **Tests.** `FormsTest` compares every type and operation with a plain model, under combining and reloads. `DroppedMergesTest`,
 `DroppedMergeStoriesTest` and `StatusIT.itFailsWhileAnOutvotedCopyIsKept` cover the rest. `OldLogsTest` has eight logs in which 31de2fe4 itself
-met such merges. The simulator's `Stampedes` now sends a short vector whose min or max is zeros.
+met such merges. The simulator's `Stampedes` now sends a short vector whose min or max is zeros. With the bug planted again, `FormsTest` fails at
+its second trial and the simulator in 3 of its first 40 seeds. With the old entries making the merge, `OldLogsTest` fails 28 tests.

@@ -6,6 +6,7 @@
 
 **Cause.** A commit that had been cut short was finished only if it was to this format. Otherwise a trial began, and removed all `trial-*` files.
 
-**Fix.** An unfinished commit of either release is finished first.
+**Fix.** An unfinished commit of either release is finished first. That alone did not bring the cluster up: the other nodes threw away trials that
+the first had committed, and so looked like old copies. A folder that is still on trial for 0.5.0 is therefore refused, unchanged, with the way forward.
 
-**Tests.** `TrialTest.aCommitThatRelease050HadBegunIsFinishedBeforeTheNextTrial`.
+**Tests.** `TrialTest.aCommitThatRelease050HadBegunIsFinishedBeforeTheNextTrial` and `aTrialOfRelease050ThatAnotherNodeMayHaveCommittedIsLeftAlone`.

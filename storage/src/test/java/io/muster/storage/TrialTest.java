@@ -3,8 +3,10 @@ package io.muster.storage;
 import static io.muster.storage.Machine.bytes;
 import static io.muster.storage.Machine.entries;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.storage.Store.Contents;
+import io.muster.storage.compat.FolderUpgrade;
 import io.muster.storage.memory.EarlierRelease;
 import io.muster.storage.memory.MemoryDisk;
 import java.io.IOException;
@@ -215,12 +217,30 @@ class TrialTest {
         }
         String renamed = machine.files("log-").getLast();
         EarlierRelease.relabel(machine.disk, name -> name.equals(renamed) || name.startsWith("trial-"), 5);
-        for (String name : machine.files("trial-")) {
-            machine.disk.rename(name, name.replaceFirst("-[0-9]+-", "-"));
-        }
+        nameTrialAsRelease050Did();
 
         assertThat(Model.of(machine.start())).isEqualTo(committed);
         assertThat(machine.trial.earlierRelease()).isEqualTo("0.5.0");
+    }
+
+    @Test
+    void aTrialOfRelease050ThatAnotherNodeMayHaveCommittedIsLeftAlone() throws IOException {
+        runEarlierRelease(1);
+        machine.start();
+        machine.settle();
+        crash(false);
+        nameTrialAsRelease050Did();
+        var before = machine.disk.list();
+
+        assertThatThrownBy(() -> new FolderUpgrade(machine.disk, machine.random, machine.failures::add))
+                .hasMessageContaining("Finish that with 0.5.0");
+        assertThat(machine.disk.list()).isEqualTo(before);
+    }
+
+    private void nameTrialAsRelease050Did() throws IOException {
+        for (String name : machine.files("trial-")) {
+            machine.disk.rename(name, name.replaceFirst("-[0-9]+-", "-"));
+        }
     }
 
     private void runEarlierRelease(long seed) {

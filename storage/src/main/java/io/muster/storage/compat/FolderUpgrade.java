@@ -6,6 +6,7 @@ import io.muster.protocol.Payload;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FrameWriter;
 import io.muster.storage.disk.Framing;
+import io.muster.storage.disk.UnusableFolderException;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.function.Consumer;
@@ -42,9 +43,10 @@ public final class FolderUpgrade implements FolderTrial {
         if (log != null
                 && log.isOfEarlierRelease()
                 && (log.isNewest() || saved == null || saved.isOfEarlierRelease())) {
+            requireNoTrialOfFormat5(log);
             format = log.format();
             lastOldSegment = log.segment();
-            trial = traces.trialOf(log);
+            trial = UpgradeTraces.trialOf(log, files);
             if (trial == 0) {
                 trial = Framing.randomNonZero(random);
                 files.begin(log.end() + HexFormat.of().toHexDigits(trial));
@@ -56,6 +58,15 @@ public final class FolderUpgrade implements FolderTrial {
             files.finishCommit();
         }
         verdict = saved == null ? null : saved.bytes();
+    }
+
+    /** Another node may have committed it, and would take this folder without it for an old copy. */
+    private void requireNoTrialOfFormat5(UpgradeTraces.LogEnd log) throws IOException {
+        if (UpgradeTraces.trialOf(log, TrialFiles.ofFormat5(folder)) != 0) {
+            throw new UnusableFolderException(
+                    "its upgrade to release 0.5.0 is unfinished. Finish that with 0.5.0 on all nodes first. If no"
+                            + " node's folder has a file whose name ends in upgrade-verdict, you may instead delete the trial-* files in all of them");
+        }
     }
 
     /** What the store must use in place of the folder. */

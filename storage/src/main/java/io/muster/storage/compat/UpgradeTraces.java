@@ -63,9 +63,8 @@ public record UpgradeTraces(Disk folder) {
         return null;
     }
 
-    /** This release's trial of a log that ends like this, or 0. */
-    long trialOf(LogEnd log) throws IOException {
-        TrialFiles files = new TrialFiles(folder);
+    /** The trial of a log that ends like this, or 0. */
+    static long trialOf(LogEnd log, TrialFiles files) throws IOException {
         return files.after(files.marker() + log.end).stream()
                 .filter(id -> id.matches("[0-9a-f]{16}"))
                 .map(HexFormat::fromHexDigitsToLong)

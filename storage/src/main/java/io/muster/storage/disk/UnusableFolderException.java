@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class UnusableFolderException extends IOException {
     private static final long serialVersionUID = 1L;
 
-    UnusableFolderException(String message) {
+    public UnusableFolderException(String message) {
         super(message);
     }
 }
