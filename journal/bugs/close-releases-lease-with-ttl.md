@@ -10,3 +10,5 @@
 else knows its number.
 
 **Tests.** `GroupLeasesTest.lettingGoEndsOnlyALeaseWithoutATerm` and `LeaseStoriesTest.closingSparesALeaseThatAnotherClientGaveATimeToLive`.
+
+**Python's client** has the same fix, shown by `test_closing_leaves_a_lease_to_which_another_client_has_given_a_time_to_live` in `python/tests/test_leases.py`.

@@ -18,3 +18,5 @@ step before or after a loop was given a recorded read from before that step. So 
 `DIVERGED` at the numbered call that followed.
 
 **Tests.** `ReceivingRerunsTest`.
+
+**Python's client** has the same fix, shown by `test_every_schedule_of_concurrent_jobs_gets_the_original_results` in `python/tests/test_places.py`.

@@ -14,3 +14,5 @@ grant was lost on its way gets the same answer. Older entries are kept apart by 
 **Cost.** A queue or semaphore holds one more number, which is not charged.
 
 **Tests.** `GroupLeasesTest.aRequestThatLostItsGrantToADeleteEndsThoughTheQueueIsMadeAgain`, and the two stories of a delete in `LeaseStoriesTest`.
+
+**Python's client** has the same fix, shown by `test_a_delete_just_after_the_grant_ends_the_wait` in `python/tests/test_leases.py`.

@@ -14,3 +14,5 @@ the queue's end: its confirm has removed it, and later items may have been deliv
 **Tests.** `ItemOwnersTest`, `LeasesTest.aTakeThatMissesItsDeadlineWhileConfirmingPutsItsItemBackAndDoesNotAlsoShowIt` and
 `ClosingStoriesTest.theCloserAloneGetsTheItemOfATakeWhoseConfirmIsNotAnswered`. The simulator's model of a queue learned from the error which item
 might be put back, and now reads that from the client's frames, in `Confirms`.
+
+**Python's client** has the same fix, shown by `test_a_takes_item_ends_with_one_of_its_queue_its_caller_and_the_closer` in `python/tests/test_ownership.py`.

@@ -10,3 +10,5 @@ after `close`, got `DidNotHappenException`.
 **Fix.** Those keep their doubt too, until they have an answer. A node's `DENIED` or `MALFORMED` for such a repeat also leaves the outcome unknown.
 
 **Tests.** `RerunStoriesTest.aRepeatOfWhatMayHaveHappenedIsNeverSaidNotToHave`.
+
+**Python's client** has the same fix, shown by `test_the_repeat_of_a_call_in_doubt_is_never_said_not_to_have_happened` in `python/tests/test_places.py`. It had made the same mistake for a checkpoint after `close`, and for a checkpoint, step or chosen number that got `DENIED`.

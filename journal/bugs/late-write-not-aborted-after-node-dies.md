@@ -13,3 +13,5 @@ made once would be stranded if the nodes were replaced later. A client that is s
 if it has not got through.
 
 **Tests.** `SpareConnectionTest`.
+
+**Python's client** has the same fix, shown by `test_a_late_write_still_aborts_its_set` and `test_an_abort_that_got_no_answer_is_seen_through_or_reported` in `python/tests/test_copies.py`.

@@ -12,3 +12,5 @@ clean.
 an outcome at that place.
 
 **Tests.** `ItemOwnersTest` gives every way to get an item a deadline, a cancellation and a `close` after each frame, and counts the item's owners.
+
+**Python's client** has the same fix, shown by `test_a_takes_item_ends_with_one_of_its_queue_its_caller_and_the_closer` in `python/tests/test_ownership.py`.

@@ -16,3 +16,5 @@ held are not counted, since they depend on the item. So runs whose concurrent jo
 call.
 
 **Tests.** `RerunStoriesTest.aSlowRunCannotReplaceALaterCheckpointHoweverOftenItSaves`, and the trace of an expired checkpoint.
+
+**Python's client** has the same fix, shown by `test_a_slow_runs_checkpoint_does_not_replace_a_later_one` and `test_a_checkpoint_whose_call_has_expired_is_sent_again_with_its_serial` in `python/tests/test_places.py`.

@@ -13,3 +13,5 @@ limit to later ones. Sending the whole limit for all would let reconnections pro
 wait.
 
 **Tests.** `RerunStoriesTest.eachWaitOfAChainHasItsWholeLimitAndNoMoreThroughReconnections`.
+
+**Python's client** has the same fix, shown by `test_each_of_a_chains_waits_has_the_whole_limit_and_no_more` in `python/tests/test_places.py`.

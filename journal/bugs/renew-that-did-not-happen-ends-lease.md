@@ -16,3 +16,5 @@ client, which goes on sending it and reports an unknown outcome. To go on renewi
 
 **Tests.** `LeaseStoriesTest.aRenewThatDidNotHappenLeavesTheLeaseRenewed`, `aReleaseThatIsRefusedLeavesTheLeaseRenewed` and
 `aConfirmThatWasGivenUpHasAnUnknownOutcomeWhichItsRepeatLearns`.
+
+**Python's client** has the same fix, shown by `test_a_lease_stays_with_its_holder_or_is_ended_or_is_reported` in `python/tests/test_ownership.py`.

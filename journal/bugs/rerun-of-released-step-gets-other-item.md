@@ -15,3 +15,5 @@ counts.
 
 **Tests.** `ReceivingRerunsTest` draws programs whose concurrent jobs confirm, release and lose items, and runs each under five schedules with
 checkpoints at different places. `RerunStoriesTest.aRerunGetsTheItemThatItsFirstRunReleased` goes on with a step as well as with a numbered call.
+
+**Python's client** has the same fix, shown by `test_a_rerun_gets_a_released_item_that_only_a_step_followed` and `test_every_schedule_of_concurrent_jobs_gets_the_original_results` in `python/tests/test_places.py`.

@@ -12,3 +12,5 @@ and replay as they did.
 **Cost.** A call that follows an asynchronous `release` waits for its answer.
 
 **Tests.** `ReceivingRerunsTest`, and the trace of a step's lost item.
+
+**Python's client** has the same fix, shown by `test_a_reruns_release_is_told_that_the_lease_was_lost` in `python/tests/test_places.py`.
