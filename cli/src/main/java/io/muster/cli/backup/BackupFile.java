@@ -43,7 +43,7 @@ final class BackupFile {
     private static final int MAX_SLICE_BYTES = 1 << 20;
 
     /** What a whole file holds. The label tells it from every other backup. */
-    record Summary(String label, long objects) {}
+    record Summary(String label, long objects, int largestItemBytes) {}
 
     private BackupFile() {}
 
@@ -137,7 +137,12 @@ final class BackupFile {
             }
             byte[] label = in.readNBytes(in.readUnsignedShort());
             long position = (long) MAGIC.length + Integer.BYTES + Short.BYTES + label.length;
-            return new Summary(new String(label, UTF_8), readFrames(in, checksum, channel, position, readerOfGroup));
+            List<SnapshotSummary> groups = readFrames(in, checksum, channel, position, readerOfGroup);
+            int largestItemBytes = groups.stream()
+                    .mapToInt(SnapshotSummary::largestItemBytes)
+                    .max()
+                    .orElse(0);
+            return new Summary(new String(label, UTF_8), countObjects(groups), largestItemBytes);
         } catch (EOFException e) {
             throw CommandFailure.refused(file + " is damaged: it is cut short");
         } catch (MalformedException e) {
@@ -145,7 +150,7 @@ final class BackupFile {
         }
     }
 
-    private static long readFrames(
+    private static List<SnapshotSummary> readFrames(
             DataInputStream in,
             CRC32C checksum,
             FileChannel file,
@@ -163,8 +168,7 @@ final class BackupFile {
             require((int) checksum.getValue() == in.readInt(), "a checksum does not match");
             if (group == NO_GROUP) {
                 require(in.read() < 0, "it goes on after its end");
-                return countObjects(
-                        snapshots.values().stream().map(Snapshot::summary).toList());
+                return snapshots.values().stream().map(Snapshot::summary).toList();
             }
 
             Snapshot snapshot = snapshots.computeIfAbsent(

@@ -30,12 +30,9 @@ public final class RestoreCommand implements Callable<Integer> {
     @Mixin
     private final ClusterOptions cluster = new ClusterOptions();
 
-    private int largestItemBytes;
-
     @Override
     public Integer call() throws IOException {
-        BackupFile.Summary backup =
-                BackupFile.read(file, _ -> chunk -> largestItemBytes = Math.max(largestItemBytes, chunk.length));
+        BackupFile.Summary backup = BackupFile.check(file);
         try (Muster muster = cluster.client().connect()) {
             Ranges ranges = new Ranges(muster);
             List<Ranges.Answer> groups = ranges.read(0, Slots.DIRECTORY + 1, "restore-status");
@@ -87,7 +84,7 @@ public final class RestoreCommand implements Callable<Integer> {
     private List<Ranges.Answer> begin(
             Ranges ranges, List<Ranges.Answer> groups, long attempt, BackupFile.Summary backup) {
         try {
-            return ranges.change(groups, "restore-begin", attempt, backup.label(), largestItemBytes);
+            return ranges.change(groups, "restore-begin", attempt, backup.label(), backup.largestItemBytes());
         } catch (CompletionException e) {
             // A client wrote first, or a node is too small. So the groups that did close must open again.
             if (e.getCause() instanceof DidNotHappenException

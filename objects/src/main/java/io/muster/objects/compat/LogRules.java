@@ -418,4 +418,19 @@ public enum LogRules {
     public boolean freesResultsBesideWaits() {
         return isSince(6);
     }
+
+    /** Before, a round took room for a carry at every element once any might have wrapped, in any order of its calls. */
+    public boolean keepsOnlyTrueCarries() {
+        return isSince(6);
+    }
+
+    /** Before, a round's total was free, even if it was longer than all that had been contributed. */
+    public boolean chargesGrowthOfTotals() {
+        return isSince(6);
+    }
+
+    /** Before, an allreduce added integers of 8 or 16 bits that their sender had not widened, and cut the total to that width. */
+    public boolean refusesNarrowSumsOfRounds() {
+        return isSince(6);
+    }
 }

@@ -72,16 +72,29 @@ public final class Canonical {
         Layout layout = one.layout();
         boolean equal = layout.equals(other.layout());
         Block block = new Block();
+        Block otherBlock = new Block();
         for (int i = 0; equal && i < layout.blockCount(); i++) {
-            equal = (one.isEmpty(i) && other.isEmpty(i))
-                    || Objects.deepEquals(elementsOf(one, i, block), elementsOf(other, i, block));
+            equal = areEqual(one.block(i, block), other.block(i, otherBlock), layout.type());
         }
         return equal;
     }
 
-    private static Object elementsOf(PackedArray array, int index, Block block) {
-        Object elements = array.layout().type().newArray(array.layout().lengthOfBlock(index));
-        array.block(index, block).unpackTo(elements, 0);
+    /** In this form a sparse block gives no zeros, so two of them need not be unpacked. */
+    private static boolean areEqual(Block one, Block other, ElementType type) {
+        if (one.isDense() || other.isDense()) {
+            return Objects.deepEquals(elementsOf(one, type), elementsOf(other, type));
+        }
+        int count = one.count();
+        return count == other.count()
+                && Arrays.equals(one.places(), 0, count, other.places(), 0, count)
+                && (type.isFloating()
+                        ? Arrays.equals(one.doubles(), 0, count, other.doubles(), 0, count)
+                        : Arrays.equals(one.longs(), 0, count, other.longs(), 0, count));
+    }
+
+    private static Object elementsOf(Block block, ElementType type) {
+        Object elements = type.newArray(block.length());
+        block.unpackTo(elements, 0);
         return elements;
     }
 

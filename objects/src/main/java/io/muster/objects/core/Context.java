@@ -1,5 +1,7 @@
 package io.muster.objects.core;
 
+import io.muster.objects.vectors.Accumulator;
+
 /** What an object can do to the calls parked on it. Valid only during the method that received it. */
 public interface Context {
     /** The group's clock in milliseconds: the same on every replica, and still while the group has no primary. */
@@ -15,6 +17,12 @@ public interface Context {
 
     /** Completes every call that was parked on this object before the current one, as {@link #wake} would. */
     void wakeAll(byte[] result);
+
+    /**
+     * Comes just before calls are given a result for whose length no room was taken. Their records may hold this sum in its
+     * place, which has the same value and never changes again.
+     */
+    default void recordAs(byte[] result, Accumulator sum) {}
 
     /** Asks for one {@link LiveObject#onTime} at this time, in place of any earlier request; negative for none. */
     void wakeAt(long time);

@@ -96,6 +96,9 @@ public interface Invocation extends Context {
     /** The same for a result that is yet to be made. */
     default void reserveResult(long length) {}
 
+    /** Charges for what the call has added, if that could not be known in time to {@link #reserve} it. Later calls wait for it. */
+    default void chargeUnforeseen(long bytes) {}
+
     /** Throws {@code Refusal} unless so much more is free, which the call needs only for a while. */
     default void requireFree(long bytes) {}
 

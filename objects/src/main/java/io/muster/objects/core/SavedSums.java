@@ -4,10 +4,13 @@ import io.muster.objects.compat.OldAccumulator;
 import io.muster.objects.values.ChunkedResult;
 import io.muster.objects.vectors.Accumulator;
 import io.muster.objects.vectors.PackedAccumulator;
+import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ElementType;
 import io.muster.protocol.Layout;
+import io.muster.protocol.MalformedException;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the pieces of saved accumulators, or tells the heap that they will take once they are restored, which can be a
@@ -25,6 +28,23 @@ public final class SavedSums {
         return OldAccumulator.begins(piece)
                 ? OldAccumulator.readFirstPiece(piece)
                 : PackedAccumulator.readFirstPiece(piece);
+    }
+
+    /**
+     * Reads the next piece of any stored value, and returns the value so far.
+     *
+     * @param earlier what the piece before gave, or null for the first
+     */
+    public static Object readPiece(@Nullable Object earlier, ByteReader piece) {
+        if (earlier == null) {
+            return begins(piece) ? readFirstPiece(piece) : StoredValues.restore(piece);
+        } else if (earlier instanceof Accumulator sum) {
+            sum.readLaterPiece(piece);
+            return sum;
+        } else if (earlier instanceof ChunkedResult chunked) {
+            return chunked.withPiece(piece);
+        }
+        throw new MalformedException("a saved value goes on after its end");
     }
 
     /** Of any stored value, as {@link StoredValues#save} wrote it. It is 0 for one that takes about its own size. */

@@ -17,6 +17,7 @@ import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.SavedSums;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Key;
+import io.muster.objects.vectors.PackedAccumulator;
 import io.muster.objects.vectors.StoredValues;
 import io.muster.objects.vectors.Sums;
 import io.muster.protocol.ByteReader;
@@ -137,6 +138,9 @@ public final class LiveMap extends Entries implements Forecast.Source {
                 Object old = get(key);
                 byte[] result = call.reserveResult(StoredValues.result(old));
                 store(call, key, old, null);
+                if (old instanceof PackedAccumulator sum) {
+                    call.recordAs(result, sum); // A removal is taken to free what it records.
+                }
                 call.complete(result);
             }
             case "merge-all" -> {

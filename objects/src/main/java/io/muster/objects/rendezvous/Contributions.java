@@ -90,6 +90,10 @@ final class Contributions implements Partial, Contribution, RoundPart {
         long fingerprint = Contribution.fingerprintOf(vector, start);
         arguments.end();
         arguments.checkFits(merge, operand.layout());
+        if (merge == Merge.SUM && operand.layout().type().isSmallInteger() && rules.refusesNarrowSumsOfRounds()) {
+            throw arguments.bad(
+                    "a sum of " + operand.layout().type() + " is int64, so its terms must be sent as int64");
+        }
         Target target = new Target(round, parties, merge, operand.layout(), waits);
         Contributions one = new Contributions(target, new long[] {party, fingerprint}, operand.mergedBy(merge));
         one.vector = new ByteReader(vector.array(), start, vector.position() - start);

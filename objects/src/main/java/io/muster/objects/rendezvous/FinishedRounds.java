@@ -1,12 +1,16 @@
 package io.muster.objects.rendezvous;
 
 import io.muster.objects.core.RecordRuns;
+import io.muster.objects.core.SavedSums;
 import io.muster.objects.rendezvous.Contribution.Terms;
 import io.muster.objects.values.Footprint;
+import io.muster.objects.vectors.Accumulator;
 import io.muster.objects.vectors.Merge;
+import io.muster.objects.vectors.NarrowForm;
+import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import java.util.List;
+import io.muster.protocol.Status;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,26 +23,62 @@ final class FinishedRounds {
     private static final long MOST_KEPT_BYTES = 64 << 20;
     private static final long NOT_SET = -1;
 
+    /** A shorter total is not worth the time. */
+    private static final int LEAST_NARROWED_BYTES = 32 << 10;
+
     /** A round that has ended. Its terms have no layout, which the fingerprints cover. */
     static final class Round {
         final long number;
         final Terms terms;
-        final byte[] result;
         final long[] fingerprints;
+        private final int length;
 
-        Round(long number, int parties, String operation, byte[] result, long[] fingerprints) {
+        /** One of the forms of {@link StoredValues}, which is saved alike however the replica came by it. */
+        private final Object stored;
+
+        private Round(long number, Terms terms, long[] fingerprints, int length, Object stored) {
             this.number = number;
-            this.result = result;
+            this.terms = terms;
             this.fingerprints = fingerprints;
-            terms = new Terms(parties, operation, null);
+            this.length = length;
+            this.stored = stored;
+        }
+
+        static Round of(long number, int parties, String operation, byte[] result, long[] fingerprints) {
+            Accumulator narrow = result.length < LEAST_NARROWED_BYTES ? null : NarrowForm.of(result);
+            return new Round(
+                    number,
+                    new Terms(parties, operation, null),
+                    fingerprints,
+                    result.length,
+                    narrow == null ? result : narrow);
+        }
+
+        byte[] result() {
+            return StoredValues.result(stored);
+        }
+
+        /** Null if it is held as a result. */
+        @Nullable
+        Accumulator narrowForm() {
+            return stored instanceof Accumulator sum ? sum : null;
+        }
+
+        boolean isAborted() {
+            return stored instanceof byte[] result && result[0] == Status.ABORTED.code();
+        }
+
+        /** No more than its result's heap, and the same on every replica. */
+        long leastBytes() {
+            return stored instanceof Accumulator sum ? sum.leastBytes() : length;
         }
 
         private long dataBytes() {
-            return result.length + (long) Long.BYTES * fingerprints.length;
+            return length + (long) Long.BYTES * fingerprints.length;
         }
 
         private long heapBytes() {
-            return 160 + Footprint.ofArray(result.length) + Footprint.ofArray(8L * fingerprints.length);
+            return 160 + StoredValues.heapBytes(stored) + Footprint.ofArray(8L * fingerprints.length);
         }
     }
 
@@ -94,8 +134,7 @@ final class FinishedRounds {
     void forgetOldest(long freeBytes) {
         while (!rounds.isEmpty() && (keptFrom == NOT_SET ? areTooMany(freeBytes) : rounds.firstKey() < keptFrom)) {
             Round oldest = rounds.pollFirstEntry().getValue();
-            dataBytes -= oldest.dataBytes();
-            heapBytes -= oldest.heapBytes();
+            uncount(oldest);
             forgottenBytes += oldest.heapBytes();
             forgottenBelow = Math.max(forgottenBelow, oldest.number + 1);
         }
@@ -107,17 +146,45 @@ final class FinishedRounds {
     }
 
     /** The allreduce's own record holds {@link #forgottenBelow}. */
-    void save(RecordRuns records) {
-        List<Round> kept = List.copyOf(rounds.values());
-        records.add(RoundsSnapshot.FINISHED, kept.size(), (out, i) -> write(kept.get(i), out));
+    void save(RoundsSnapshot snapshot) {
+        for (Round round : rounds.values()) {
+            if (StoredValues.isSavedInPieces(round.stored)) {
+                ByteWriter header = writeTerms(round, new ByteWriter());
+                RoundsSnapshot.writeLongs(header, round.fingerprints);
+                snapshot.addTotal(round.number, header.varint(round.length), round.stored);
+            } else {
+                snapshot.records().add(RoundsSnapshot.FINISHED, 1, (out, only) -> write(round, out));
+            }
+        }
         if (keptFrom != NOT_SET) {
-            records.add(RoundsSnapshot.KEPT_FROM, new long[] {keptFrom});
+            snapshot.records().add(RoundsSnapshot.KEPT_FROM, new long[] {keptFrom});
         }
     }
 
     private static void write(Round round, ByteWriter out) {
-        out.varint(round.number).varint(round.terms.parties()).text(round.terms.operation());
-        RoundsSnapshot.writeLongs(out.blob(round.result), round.fingerprints);
+        RoundsSnapshot.writeLongs(writeTerms(round, out.varint(round.number)).blob(round.result()), round.fingerprints);
+    }
+
+    private static ByteWriter writeTerms(Round round, ByteWriter out) {
+        return out.varint(round.terms.parties()).text(round.terms.operation());
+    }
+
+    void restorePiece(ByteReader in) {
+        long number = in.varint();
+        Round begun = rounds.get(number);
+        if (begun == null) {
+            Terms terms = new Terms(in.natural(), in.text(), null);
+            add(new Round(number, terms, RoundsSnapshot.readLongs(in), in.natural(), SavedSums.readPiece(null, in)));
+        } else {
+            uncount(begun);
+            add(new Round(
+                    number, begun.terms, begun.fingerprints, begun.length, SavedSums.readPiece(begun.stored, in)));
+        }
+    }
+
+    private void uncount(Round round) {
+        dataBytes -= round.dataBytes();
+        heapBytes -= round.heapBytes();
     }
 
     void restoreForgottenBelow(long number) {
@@ -129,9 +196,9 @@ final class FinishedRounds {
         switch (tag) {
             case RoundsSnapshot.KEPT_FROM -> keptFrom = number;
             case RoundsSnapshot.FINISHED ->
-                add(new Round(number, in.natural(), in.text(), in.blob(), RoundsSnapshot.readLongs(in)));
+                add(Round.of(number, in.natural(), in.text(), in.blob(), RoundsSnapshot.readLongs(in)));
             case RoundsSnapshot.FINISHED_IN_FORMAT_2 ->
-                add(new Round(number, in.natural(), Contributions.nameOf(Merge.read(in)), in.blob(), new long[0]));
+                add(Round.of(number, in.natural(), Contributions.nameOf(Merge.read(in)), in.blob(), new long[0]));
             default -> throw RecordRuns.unknown(tag);
         }
     }

@@ -20,6 +20,8 @@ import io.muster.objects.core.SavedSums;
 import io.muster.objects.rendezvous.Contribution.Terms;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
+import io.muster.objects.vectors.Accumulator;
+import io.muster.objects.vectors.Carries;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
@@ -178,8 +180,8 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         long number = given.round();
         OpenRound round = open.get(number);
         FinishedRounds.Round ended = finished.get(number);
-        if (ended != null && Status.of(ended.result[0]) == Status.ABORTED) {
-            call.complete(ended.result);
+        if (ended != null && ended.isAborted()) {
+            call.complete(ended.result());
             return;
         }
         boolean areNew = areNew(given, round);
@@ -218,7 +220,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
     private void reserveKnownResult(long number, Invocation call) {
         FinishedRounds.Round ended = finished.get(number);
         if (ended != null) {
-            call.reserveResult(ended.result);
+            call.reserveResult(ended.result());
         }
     }
 
@@ -230,7 +232,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
 
     private byte[] fail(long number, String cause, Context context) {
         byte[] failure = Status.ABORTED.result("round " + number + " failed: " + cause);
-        finish(new FinishedRounds.Round(number, 0, "", failure, new long[0]), context);
+        finish(FinishedRounds.Round.of(number, 0, "", failure, new long[0]), failure, context);
         return failure;
     }
 
@@ -301,19 +303,25 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         }
         byte[] result = round.result();
         Terms terms = round.terms;
-        finish(
-                new FinishedRounds.Round(
-                        round.number, terms.parties(), terms.operation(), result, round.fingerprints()),
-                call);
+        FinishedRounds.Round ended =
+                FinishedRounds.Round.of(round.number, terms.parties(), terms.operation(), result, round.fingerprints());
+        if (round instanceof OpenSum && call.rules().chargesGrowthOfTotals()) {
+            call.chargeUnforeseen(ended.leastBytes() - round.leastBytes());
+        }
+        Accumulator narrow = ended.narrowForm();
+        if (narrow != null && (given.waits() || isAwaited(round.number))) {
+            call.recordAs(result, narrow);
+        }
+        finish(ended, result, call);
         return result;
     }
 
-    private void finish(FinishedRounds.Round ended, Context context) {
+    private void finish(FinishedRounds.Round ended, byte[] result, Context context) {
         OpenRound round = open.remove(ended.number);
         openBytes -= round == null ? 0 : round.bytes();
         finished.add(ended);
         context.roundEnded(ended.number, round == null ? new Latecomers() : round.latecomers);
-        release(ended.number, ended.result, context);
+        release(ended.number, result, context);
         forgetOldest(context);
     }
 
@@ -330,7 +338,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
     byte @Nullable [] resultOf(long round) {
         FinishedRounds.Round ended = finished.get(round);
         if (ended != null) {
-            return ended.result;
+            return ended.result();
         }
         if (isOver(round)) {
             throw tooOld(round);
@@ -377,7 +385,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         RoundsSnapshot snapshot = new RoundsSnapshot(finished, openBytes + waiterBytes());
         ByteWriter progress = new ByteWriter().varint(finished.forgottenBelow());
         snapshot.records().add(RoundsSnapshot.PROGRESS, progress.text(abortMessage == null ? "" : abortMessage));
-        finished.save(snapshot.records());
+        finished.save(snapshot);
         saveWaiters(snapshot.records(), RoundsSnapshot.WAITER);
         for (OpenRound round : open.values()) {
             round.save(snapshot);
@@ -391,8 +399,12 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
 
     @Override
     public void restore(ByteReader part) {
-        if (part.peek() == RoundsSnapshot.PIECE) {
+        if (part.peek() == RoundsSnapshot.PIECE || part.peek() == RoundsSnapshot.VALUE_PIECE) {
             restoreOpen(part.u8(), part);
+            return;
+        } else if (part.peek() == RoundsSnapshot.TOTAL_PIECE) {
+            part.skip(1);
+            finished.restorePiece(part);
             return;
         }
         RecordRuns.read(part, tag -> {
@@ -403,8 +415,11 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
                     abortMessage = aborted.isEmpty() ? null : aborted;
                 }
                 case RoundsSnapshot.WAITER -> restoreWaiter(part);
-                case RoundsSnapshot.GATHER, RoundsSnapshot.VALUE, RoundsSnapshot.CARRIES, RoundsSnapshot.FINGERPRINTS ->
-                    restoreOpen(tag, part);
+                case RoundsSnapshot.GATHER,
+                        RoundsSnapshot.VALUE,
+                        RoundsSnapshot.CARRIES,
+                        RoundsSnapshot.CARRIES_IN_FORMAT_5,
+                        RoundsSnapshot.FINGERPRINTS -> restoreOpen(tag, part);
                 default -> finished.restore(tag, part);
             }
         });
@@ -434,7 +449,9 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
             openBytes -= round.bytes();
             switch (tag) {
                 case RoundsSnapshot.PIECE -> ((OpenSum) round).readLaterPiece(in);
-                case RoundsSnapshot.CARRIES -> ((OpenSum) round).restoreCarries(RoundsSnapshot.readLongs(in));
+                case RoundsSnapshot.CARRIES -> ((OpenSum) round).readCarries(in);
+                case RoundsSnapshot.CARRIES_IN_FORMAT_5 -> ((OpenSum) round).restoreCarries(Carries.readDense(in));
+                case RoundsSnapshot.VALUE_PIECE -> ((OpenGather) round).readValuePiece(in);
                 case RoundsSnapshot.VALUE -> ((OpenGather) round).readValue(in);
                 default -> round.restoreFingerprints(RoundsSnapshot.readLongs(in));
             }

@@ -1,9 +1,11 @@
 package io.muster.objects.rendezvous;
 
 import io.muster.objects.core.Invocation;
+import io.muster.objects.core.SavedSums;
 import io.muster.objects.rendezvous.Contribution.Terms;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Footprint;
+import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Limits;
@@ -19,8 +21,8 @@ final class OpenGather extends OpenRound {
 
     private static final int HEAP_BYTES_PER_PARTY = 32;
 
-    /** By party, as results. */
-    private final byte[][] values;
+    /** By party, as results that are whole or in chunks. */
+    private final Object[] values;
 
     /** Of all that were given. Once they cannot fit in a result, later ones are not kept. */
     private long givenBytes;
@@ -29,7 +31,7 @@ final class OpenGather extends OpenRound {
 
     private OpenGather(long number, Terms terms, BitSet counted) {
         super(number, terms, counted);
-        values = new byte[terms.parties()][];
+        values = new Object[terms.parties()];
         Arrays.fill(values, CommonResults.NULL);
     }
 
@@ -54,15 +56,16 @@ final class OpenGather extends OpenRound {
         }
     }
 
-    private void keep(int party, byte[] value) {
+    private void keep(int party, Object value) {
         if (!isNull(value)) {
+            heapBytes +=
+                    StoredValues.heapBytes(value) - (isNull(values[party]) ? 0 : StoredValues.heapBytes(values[party]));
             values[party] = value;
-            heapBytes += Footprint.ofArray(value.length);
         }
     }
 
-    private static boolean isNull(byte[] value) {
-        return value[1] == Values.NULL;
+    private static boolean isNull(Object value) {
+        return value instanceof byte[] result && result[1] == Values.NULL;
     }
 
     private boolean isAllgather() {
@@ -85,6 +88,7 @@ final class OpenGather extends OpenRound {
             return Arrays.stream(values)
                     .filter(value -> !isNull(value))
                     .findAny()
+                    .map(StoredValues::result)
                     .orElse(CommonResults.NULL);
         }
         if (!fits()) {
@@ -93,8 +97,8 @@ final class OpenGather extends OpenRound {
         }
         ByteWriter header = new ByteWriter().u8(Values.LIST).varint(values.length);
         ByteWriter out = CommonResults.begin(header.size() + (int) givenBytes).raw(header.toArray());
-        for (byte[] value : values) {
-            CommonResults.copyValue(value, out);
+        for (Object value : values) {
+            StoredValues.write(value, out);
         }
         return out.array();
     }
@@ -108,13 +112,19 @@ final class OpenGather extends OpenRound {
     void save(RoundsSnapshot snapshot) {
         ByteWriter header =
                 new ByteWriter().varint(number).varint(terms.parties()).text(terms.operation());
-        byte[][] held = values.clone();
+        Object[] held = values.clone();
+        for (int party = 0; party < held.length; party++) {
+            if (StoredValues.isSavedInPieces(held[party])) {
+                snapshot.addPartyValue(number, party, held[party]);
+                held[party] = CommonResults.NULL;
+            }
+        }
         snapshot.records()
                 .add(RoundsSnapshot.GATHER, writeParties(header).varint(givenBytes))
                 .add(
                         RoundsSnapshot.VALUE,
                         held.length,
-                        (out, i) -> out.varint(number).varint(i).blob(held[i]));
+                        (out, i) -> out.varint(number).varint(i).blob(StoredValues.result(held[i])));
     }
 
     /** Reads what follows the round's number in the header. */
@@ -126,5 +136,10 @@ final class OpenGather extends OpenRound {
 
     void readValue(ByteReader in) {
         keep(in.natural(), in.blob());
+    }
+
+    void readValuePiece(ByteReader in) {
+        int party = in.natural();
+        keep(party, SavedSums.readPiece(isNull(values[party]) ? null : values[party], in));
     }
 }

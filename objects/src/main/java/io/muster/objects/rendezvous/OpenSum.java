@@ -4,21 +4,15 @@ import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.SavedSums;
 import io.muster.objects.rendezvous.Contribution.Terms;
-import io.muster.objects.values.Footprint;
 import io.muster.objects.values.Refusal;
 import io.muster.objects.vectors.Accumulator;
 import io.muster.objects.vectors.Addend;
-import io.muster.objects.vectors.Chunk;
-import io.muster.objects.vectors.IntegerChunk;
+import io.muster.objects.vectors.Carries;
 import io.muster.objects.vectors.Merge;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.ElementType;
-import io.muster.protocol.Layout;
 import io.muster.protocol.Status;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** A round whose vectors are merged. A sum of integers may wrap round on the way, since only its total must fit. */
@@ -26,8 +20,8 @@ final class OpenSum extends OpenRound {
     private final Merge merge;
     private Accumulator accumulator;
 
-    /** How often each element has wrapped upwards, less downwards. Empty until one may have. Never changed in place. */
-    private long[] carries = {};
+    /** Null until an element may have wrapped. */
+    private @Nullable Carries carries;
 
     private OpenSum(long number, int parties, Merge merge, BitSet counted, Accumulator accumulator) {
         super(number, new Terms(parties, Contributions.nameOf(merge), accumulator.layout()), counted);
@@ -58,29 +52,54 @@ final class OpenSum extends OpenRound {
     void collect(Contribution more, Invocation call) {
         Addend total = ((Contributions) more).addend();
         Accumulator sum = total.open(accumulator);
+        carries = call.rules().keepsOnlyTrueCarries()
+                ? admit(more, total, sum, call)
+                : admitAsBefore(more, total, sum, call);
+        total.mergeInto(sum);
+        accumulator = sum;
+    }
+
+    /** Takes the room for a contribution, or refuses it. Returns the carries that it will leave. */
+    private @Nullable Carries admit(Contribution more, Addend total, Accumulator sum, Invocation call) {
+        boolean mayWrap = merge == Merge.SUM && !sum.layout().type().isFloating();
+        Carries after = mayWrap ? total.carriesAfter(carriesSoFar(), sum) : Carries.NONE;
+        if (after.firstOverflow() >= 0) {
+            refuseIfCombinedAndLast(more, call);
+        }
+        call.reserveFootprint(
+                total.roomToMerge(sum) + after.bytes() - carriesSoFar().bytes());
+        return after.firstOverflow() < 0 ? null : after;
+    }
+
+    /** The same for an entry that was charged a carry for every element, as soon as any might wrap in some order. */
+    private @Nullable Carries admitAsBefore(Contribution more, Addend total, Accumulator sum, Invocation call) {
         Refusal overflow = overflowBy(total, sum);
         if (overflow != null && !call.rules().letsSumsWrap()) {
             throw overflow;
         }
-        if (overflow == null && carries.length == 0) {
+        if (overflow == null && carries == null) {
             call.reserveFootprint(total.roomToMerge(sum));
-            total.mergeInto(sum);
-        } else if (call.method().equals(Combiner.METHOD)
-                && more.waits()
-                && count() + more.members() == terms.parties()) {
-            // A combined call whose result is an error is taken to have changed nothing.
-            throw new Refusal(Status.OVERFLOW, "the total of round " + number + " might not fit");
-        } else {
-            call.reserve((long) Long.BYTES * (accumulator.layout().length() - carries.length));
-            call.reserveFootprint(total.roomToMerge(sum));
-            // For the copies of the sum, and of the carries if it has any, that last until this has been added.
-            call.requireFree(
-                    call.rules().admitsEveryCall()
-                            ? (long) Long.BYTES * (total.layout().length() + carries.length)
-                            : 0);
-            addWrapping(total, sum);
+            return null;
         }
-        accumulator = sum;
+        refuseIfCombinedAndLast(more, call);
+        long denseBytes = (long) Long.BYTES * sum.layout().length();
+        call.reserve(carries == null ? denseBytes : 0);
+        call.reserveFootprint(total.roomToMerge(sum));
+        if (call.rules().admitsEveryCall()) {
+            call.requireFree(carries == null ? denseBytes : 2 * denseBytes);
+        }
+        return total.carriesAfter(carriesSoFar(), sum);
+    }
+
+    /** A combined call whose result is an error is taken to have changed nothing. */
+    private void refuseIfCombinedAndLast(Contribution more, Invocation call) {
+        if (call.method().equals(Combiner.METHOD) && more.waits() && count() + more.members() == terms.parties()) {
+            throw new Refusal(Status.OVERFLOW, "the total of round " + number + " might not fit");
+        }
+    }
+
+    private Carries carriesSoFar() {
+        return carries == null ? Carries.NONE : carries;
     }
 
     private @Nullable Refusal overflowBy(Addend total, Accumulator sum) {
@@ -92,32 +111,6 @@ final class OpenSum extends OpenRound {
         }
     }
 
-    private void addWrapping(Addend total, Accumulator sum) {
-        Accumulator before = sum.snapshot();
-        total.mergeInto(sum);
-        Layout layout = sum.layout();
-        carries = Arrays.copyOf(carries, layout.length());
-        for (int block = 0, place = 0; block < layout.blockCount(); block++) {
-            Iterator<Chunk> earlier = before.chunksOf(block).iterator();
-            for (Chunk chunk : sum.chunksOf(block)) {
-                long[] held = ((IntegerChunk) earlier.next()).values();
-                long[] sums = ((IntegerChunk) chunk).values();
-                for (int i = 0; i < sums.length; i++) {
-                    carries[place++] += carryOf(held[i], sums[i], layout.type());
-                }
-            }
-        }
-    }
-
-    /** Narrower elements are held in longs, which do not wrap. A total's own elements fit a long, so the difference tells them. */
-    private static long carryOf(long held, long sum, ElementType type) {
-        if (type == ElementType.INT32) {
-            return ((sum - (int) sum) - (held - (int) held)) >> Integer.SIZE;
-        }
-        long added = sum - held;
-        return ((held ^ sum) & (added ^ sum)) < 0 ? Long.signum(added) : 0;
-    }
-
     @Override
     long leastBytes() {
         return accumulator.leastBytes();
@@ -125,27 +118,27 @@ final class OpenSum extends OpenRound {
 
     @Override
     byte[] result() {
-        for (int i = 0; i < carries.length; i++) {
-            if (carries[i] != 0) {
-                String where = accumulator.layout().isScalar() ? "" : "element " + i + " of ";
-                int bits = Byte.SIZE * accumulator.layout().type().width();
-                return Status.OVERFLOW.result(
-                        where + "the total of round " + number + " does not fit " + bits + " bits");
-            }
+        int place = carriesSoFar().firstOverflow();
+        if (place >= 0) {
+            String where = accumulator.layout().isScalar() ? "" : "element " + place + " of ";
+            int bits = Byte.SIZE * accumulator.layout().type().width();
+            return Status.OVERFLOW.result(where + "the total of round " + number + " does not fit " + bits + " bits");
         }
         return accumulator.encodeResult();
     }
 
     @Override
     long collectedBytes() {
-        return accumulator.bytes() + Footprint.ofArray((long) Long.BYTES * carries.length);
+        return accumulator.bytes() + carriesSoFar().bytes();
     }
 
     @Override
     void save(RoundsSnapshot saved) {
         ByteWriter header = writeParties(merge.writeTo(new ByteWriter().varint(terms.parties())));
-        saved.addSum(number, header.toArray(), accumulator.snapshot());
-        saved.addLongs(RoundsSnapshot.CARRIES, number, carries);
+        saved.addSum(number, header, accumulator.snapshot());
+        if (carries != null) {
+            saved.addCarries(number, carries);
+        }
     }
 
     /** Reads the header that {@link #save} gave, and the accumulator's first piece. */
@@ -164,7 +157,11 @@ final class OpenSum extends OpenRound {
         accumulator.readLaterPiece(in);
     }
 
-    void restoreCarries(long[] restored) {
+    void readCarries(ByteReader in) {
+        carries = carriesSoFar().withPiece(in);
+    }
+
+    void restoreCarries(Carries restored) {
         carries = restored;
     }
 }

@@ -95,6 +95,10 @@ abstract sealed class Rendezvous implements LiveObject permits LiveLatch, LiveBa
         return List.copyOf(byRound.headMap(round).keySet());
     }
 
+    final boolean isAwaited(long round) {
+        return byRound.containsKey(round);
+    }
+
     final boolean isAnyAwaitedBut(long round) {
         return byRound.size() > (byRound.containsKey(round) ? 1 : 0);
     }

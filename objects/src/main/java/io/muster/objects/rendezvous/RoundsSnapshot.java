@@ -3,13 +3,15 @@ package io.muster.objects.rendezvous;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.RecordRuns;
 import io.muster.objects.vectors.Accumulator;
+import io.muster.objects.vectors.Carries;
+import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 
-/** An allreduce at one instant: each open sum in as many parts as it needs, and then records. */
+/** An allreduce at one instant: its open sums, then records, and then the values that are too long for one part. */
 final class RoundsSnapshot implements LiveObject.Saved {
     static final int PROGRESS = 1;
     static final int FINISHED_IN_FORMAT_2 = 2;
@@ -19,18 +21,24 @@ final class RoundsSnapshot implements LiveObject.Saved {
     static final int KEPT_FROM = 6;
     static final int GATHER = 7;
     static final int VALUE = 8;
-    static final int CARRIES = 9;
+    static final int CARRIES_IN_FORMAT_5 = 9;
     static final int FINGERPRINTS = 10;
+    static final int CARRIES = 11;
+    static final int TOTAL_PIECE = 12;
+    static final int VALUE_PIECE = 13;
 
-    private record Sum(long round, byte[] header, Accumulator accumulator) {}
+    /** A stored value with a part for each piece. Each begins with the label, and the first goes on with the header. */
+    private record InPieces(ByteWriter label, ByteWriter header, Object value) {}
 
-    private final Deque<Sum> sums = new ArrayDeque<>();
+    private final Deque<InPieces> sums = new ArrayDeque<>();
+    private final Deque<InPieces> longValues = new ArrayDeque<>();
     private final RecordRuns records = new RecordRuns();
     private final FinishedRounds finished;
     private final long finishedBytes;
     private final long forgottenBefore;
     private final long copiedBytes;
     private int nextPiece;
+    private boolean hasRecords = true;
 
     /** Finished rounds are shared until they are forgotten. What is still open may be copied. */
     RoundsSnapshot(FinishedRounds finished, long copiedBytes) {
@@ -49,8 +57,21 @@ final class RoundsSnapshot implements LiveObject.Saved {
         return records;
     }
 
-    void addSum(long round, byte[] header, Accumulator snapshot) {
-        sums.add(new Sum(round, header, snapshot));
+    void addSum(long round, ByteWriter header, Accumulator snapshot) {
+        sums.add(new InPieces(new ByteWriter().u8(PIECE).varint(round), header, snapshot));
+    }
+
+    void addTotal(long round, ByteWriter header, Object stored) {
+        longValues.add(new InPieces(new ByteWriter().u8(TOTAL_PIECE).varint(round), header, stored));
+    }
+
+    void addPartyValue(long round, int party, Object stored) {
+        longValues.add(
+                new InPieces(new ByteWriter().u8(VALUE_PIECE).varint(round).varint(party), new ByteWriter(0), stored));
+    }
+
+    void addCarries(long round, Carries carries) {
+        records.add(CARRIES, carries.pieces(), (out, piece) -> carries.writePiece(out.varint(round), piece));
     }
 
     /** The array must not change. */
@@ -71,19 +92,26 @@ final class RoundsSnapshot implements LiveObject.Saved {
 
     @Override
     public boolean writePart(ByteWriter out) {
-        Sum sum = sums.peek();
-        if (sum == null) {
-            return records.writePart(out);
+        if (!sums.isEmpty()) {
+            writePiece(sums, out);
+        } else if (hasRecords) {
+            hasRecords = records.writePart(out);
+        } else {
+            writePiece(longValues, out);
         }
+        return hasRecords || !longValues.isEmpty();
+    }
+
+    private void writePiece(Deque<InPieces> values, ByteWriter out) {
+        InPieces next = values.element();
         int full = out.size() + RecordRuns.PART_BYTES;
-        out.u8(PIECE).varint(sum.round);
+        out.raw(next.label.toArray());
         if (nextPiece == 0) {
-            out.raw(sum.header);
+            out.raw(next.header.toArray());
         }
-        nextPiece = sum.accumulator.writePiece(out, nextPiece, full);
+        nextPiece = StoredValues.save(next.value, out, nextPiece, full);
         if (nextPiece == 0) {
-            sums.remove();
+            values.remove();
         }
-        return true;
     }
 }

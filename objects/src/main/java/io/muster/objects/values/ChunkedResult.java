@@ -14,7 +14,7 @@ public final class ChunkedResult {
     public static final int TAG = 0x7E;
 
     /** A longer one is saved in pieces, so that writing it holds up no call. */
-    static final int LONGEST_SAVED_WHOLE = 1 << 20;
+    public static final int LONGEST_SAVED_WHOLE = 1 << 20;
 
     private static final int CHUNKS_PER_PIECE = 8;
 
@@ -75,13 +75,22 @@ public final class ChunkedResult {
 
     /** Returns the chunk that the next piece starts with, or 0 after the last piece. */
     public int writePiece(ByteWriter out, int first) {
-        if (first == 0) {
-            out.u8(TAG).varint(length);
-        }
-        out.varint(first);
+        beginPiece(out, first, length);
         int end = Math.min(chunks.length, first + CHUNKS_PER_PIECE);
         Arrays.stream(chunks, first, end).forEach(out::raw);
         return end % chunks.length;
+    }
+
+    /** The same for a result that is held whole. */
+    public static int writePiece(byte[] result, ByteWriter out, int first) {
+        int from = first * CHUNK_BYTES;
+        int to = Math.min(result.length, from + CHUNKS_PER_PIECE * CHUNK_BYTES);
+        beginPiece(out, first, result.length).raw(result, from, to - from);
+        return to == result.length ? 0 : first + CHUNKS_PER_PIECE;
+    }
+
+    private static ByteWriter beginPiece(ByteWriter out, int first, int length) {
+        return (first == 0 ? out.u8(TAG).varint(length) : out).varint(first);
     }
 
     public int pieces() {

@@ -4,6 +4,8 @@ import io.muster.objects.values.Refusal;
 import io.muster.objects.values.ValueKinds;
 import io.muster.protocol.Layout;
 import io.muster.protocol.Status;
+import java.util.Iterator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,23 @@ public interface Addend {
      * @param asOne whether only their total must fit
      */
     void checkOverflow(@Nullable Accumulator opened, Object key, boolean asOne);
+
+    /** A sum's carries once {@link #mergeInto} has added these operands to it. Nothing is changed. */
+    default Carries carriesAfter(Carries before, Accumulator opened) {
+        Carries carries = before;
+        Accumulator total = toAccumulator();
+        int[] places = IntStream.range(0, Chunk.LENGTH).toArray();
+        for (int block = 0, first = 0; block < layout().blockCount(); block++) {
+            Iterator<Chunk> added = total.chunksOf(block).iterator();
+            for (Chunk chunk : opened.chunksOf(block)) {
+                long[] held = ((IntegerChunk) chunk).values();
+                carries = carries.afterAdding(
+                        layout().type(), first, places, held, ((IntegerChunk) added.next()).values());
+                first += held.length;
+            }
+        }
+        return carries;
+    }
 
     /** What the operands give when there is nothing to merge them into. */
     Accumulator toAccumulator();

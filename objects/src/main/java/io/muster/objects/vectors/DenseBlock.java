@@ -139,18 +139,8 @@ final class DenseBlock {
         }
     }
 
-    /** The first element at which adding integers would give one that the type cannot hold, or -1. */
-    int firstOverflow(Block added) {
-        int[] places = added.places();
-        long[] values = added.longs();
-        for (int i = 0; i < added.count(); i++) {
-            long held = ((IntegerChunk) chunks[places[i] / Chunk.LENGTH]).values()[places[i] % Chunk.LENGTH];
-            long sum = held + values[i];
-            if (((held ^ sum) & (values[i] ^ sum)) < 0 || sum < type.min() || sum > type.max()) {
-                return places[i];
-            }
-        }
-        return -1;
+    long integerAt(int place) {
+        return ((IntegerChunk) chunks[place / Chunk.LENGTH]).values()[place % Chunk.LENGTH];
     }
 
     long magnitude() {

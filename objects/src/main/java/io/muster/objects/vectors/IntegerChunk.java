@@ -19,6 +19,10 @@ public final class IntegerChunk extends Chunk {
 
     /** The largest absolute value, or {@link Long#MAX_VALUE} if that is less. */
     public long magnitude() {
+        return magnitudeOf(values);
+    }
+
+    static long magnitudeOf(long[] values) {
         long most = 0;
         for (long value : values) {
             most = Math.max(most, Math.abs(Math.max(value, -Long.MAX_VALUE)));

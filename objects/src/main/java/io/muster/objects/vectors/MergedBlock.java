@@ -1,12 +1,15 @@
 package io.muster.objects.vectors;
 
+import io.muster.protocol.Block;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.ElementType;
 import io.muster.protocol.Layout;
 import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Packer;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,9 @@ final class MergedBlock {
 
     /** At least the absolute value of every integer. It differs between replicas, so only the true one may refuse. */
     private long bound;
+
+    /** Weak, so that it takes no room from the state. Only a block whose integers are near their type's limit has one. */
+    private @Nullable WeakReference<TermIndex> termIndex;
 
     MergedBlock(Layout layout, int index, @Nullable DenseBlock folded, long bound) {
         this.folded = folded;
@@ -91,9 +97,7 @@ final class MergedBlock {
 
     /** Merges terms whose integers add up to no more than the given bound. It keeps none of their bytes. */
     void merge(List<Term> more, long addedBound, Pages pages, Workbench bench) {
-        if (addedBound != 0) {
-            bound += Math.min(addedBound, Long.MAX_VALUE - bound);
-        }
+        raiseBound(addedBound);
         if (folded == null && isDue(more)) {
             fold(pages, bench);
         }
@@ -111,21 +115,71 @@ final class MergedBlock {
     /** Whether integers whose magnitudes add up to this can be added in any order, with no overflow on the way. */
     boolean hasRoomFor(long added) {
         if (bound > type.max() - added) {
-            bound = elements().magnitude();
+            bound = magnitude();
         }
         return bound <= type.max() - added;
     }
 
+    /** Whether a term with this bound can be added with no look at the elements that it meets. */
+    boolean surelyFits(Term term, long added) {
+        // Looking at every element is worth it only if the exact check would do so too.
+        return term.isDense() ? hasRoomFor(added) : bound <= type.max() - added;
+    }
+
     /** The first element at which adding a term with this bound would overflow, or -1. */
     int firstOverflow(Term term, long added) {
-        // Looking at every element is worth it only if the exact check would do so too.
-        boolean fits = (term.isDense() || folded == null) ? hasRoomFor(added) : bound <= type.max() - added;
-        if (fits) {
+        if (surelyFits(term, added)) {
             return -1;
         }
-        try (Workbench bench = Workbench.ofThread()) {
-            return elements().firstOverflow(bench.decode(term));
+        Block block = term.block();
+        int[] places = block.places();
+        long[] values = block.longs();
+        long[] held = integersAt(places, block.count());
+        for (int i = 0; i < held.length; i++) {
+            long sum = held[i] + values[i];
+            if (((held[i] ^ sum) & (values[i] ^ sum)) < 0 || sum < type.min() || sum > type.max()) {
+                return places[i];
+            }
         }
+        return -1;
+    }
+
+    /** At the first so many of these places. */
+    long[] integersAt(int[] places, int count) {
+        long[] found = new long[count];
+        try (Workbench bench = Workbench.ofThread()) {
+            TermIndex index = termIndex(bench);
+            if (index == null) {
+                DenseBlock all = elements();
+                Arrays.setAll(found, i -> all.integerAt(places[i]));
+            } else {
+                long[] all = bench.longs(length);
+                index.sumAt(places, count, all, bench);
+                Arrays.setAll(found, i -> all[places[i]]);
+            }
+        }
+        return found;
+    }
+
+    private long magnitude() {
+        try (Workbench bench = Workbench.ofThread()) {
+            TermIndex index = termIndex(bench);
+            long known = index == null ? -1 : index.magnitude();
+            return known < 0 ? elements().magnitude() : known;
+        }
+    }
+
+    /** Null unless it is a sum that is kept as terms. */
+    private @Nullable TermIndex termIndex(Workbench bench) {
+        if (folded != null) {
+            return null;
+        }
+        TermIndex index = termIndex == null ? null : termIndex.get();
+        if (index == null) {
+            index = new TermIndex();
+            termIndex = new WeakReference<>(index);
+        }
+        return index.catchUp(terms, bench) ? index : null;
     }
 
     /** They must only be read. */
@@ -141,12 +195,24 @@ final class MergedBlock {
         }
     }
 
-    /** Writes the fewest terms that have its exact value. */
+    /** Writes the fewest terms that have its exact value, unless those are longer than the heap that its own take. */
     void writeTotal(ByteWriter out, Workbench bench) {
         if (isOneTerm()) {
             terms.get(0).writeTo(out);
-            return;
+        } else if (folded != null || mostValueBytes() <= termBytes) {
+            writeValue(out, bench);
+        } else {
+            ByteWriter value = new ByteWriter(termBytes);
+            writeValue(value, bench);
+            if (value.size() <= termBytes || terms.isEmpty()) {
+                out.raw(value.array(), 0, value.size());
+            } else {
+                termsMergedBy(null).forEach(term -> term.writeTo(out));
+            }
         }
+    }
+
+    private void writeValue(ByteWriter out, Workbench bench) {
         try (BlockValue value = value(bench)) {
             value.writeTerms(out);
         }
@@ -159,7 +225,7 @@ final class MergedBlock {
             given += term.count();
         }
         int width = type.isFloating() ? mostWidth : Math.min(mostWidth, PackedLongs.widthFor((bound << 1) | 1));
-        return 2 * given > length ? 1 + (long) width * length : 3 + width * given + Math.min(2 * given, length / 8 + 1);
+        return Term.mostBytes(given, width, length);
     }
 
     /** The same for all that {@link #writeTotal} writes. */
@@ -167,6 +233,10 @@ final class MergedBlock {
         if (isOneTerm()) {
             return terms.get(0).size();
         }
+        return folded == null ? Math.min(termBytes, mostValueBytes()) : mostValueBytes();
+    }
+
+    private long mostValueBytes() {
         boolean isLayered = folded == null ? termLayerBytes > 0 : folded.isLayered();
         return (isLayered ? 2 : 1) * mostPackedBytes(Long.BYTES)
                 + (folded == null ? termLayerBytes : 2 * folded.lowerBytes());
@@ -191,13 +261,15 @@ final class MergedBlock {
     void restore(ByteReader in, Workbench bench) {
         int form = in.upTo(LAYERED);
         if (form == TERM) {
-            takeIn(Term.readAll(in, type, length), bench);
+            List<Term> saved = Term.readAll(in, type, length);
+            takeIn(saved, bench);
+            saved.forEach(term -> raiseBound(term.array().bound()));
         } else {
             int chunk = in.upTo(Chunk.countOf(length) - 1);
             List<Term> layers = Term.readAll(in, type, Chunk.lengthOf(length, chunk));
             fold(Pages.FRESH, bench).restore(chunk, layers, form == LAYERED, bench);
+            bound = Long.MAX_VALUE;
         }
-        bound = Long.MAX_VALUE;
     }
 
     /** Steps over the same, and returns the heap that restoring it would take. */
@@ -224,6 +296,12 @@ final class MergedBlock {
     void release(Pages pages) {
         if (folded != null) {
             folded.release(pages);
+        }
+    }
+
+    private void raiseBound(long added) {
+        if (added != 0) {
+            bound += Math.min(added, Long.MAX_VALUE - bound);
         }
     }
 
@@ -275,7 +353,7 @@ final class MergedBlock {
     }
 
     /** If its first term is not marked so, zeros came before it. */
-    private List<Term> termsMergedBy(Merge merge) {
+    private List<Term> termsMergedBy(@Nullable Merge merge) {
         List<Term> all = new ArrayList<>();
         if (terms.isEmpty() || terms.get(0).merge() != null) {
             all.add(Term.zeros(merge));

@@ -104,6 +104,11 @@ public final class StoredValues {
         }
     }
 
+    /** For an accumulator or a result: whether {@link #save} may need several pieces. */
+    public static boolean isSavedInPieces(Object value) {
+        return value instanceof Accumulator || resultLength(value) > ChunkedResult.LONGEST_SAVED_WHOLE;
+    }
+
     public static Object toSave(Object value) {
         return value instanceof Accumulator sum && sum.isSavedAsResult() ? of(sum.result()) : value;
     }
@@ -119,6 +124,8 @@ public final class StoredValues {
             return sum.writePiece(out, from, full);
         } else if (value instanceof ChunkedResult chunked && chunked.pieces() > 1) {
             return chunked.writePiece(out, from);
+        } else if (value instanceof byte[] result && isSavedInPieces(result)) {
+            return ChunkedResult.writePiece(result, out, from);
         } else if (value instanceof ShortSum sum) {
             sum.save(out);
         } else {

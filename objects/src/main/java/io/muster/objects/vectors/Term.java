@@ -42,6 +42,23 @@ record Term(@Nullable Merge merge, int layer, PackedArray array, int index, int 
         return new Term(merge, 0, ZEROS, 0, 0, 1, false);
     }
 
+    /** The first of some integers, at rising places in a block of this length, with nothing before them. */
+    static Term ofIntegers(ElementType type, int length, int[] places, long[] values, int count) {
+        return packedBy(type, length, packer -> packer.addSparse(places, values, 0, count));
+    }
+
+    /** The one block that the action packs, with nothing before it. */
+    static Term packedBy(ElementType type, int length, Consumer<Packer> block) {
+        return of(null, 0, alone(layoutOf(type, length), 0, block), 0);
+    }
+
+    /** The most that so many elements of a block of this length take when they are packed. */
+    static int mostBytes(long count, int width, int length) {
+        return 2 * count > length
+                ? 1 + width * length
+                : (int) (3 + width * count + Math.min(2 * count, length / 8 + 1));
+    }
+
     /** Writes what comes before a term's array. */
     static ByteWriter begin(ByteWriter out, @Nullable Merge merge, int layer) {
         return out.u8(merge == null ? FIRST : merge.code).u8(layer);

@@ -1,8 +1,10 @@
 package io.muster.objects.vectors;
 
 import io.muster.objects.values.CommonResults;
+import io.muster.protocol.Block;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.ElementType;
 import io.muster.protocol.Layout;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.PackedArray;
@@ -68,8 +70,8 @@ public final class Total implements Addend {
         for (int index = 0; index < layout.blockCount(); index++) {
             List<Term> terms = Term.readAll(in, layout.type(), layout.lengthOfBlock(index));
             for (int i = 0; i < terms.size(); i++) {
-                if (i == 0 ? terms.get(i).merge() != null : terms.get(i).layer() == 0 || merge != Merge.SUM) {
-                    throw new MalformedException("a total's block is one term and its rounding errors");
+                if (terms.get(i).merge() != (i == 0 ? null : merge)) {
+                    throw new MalformedException("the terms of a total's block must all be merged as it is");
                 }
             }
             blocks.add(terms.isEmpty() ? List.of() : terms);
@@ -152,13 +154,32 @@ public final class Total implements Addend {
                     throw Addend.overflowInSomeOrder(key);
                 }
             } else if (!isEmpty(index)) {
-                int place =
-                        sum.blockAt(index).firstOverflow(termsOf(index, merge).get(0), bound);
+                int place = sum.blockAt(index).firstOverflow(sumOfIntegers(index), bound);
                 if (place >= 0) {
                     throw Addend.overflowAt(index * layout.blockLength() + place, layout, key);
                 }
             }
         }
+    }
+
+    @Override
+    public Carries carriesAfter(Carries before, Accumulator opened) {
+        Carries carries = before;
+        long bound = bound();
+        for (int index = 0; index < layout.blockCount(); index++) {
+            MergedBlock held = isEmpty(index) ? null : ((PackedAccumulator) opened).blockAt(index);
+            if (held != null && !held.surelyFits(termsOf(index, merge).get(0), bound)) {
+                Block added = sumOfIntegers(index).block();
+                int[] places = added.places();
+                carries = carries.afterAdding(
+                        layout.type(),
+                        index * layout.blockLength(),
+                        places,
+                        held.integersAt(places, added.count()),
+                        added.longs());
+            }
+        }
+        return carries;
     }
 
     @Override
@@ -210,7 +231,9 @@ public final class Total implements Addend {
         }
         long most = operand == null ? 0 : operand.bound();
         for (List<Term> terms : blocks) {
-            most = Math.max(most, terms.isEmpty() ? 0 : terms.get(0).array().bound());
+            for (Term term : terms) {
+                most = Math.max(most, term.array().bound());
+            }
         }
         return most;
     }
@@ -286,6 +309,18 @@ public final class Total implements Addend {
 
     private boolean isEmpty(int index) {
         return operand == null ? blocks.get(index).isEmpty() : operand.isEmpty(index);
+    }
+
+    private Term sumOfIntegers(int index) {
+        List<Term> terms = termsOf(index, merge);
+        if (terms.size() == 1) {
+            return terms.get(0);
+        }
+        int length = layout.lengthOfBlock(index);
+        try (Workbench bench = Workbench.ofThread();
+                BlockValue sum = BlockValue.of(terms, layout.type(), length, bench)) {
+            return Term.packedBy(ElementType.INT64, length, sum::writeRounded);
+        }
     }
 
     private List<Term> termsOf(int index, @Nullable Merge by) {

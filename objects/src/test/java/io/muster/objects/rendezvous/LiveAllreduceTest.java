@@ -11,6 +11,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
+import io.muster.protocol.NdArray;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import java.math.BigDecimal;
@@ -116,12 +117,20 @@ class LiveAllreduceTest {
     @Test
     void anInvalidFirstContributionFailsItsRoundForAll() {
         Map<String, Function<Integer, Reply>> mistakes = Map.of(
-                "PARTY must be from 0 to 2", round -> reduce(3, 3, round, 1),
-                "PARTY must be an integer", round -> allreduce.send("reduce", 3, "1", round, "sum", new long[1]),
-                "PARTIES must be an integer", round -> allreduce.send("reduce", 3.0, 1, round, "sum", new long[1]),
-                "OP must be", round -> allreduce.send("reduce", 3, 1, round, "mean", new long[1]),
-                "bool has no sum", round -> allreduce.send("contribute", 3, 1, round, "sum", new boolean[1]),
-                "only the root", round -> allreduce.send("broadcast", 3, 1, round, 0, "mine"));
+                "PARTY must be from 0 to 2",
+                round -> reduce(3, 3, round, 1),
+                "PARTY must be an integer",
+                round -> allreduce.send("reduce", 3, "1", round, "sum", new long[1]),
+                "PARTIES must be an integer",
+                round -> allreduce.send("reduce", 3.0, 1, round, "sum", new long[1]),
+                "OP must be",
+                round -> allreduce.send("reduce", 3, 1, round, "mean", new long[1]),
+                "must be sent as int64",
+                round -> allreduce.send("contribute", 3, 1, round, "sum", NdArray.of(new short[1], 1)),
+                "bool has no sum",
+                round -> allreduce.send("contribute", 3, 1, round, "sum", new boolean[1]),
+                "only the root",
+                round -> allreduce.send("broadcast", 3, 1, round, 0, "mine"));
         int round = 0;
         for (var mistake : mistakes.entrySet()) {
             Reply early = reduce(3, 0, ++round, 1);

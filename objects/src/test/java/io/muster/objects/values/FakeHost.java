@@ -182,6 +182,11 @@ public final class FakeHost implements Context {
         }
 
         @Override
+        public void chargeUnforeseen(long bytes) {
+            reserveFootprint(bytes);
+        }
+
+        @Override
         public boolean isStaged() {
             return isStaged;
         }

@@ -10,6 +10,7 @@ import io.muster.objects.core.ObjectType;
 import io.muster.objects.leases.Lessor;
 import io.muster.objects.map.LiveMap;
 import io.muster.objects.values.Refusal;
+import io.muster.objects.vectors.Accumulator;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
@@ -451,6 +452,18 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     @Override
     public void reserveLoan(long length, boolean isOnlyLoan) {
         account.reserveLoan(length, isOnlyLoan);
+    }
+
+    @Override
+    public void chargeUnforeseen(long bytes) {
+        account.addData(Math.max(0, bytes));
+    }
+
+    @Override
+    public void recordAs(byte[] wide, Accumulator sum) {
+        if (sum.bytes() < wide.length && account.isChecking()) {
+            space().clients.results.intern(wide).mayBeKeptAs(sum);
+        }
     }
 
     @Override

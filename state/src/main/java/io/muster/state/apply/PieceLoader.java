@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
+import io.muster.objects.vectors.Accumulator;
+import io.muster.objects.vectors.NarrowForm;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.MalformedException;
 import io.muster.state.compat.Format4Lessor;
@@ -21,9 +24,11 @@ import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
 import io.muster.state.records.NamedWorker;
+import io.muster.state.records.ResultPool;
 import io.muster.state.records.SavedTurns;
 import io.muster.state.table.SharedResult;
 import io.muster.state.types.TypeTable;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -190,6 +195,14 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
                 OldWorkers.restoreFloor(
                         client, number, SnapshotFormat.readNumber(in), slot, slot + slots, host.rules());
             }
+        } else if (tag == SnapshotFormat.RESULT_PIECE) {
+            // The record may be another group's with the same number, or an earlier attempt may have gone further.
+            if (client.findRecord(number, record)
+                    && record.fingerprint == in.i64()
+                    && record.slot == slot
+                    && record.form == CallRecord.SHARED) {
+                lengthenResult(client, record, in);
+            }
         } else if (client.mayHold(number) && !client.findRecord(number, record)) {
             record.sequence = number;
             record.fingerprint = in.i64();
@@ -200,7 +213,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
                 SnapshotFormat.require(result != null, "a record's result has not been loaded");
                 record.set(CallRecord.SHARED, clients.results.hold(Objects.requireNonNull(result)));
             } else if (form == CallRecord.SHARED) {
-                record.setResult(in.blob(), clients.results);
+                setResult(record, in.blob(), in.hasMore() && in.bool(), clients.results);
             } else {
                 SnapshotFormat.require(form < CallRecord.SHARED, "a record has an unknown form");
                 record.readValue(form, in);
@@ -208,5 +221,31 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
             client.addRecord(record);
         }
         clients.table.reweigh(client.key, client);
+    }
+
+    private static void lengthenResult(Client client, CallRecord record, ByteReader in) {
+        byte[] start = client.results.get(record.value).bytes();
+        if (start.length == in.natural()) {
+            ByteReader more = in.slice(in.count());
+            record.addHolders(-1, client.results);
+            setResult(
+                    record,
+                    new ByteWriter(start.length + more.remaining())
+                            .raw(start)
+                            .raw(more)
+                            .array(),
+                    in.bool(),
+                    client.results);
+            client.replaceRecord(record);
+        }
+    }
+
+    /** The old cluster may have had room for the result only as a sum's terms. */
+    private static void setResult(CallRecord record, byte[] result, boolean goesOn, ResultPool pool) {
+        Accumulator narrow = goesOn || result.length <= CallRecord.MAX_PACKED ? null : NarrowForm.of(result);
+        if (narrow != null && Arrays.equals(narrow.encodeResult(), result)) {
+            pool.intern(result).mayBeKeptAs(narrow);
+        }
+        record.setResult(result, pool);
     }
 }

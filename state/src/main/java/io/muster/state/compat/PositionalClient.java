@@ -208,7 +208,7 @@ final class PositionalClient extends Client {
     }
 
     @Override
-    protected void replaceRecord(CallRecord record) {
+    public void replaceRecord(CallRecord record) {
         long[] table = tableOf(record.sequence);
         record.writeTo(table, search(table, record.sequence));
     }

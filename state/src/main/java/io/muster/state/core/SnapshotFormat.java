@@ -71,6 +71,9 @@ public final class SnapshotFormat {
     /** Before any object, unless it is 0: {@link GroupClocks#era}. */
     public static final int ERA = 32;
 
+    /** After a record whose result's bytes are empty: a 32-bit length, a piece of that result, and whether it is the last. */
+    public static final int RESULT_PIECE = 40;
+
     private SnapshotFormat() {}
 
     /** Checks how a chunk starts, and returns its entries. */

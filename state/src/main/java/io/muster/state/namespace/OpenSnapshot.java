@@ -3,6 +3,8 @@ package io.muster.state.namespace;
 import static io.muster.protocol.Invariants.invariant;
 
 import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.RecordRuns;
+import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.PackedLongs;
 import io.muster.state.api.GroupState;
@@ -92,6 +94,10 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
+    /** The result whose pieces follow the last record. */
+    private @Nullable Object longResult;
+
+    private int nextPiece;
     private int chunks;
     private int results;
     private long digest;
@@ -225,7 +231,8 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
         } else {
             result.writtenIn = number;
             result.position = results++;
-            to.varint(0).blob(result.bytes());
+            longResult = StoredValues.isSavedInPieces(result.stored()) ? result.stored() : null;
+            to.varint(0).blob(longResult == null ? result.bytes() : new byte[0]);
         }
     }
 
@@ -262,6 +269,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
             changed.clear();
             stale.clear();
             reached = new Item[0];
+            longResult = null;
             tables.clear();
             snapshots.closed();
         }
@@ -269,7 +277,9 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
 
     private void step() {
         Saved next = saved.peek();
-        if (next != null) {
+        if (longResult != null) {
+            writePieceOf(longResult);
+        } else if (next != null) {
             if (!next.item.writeNext(out, this)) {
                 finish(saved.remove());
             }
@@ -281,6 +291,14 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
             out.u8(SnapshotFormat.END);
             written = true;
         }
+    }
+
+    private void writePieceOf(Object result) {
+        int section = out.u8(SnapshotFormat.RESULT_PIECE).beginSection();
+        nextPiece = StoredValues.save(result, out, nextPiece, out.size() + RecordRuns.PART_BYTES);
+        out.endSection(section);
+        out.bool(nextPiece == 0);
+        longResult = nextPiece == 0 ? null : result;
     }
 
     private void passNext() {

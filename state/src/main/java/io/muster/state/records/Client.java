@@ -82,7 +82,8 @@ public abstract class Client extends Item {
     /** Adds a record whose number it {@link #mayHold}, and which is new or takes the place of a vacated one. */
     public abstract void addRecord(CallRecord record);
 
-    protected abstract void replaceRecord(CallRecord record);
+    /** Takes the place of the record with its number, whose result the caller must release. */
+    public abstract void replaceRecord(CallRecord record);
 
     /** Frees the records whose numbers are below the new floor, if it is higher. */
     public abstract void raiseFloor(long newFloor);

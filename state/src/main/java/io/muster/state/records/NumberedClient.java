@@ -65,7 +65,7 @@ sealed class NumberedClient extends Client permits NamedWorker {
     }
 
     @Override
-    protected void replaceRecord(CallRecord record) {
+    public void replaceRecord(CallRecord record) {
         long[] page = page(pageIndexOf(record.sequence));
         record.writeTo(page, search(page, record.sequence));
     }

@@ -53,6 +53,9 @@ final class SnapshotParser {
         /** The next of the snapshot's results, just before the first record that holds it. */
         default void result(ByteReader bytes) {}
 
+        /** The same for a long one, which comes in pieces for {@code SavedSums.readPiece}. */
+        default void resultPiece(ByteReader piece, boolean isLast) {}
+
         /** The value of a {@link CallRecord#SHARED} record is its result's position. The record is reused. */
         default void record(CallRecord record) {}
 
@@ -73,6 +76,9 @@ final class SnapshotParser {
     private int end;
     private int results;
     private boolean ended;
+
+    /** Whether the last record is held back until its result has come. */
+    private boolean awaitsResult;
 
     /** The tag that began the item being read. */
     private int item = NO_ITEM;
@@ -101,6 +107,7 @@ final class SnapshotParser {
         }
         while (in.hasMore()) {
             require(!ended, "it goes on after its end");
+            require(awaitsResult == (in.peek() == SnapshotFormat.RESULT_PIECE), "a result's pieces are out of place");
             switch (in.u8()) {
                 case SnapshotFormat.TYPE -> visitor.type(StoredType.skip(in));
                 case SnapshotFormat.GATE -> visitor.gate(Gate.read(in));
@@ -127,6 +134,7 @@ final class SnapshotParser {
                 case SnapshotFormat.CLIENT -> readClient(in);
                 case SnapshotFormat.WITHDRAWALS -> readWithdrawals(in);
                 case SnapshotFormat.RECORD -> readRecord(in);
+                case SnapshotFormat.RESULT_PIECE -> readResultPiece(in);
                 case SnapshotFormat.END -> {
                     beginItem(NO_ITEM);
                     ended = true;
@@ -213,7 +221,18 @@ final class SnapshotParser {
         } else {
             record.readValue(form, in);
         }
-        visitor.record(record);
+        if (!awaitsResult) {
+            visitor.record(record);
+        }
+    }
+
+    private void readResultPiece(ByteReader in) {
+        ByteReader piece = slice(in, in.i32());
+        awaitsResult = !in.bool();
+        visitor.resultPiece(piece, !awaitsResult);
+        if (!awaitsResult) {
+            visitor.record(record);
+        }
     }
 
     private int readResultPosition(ByteReader in) {
@@ -221,7 +240,11 @@ final class SnapshotParser {
         if (earlier > 0) {
             return earlier - 1;
         }
-        visitor.result(slice(in, in.count()));
+        ByteReader bytes = slice(in, in.count());
+        awaitsResult = !bytes.hasMore();
+        if (!awaitsResult) {
+            visitor.result(bytes);
+        }
         return results++;
     }
 

@@ -4,6 +4,9 @@ import static io.muster.state.core.SnapshotFormat.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.objects.core.ObjectType;
+import io.muster.objects.core.SavedSums;
+import io.muster.objects.vectors.Accumulator;
+import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.MalformedException;
@@ -49,6 +52,7 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
     private Gate gate = new Gate();
     private long parkedRecords;
     private long endedBytes;
+    private @Nullable Object longResult;
 
     // The item being read, which joins its table when it ends.
     private @Nullable NamespaceState space;
@@ -157,7 +161,23 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
     /** A snapshot of version 1 may hold many copies of a result. */
     @Override
     public void result(ByteReader bytes) {
-        SharedResult result = space().clients.results.intern(bytes.raw(bytes.remaining()));
+        addResult(bytes.raw(bytes.remaining()));
+    }
+
+    @Override
+    public void resultPiece(ByteReader piece, boolean isLast) {
+        longResult = SavedSums.readPiece(longResult, piece);
+        if (isLast) {
+            addResult(longResult);
+            longResult = null;
+        }
+    }
+
+    private void addResult(Object stored) {
+        SharedResult result = space().clients.results.intern(StoredValues.result(stored));
+        if (stored instanceof Accumulator sum) {
+            result.mayBeKeptAs(sum);
+        }
         result.compact();
         endedBytes += result.holders == 0 ? ResultPool.footprint(result) : 0;
         results.add(result);

@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.objects.BuiltInTypes;
 import io.muster.objects.core.ObjectType;
+import io.muster.objects.core.SavedSums;
+import io.muster.objects.rendezvous.LiveAllreduce;
+import io.muster.objects.rendezvous.LongRecords;
+import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -39,12 +43,17 @@ public final class Unpacker {
     //   OBJECT  generation, type, name, whether first, a part, whether last, and then its timer and waiters
     //   CLIENT  generation, kind, name, floor, and a worker's turns or a positional client's stamp
     //   RECORD  generation, kind, name, sequence number, fingerprint, form, and a value, a result or a result's hash
+    //   RESULT_PIECE  the same up to the fingerprint, then how much of the result has been sent, and more of it
+    // A result's bytes are followed by whether it goes on.
 
     /** Smaller results go with each of their records, which costs less than remembering where they have been. */
     private static final int REMEMBERED_FROM_BYTES = 256;
 
     /** Every group's snapshot is read at once, so none may hold much. */
     private static final int LARGEST_HELD_PART_BYTES = 256 << 10;
+
+    /** A longer result is sent in slices, each of which fits one call. */
+    private static final int LONGEST_SLICE_BYTES = 3 << 20;
 
     private static final Map<String, ObjectType> BUILT_IN =
             BuiltInTypes.all().stream().collect(Collectors.toUnmodifiableMap(ObjectType::name, type -> type));
@@ -92,6 +101,10 @@ public final class Unpacker {
     private final GroupNamespaces namespaces = new GroupNamespaces(new GroupClocks(1));
     private final SnapshotParser reader = new SnapshotParser(namespaces, new Pieces());
     private final LongArrayList resultPlaces = new LongArrayList();
+
+    /** By position, where the pieces of long results are. */
+    private final Map<Integer, LongArrayList> piecePlaces = new HashMap<>();
+
     private final LongArrayList floorPlaces = new LongArrayList();
     private final Map<Sent, Long> sentHashes = new HashMap<>();
     private final Set<String> deployedNames = new HashSet<>();
@@ -108,6 +121,7 @@ public final class Unpacker {
         reader.add(chunk);
         if (reader.hasEnded()) {
             sentHashes.clear();
+            piecePlaces.clear();
             resultPlaces.clear();
             resultPlaces.trim();
         }
@@ -143,6 +157,7 @@ public final class Unpacker {
         private byte[] identity = {};
         private boolean wanted;
         private boolean positional;
+        private boolean isAllreduce;
         private int slot;
         private boolean first;
         private ToLongFunction<ByteReader> weigher = _ -> 0;
@@ -186,13 +201,23 @@ public final class Unpacker {
             wanted = !new String(typeName, UTF_8).equals(Gate.CLUSTER_TYPE);
             slot = Slots.ofKey(key);
             first = true;
-            weigher = weigherOf(new String(typeName, UTF_8));
+            ObjectType builtIn = builtInNamed(new String(typeName, UTF_8));
+            weigher = builtIn == null ? _ -> 0 : builtIn.create().partWeigher();
+            isAllreduce = LiveAllreduce.TYPE.equals(builtIn);
             timer = -1;
             waiters.clear();
         }
 
         @Override
         public void part(ByteReader part) {
+            if (isAllreduce) {
+                LongRecords.cut(part, this::addPart);
+            } else {
+                addPart(part);
+            }
+        }
+
+        private void addPart(ByteReader part) {
             if (heldPart != null && heldPart.length > 0) {
                 emitPart(new ByteReader(heldPart), false);
             }
@@ -252,6 +277,17 @@ public final class Unpacker {
         }
 
         @Override
+        public void resultPiece(ByteReader saved, boolean isLast) {
+            long place = spill.put(saved.array(), saved.position(), saved.remaining());
+            piecePlaces
+                    .computeIfAbsent(resultPlaces.size(), _ -> new LongArrayList())
+                    .add(place);
+            if (isLast) {
+                resultPlaces.add(place);
+            }
+        }
+
+        @Override
         public void record(CallRecord record) {
             if (!wanted || record.form == CallRecord.PARKED) {
                 return;
@@ -260,7 +296,7 @@ public final class Unpacker {
                     numbersSent.add(body.u8(SnapshotFormat.RECORD).raw(identity).varint(record.sequence));
             body.i64(record.fingerprint);
             if (record.form == CallRecord.SHARED) {
-                writeResult(new Sent(record.value, record.slot, positional), record.mark, isFirst);
+                writeResult(record, isFirst);
             } else {
                 record.writeValue(body.u8(record.form | record.mark));
             }
@@ -276,19 +312,49 @@ public final class Unpacker {
         }
 
         /** A deployed type may have the name of a built-in one that is newer, and then hides it. */
-        private ToLongFunction<ByteReader> weigherOf(String typeName) {
-            ObjectType builtIn = deployedNames.contains(typeName) ? null : BUILT_IN.get(typeName);
-            return builtIn == null ? _ -> 0 : builtIn.create().partWeigher();
+        private @Nullable ObjectType builtInNamed(String typeName) {
+            return deployedNames.contains(typeName) ? null : BUILT_IN.get(typeName);
         }
 
-        private void writeResult(Sent sent, int mark, boolean willBeLoaded) {
+        private byte[] resultAt(int position) {
+            LongArrayList places = piecePlaces.get(position);
+            if (places == null) {
+                return spill.get(resultPlaces.getLong(position));
+            }
+            Object stored = null;
+            for (long place : places) {
+                stored = SavedSums.readPiece(stored, new ByteReader(spill.get(place)));
+            }
+            return StoredValues.result(stored);
+        }
+
+        /** Leaves the last slice to be emitted. They are of one length, so that none is short enough to wait for a batch. */
+        private void writeSlices(CallRecord record, byte[] result) {
+            int length = Math.ceilDiv(result.length, Math.ceilDiv(result.length, LONGEST_SLICE_BYTES));
+            body.u8(CallRecord.SHARED | record.mark)
+                    .varint(length)
+                    .raw(result, 0, length)
+                    .bool(length < result.length);
+            for (int from = length; from < result.length; from += length) {
+                emit(record.slot, record.slot + 1);
+                int to = Math.min(result.length, from + length);
+                body.u8(SnapshotFormat.RESULT_PIECE)
+                        .raw(identity)
+                        .varint(record.sequence)
+                        .i64(record.fingerprint);
+                body.varint(from).varint(to - from).raw(result, from, to - from).bool(to < result.length);
+            }
+        }
+
+        private void writeResult(CallRecord record, boolean willBeLoaded) {
+            Sent sent = new Sent(record.value, record.slot, positional);
             Long hash = sentHashes.get(sent);
             if (hash != null) {
-                body.u8(PieceLoader.SENT_BEFORE | mark).i64(hash);
+                body.u8(PieceLoader.SENT_BEFORE | record.mark).i64(hash);
                 return;
             }
-            byte[] result = spill.get(resultPlaces.getLong((int) sent.position));
-            body.u8(CallRecord.SHARED | mark).blob(result);
+            byte[] result = resultAt((int) sent.position);
+            writeSlices(record, result);
             if (willBeLoaded && result.length >= REMEMBERED_FROM_BYTES) {
                 sentHashes.put(sent, Hashes.of(result, 0, result.length));
             }

@@ -1,6 +1,7 @@
 package io.muster.state.table;
 
 import io.muster.objects.values.ChunkedResult;
+import io.muster.objects.vectors.Accumulator;
 import io.muster.objects.vectors.StoredValues;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,10 @@ public final class SharedResult {
 
     public final long hash;
 
-    /** An array, or a {@link ChunkedResult} where that saves much, so that what is taken from an object does not grow. */
+    /** An array, or a {@link ChunkedResult} or a sum where that saves much, so that what is taken from an object does not grow. */
     private Object stored;
+
+    private @Nullable Accumulator smallerForm;
 
     public int holders;
 
@@ -53,9 +56,21 @@ public final class SharedResult {
         stored = equal;
     }
 
+    /** Offers a sum with the same value, which takes less heap and never changes. */
+    public void mayBeKeptAs(Accumulator sum) {
+        smallerForm = holders == 0 ? sum : null;
+    }
+
+    /** One of the forms of {@link StoredValues}. Replicas may differ in it. */
+    public Object stored() {
+        return stored;
+    }
+
     /** Chooses its form, once it is known to be kept. */
     public void compact() {
-        if (stored instanceof byte[] whole && heapBytes() - whole.length > whole.length / MOST_WASTED_ONE_IN) {
+        if (smallerForm != null) {
+            stored = smallerForm;
+        } else if (stored instanceof byte[] whole && heapBytes() - whole.length > whole.length / MOST_WASTED_ONE_IN) {
             stored = StoredValues.of(whole);
         }
     }

@@ -2,6 +2,8 @@ package io.muster.state.snapshot;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.core.SavedSums;
+import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.namespace.GroupNamespaces;
@@ -17,6 +19,7 @@ public final class SnapshotLines implements SnapshotParser.Visitor {
     private final SortedSet<String> lines = new TreeSet<>();
     private final List<String> results = new ArrayList<>();
     private String item = "";
+    private Object longResult;
 
     private SnapshotLines() {}
 
@@ -61,6 +64,15 @@ public final class SnapshotLines implements SnapshotParser.Visitor {
     public void result(ByteReader bytes) {
         byte[] result = bytes.raw(bytes.remaining());
         results.add(result[0] == 0 ? HexFormat.of().formatHex(result) : new String(result, UTF_8));
+    }
+
+    @Override
+    public void resultPiece(ByteReader piece, boolean isLast) {
+        longResult = SavedSums.readPiece(longResult, piece);
+        if (isLast) {
+            result(new ByteReader(StoredValues.result(longResult)));
+            longResult = null;
+        }
     }
 
     @Override
