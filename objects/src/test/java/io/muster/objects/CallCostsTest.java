@@ -8,6 +8,7 @@ import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.Partial;
 import io.muster.objects.map.LiveMap;
 import io.muster.objects.rendezvous.LiveAllreduce;
+import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.FakeHost;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -16,9 +17,11 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.SparseArray;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
+import io.muster.protocol.Values;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,18 @@ class CallCostsTest {
 
         assertThat(allocated).isLessThan(4L * FIXED_BYTES);
         map.assertRefused(Status.OVERFLOW, "element 7 ", "merge", "ids", inEveryBlock(7, 1L << 62));
+    }
+
+    @Test
+    void aPageCopiesAWideSumOnce() {
+        FakeHost map = new FakeHost(LiveMap.TYPE);
+        map.call("merge", "k", new Random(1).longs(LENGTH, 1, 100).toArray());
+        map.call("merge", "k", inEveryBlock(0, 1L << 40));
+        byte[] sum = map.send("get", "k").result;
+
+        assertThat(allocatedBy(() -> map.send("all"))).isLessThan(FIXED_BYTES + sum.length);
+        assertThat(allocatedBy(() -> map.send("page", null, 9))).isLessThan(FIXED_BYTES + sum.length);
+        assertThat(((Map<?, ?>) map.call("all")).get("k")).isEqualTo(Values.read(CommonResults.valueOf(sum)));
     }
 
     @Test

@@ -1,7 +1,9 @@
 package io.muster.objects.map;
 
+import io.muster.objects.values.ChunkedResult;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Key;
+import io.muster.objects.vectors.Accumulator;
 import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Values;
@@ -17,6 +19,9 @@ final class MapPage implements KeyTree.Visitor {
     private int size;
     private @Nullable Key last;
 
+    /** The first value as a result, if that alone fills the page. It may be a very wide sum, so it is copied only once. */
+    private byte @Nullable [] loneValue;
+
     /** The first entry is taken whatever its size. */
     MapPage(int maxEntries, int maxBytes, boolean withValues) {
         this.withValues = withValues;
@@ -27,10 +32,23 @@ final class MapPage implements KeyTree.Visitor {
     @Override
     public boolean visit(Key key, Object value) {
         if (count == maxEntries
+                || loneValue != null
                 || (withValues && count > 0 && size + StoredValues.leastEncodedBytes(value) > maxBytes)) {
             return false;
         }
-        if (withValues) {
+        boolean mayBeLong = withValues
+                && (value instanceof Accumulator
+                        || (value instanceof ChunkedResult chunked && chunked.length() > maxBytes));
+        byte[] result = mayBeLong ? StoredValues.result(value) : null;
+        if (result != null && result.length > maxBytes) {
+            if (count > 0) {
+                return false;
+            }
+            key.writeTo(entries);
+            loneValue = result;
+        } else if (result != null) {
+            CommonResults.copyValue(result, key.writeTo(entries));
+        } else if (withValues) {
             StoredValues.write(value, key.writeTo(entries));
         } else {
             key.writeTo(entries.u8(Values.TEXT));
@@ -45,15 +63,24 @@ final class MapPage implements KeyTree.Visitor {
     }
 
     byte[] asResult() {
-        return writeMap(CommonResults.begin(size + 16)).toArray();
+        return between(new ByteWriter(), new ByteWriter(0));
     }
 
     byte[] asPage(boolean isLast) {
-        ByteWriter out = writeMap(CommonResults.begin(size + 64).u8(Values.LIST).varint(2));
-        return (isLast || last == null ? out.u8(Values.NULL) : last.writeTo(out.u8(Values.TEXT))).toArray();
+        ByteWriter cursor = new ByteWriter();
+        return between(
+                new ByteWriter().u8(Values.LIST).varint(2),
+                isLast || last == null ? cursor.u8(Values.NULL) : last.writeTo(cursor.u8(Values.TEXT)));
     }
 
-    private ByteWriter writeMap(ByteWriter out) {
-        return out.u8(withValues ? Values.MAP : Values.LIST).varint(count).raw(entries.array(), 0, size);
+    private byte[] between(ByteWriter head, ByteWriter tail) {
+        head.u8(withValues ? Values.MAP : Values.LIST).varint(count);
+        ByteWriter out =
+                CommonResults.begin(head.size() + size + (loneValue == null ? 0 : loneValue.length - 1) + tail.size());
+        out.raw(head.toArray()).raw(entries.array(), 0, size);
+        if (loneValue != null) {
+            CommonResults.copyValue(loneValue, out);
+        }
+        return out.raw(tail.toArray()).array();
     }
 }

@@ -40,11 +40,13 @@ public final class NarrowForm {
             return null;
         }
         PackedAccumulator sum = new PackedAccumulator(layout, Pages.FRESH);
+        int[] scratch = new int[Math.min(array.given(), layout.blockLength())];
         try (Workbench bench = Workbench.ofThread()) {
             for (int index = 0; index < splits.length; index++) {
                 if (!array.block(index, block).isEmpty()) {
-                    List<Term> terms =
-                            splits[index] ? split(block, layout.type()) : List.of(Term.of(null, 0, array, index));
+                    List<Term> terms = splits[index]
+                            ? split(block, layout.type(), scratch, bench)
+                            : List.of(Term.of(null, 0, array, index));
                     sum.merge(index, terms, block.bound(), bench);
                 }
             }
@@ -67,12 +69,11 @@ public final class NarrowForm {
         return bytes;
     }
 
-    private static List<Term> split(Block block, ElementType type) {
+    private static List<Term> split(Block block, ElementType type, int[] somePlaces, Workbench bench) {
         long[] values = block.longs();
         int[] places = block.places();
         boolean isSigned = hasNegative(values, block.count());
-        long[] someValues = new long[block.count()];
-        int[] somePlaces = new int[block.count()];
+        long[] someValues = bench.longs(block.count());
         List<Term> terms = new ArrayList<>();
         for (int width : WIDTHS) {
             int count = 0;

@@ -20,11 +20,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An allreduce whose parties use D and E in turn, which hold no replica. */
 @AlsoOnLimitedLinks
@@ -129,6 +131,25 @@ class HeldRoundStoriesTest extends PileStory {
 
         within(300 * MILLISECOND, () -> totals.stream().allMatch(Answer::isGiven));
         assertThat(totals).extracting(total -> resultOf(total).status()).containsOnly(Status.ABORTED);
+    }
+
+    @Test
+    void soDoesOneWhoseOnlyRivalHasAlreadyCounted() {
+        resultOf(clientOnlyOf(a)
+                .call(ModelRequest.of("allreduce", NAME, "contribute", PARTIES, 4, 0, "sum", Vector.of(new long[4]))));
+        arrive(0, 1);
+        within(300 * MILLISECOND, totals.getFirst()::isGiven);
+
+        assertThat(resultOf(totals.getFirst()).status()).isEqualTo(Status.ABORTED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a group reports only the calls in its log", withExceptions = AssertionError.class)
+    void monitoringSeesTheHeldParties() {
+        arrive(0, 3);
+        Map<?, ?> report = (Map<?, ?>) valueOf(clientOnlyOf(b).muster().readAsync("$range", "0", "waiting"));
+
+        assertThat((List<?>) report.get("objects")).hasSize(1);
     }
 
     @Test

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** C's folder holds what its heap cannot take. */
 class LeftOutGroupsTest extends Story {
@@ -37,6 +38,7 @@ class LeftOutGroupsTest extends Story {
     private final SimulatedClient writer = clientOnlyOf(a);
     private Setup setup;
     private boolean exhaustsHeap;
+    private boolean isKilled;
 
     @Override
     Setup setup() {
@@ -68,6 +70,30 @@ class LeftOutGroupsTest extends Story {
         untilHealthy();
         assertThat(c.drive().disk().list()).noneMatch(name -> name.startsWith("damaged-"));
         assertReturns(clientOnlyOf(c).call(GET), 3L);
+    }
+
+    /** The error only stands for the instant at which the process is killed. */
+    @Test
+    @ExpectedToFail(
+            value = "an operator's SIGKILL looks like the kernel's for want of memory",
+            withExceptions = AssertionError.class)
+    void twoKillsAtOneEntryLeaveNothingOutForGood() {
+        logFatalEntry();
+        c.crash();
+        isKilled = true;
+        for (int kill = 0; kill < 2; kill++) {
+            try {
+                c.start();
+                world.runFor(5 * SECOND);
+            } catch (Killed _) {
+                c.crash();
+            }
+        }
+        isKilled = false;
+        c.start();
+        world.runFor(60 * SECOND);
+
+        assertThat(c.running().status().absences()).isEmpty();
     }
 
     /** Seed 110005910. */
@@ -289,6 +315,10 @@ class LeftOutGroupsTest extends Story {
         return Integer.MAX_VALUE;
     }
 
+    private static final class Killed extends Error {
+        private static final long serialVersionUID = 1;
+    }
+
     private final class Greedy implements LiveObject {
         private final ObjectType type;
 
@@ -305,6 +335,8 @@ class LeftOutGroupsTest extends Story {
         public void apply(Invocation call) {
             if (exhaustsHeap) {
                 throw new OutOfMemoryError();
+            } else if (isKilled) {
+                throw new Killed();
             }
             call.complete(1);
         }

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The heaps have far more room than the disks, which must be able to save whatever the nodes take. */
 class SmallDisksStoriesTest extends Story {
@@ -80,6 +81,17 @@ class SmallDisksStoriesTest extends Story {
         assertThat(resultOf(worker.follow(worker.muster().callAsync("counter", "claims", "add", 1)))
                         .status())
                 .isEqualTo(Status.OK);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a node that cannot write its log stops", withExceptions = AssertionError.class)
+    void aNodeOutlivesAnotherProgramTakingItsReserve() {
+        assertReturns(clientOnlyOf(a).call(ModelRequest.of("value", "small", "set", new byte[MIB / 8])), null);
+        c.drive().disk().setCapacity(1);
+        add(3);
+        world.runFor(100 * MILLISECOND);
+
+        assertThat(c.running()).as("the node").isNotNull();
     }
 
     @Test
