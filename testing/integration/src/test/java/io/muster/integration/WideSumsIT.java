@@ -79,7 +79,7 @@ class WideSumsIT extends LocalClusterFixture {
     }
 
     private static SparseArray oneCount(int count) {
-        return SparseArray.of(new int[] {5}, new int[] {count}, 1 << 24);
+        return SparseArray.of(new int[] {5}, new int[] {count}, 1 << 22);
     }
 
     private static void atOnce(IntFunction<CompletableFuture<?>> call) {
