@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever small calls can make long is held within the room of those calls, and is saved and restored in short pieces. */
 class LongRecordsTest {
@@ -73,6 +74,21 @@ class LongRecordsTest {
         assertThat(source.state.view().bytes()).isLessThan(5L * LONGEST);
         assertThat(restarted.state.view().bytes()).isLessThan(5L * LONGEST);
         assertThat(restarted.digest()).isEqualTo(source.digest());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefusedContributionLeavesTheTotalsThatFitAndAtLeastTwo(boolean isNodeFull) {
+        IntStream.range(0, 10).forEach(round -> change("allreduce", "a", "contribute", 1, 0, round, "sum", round));
+        source.state.allow(isNodeFull ? new Room(0, 0, 0, false) : Room.NONE);
+        change("allreduce", "a", "contribute", 2, 0, 10, "sum", new long[100]);
+        source.state.allow(Room.UNLIMITED);
+
+        long oldest = isNodeFull ? 8 : 0;
+        assertThat(source.call(Caller.named("ada", 1).call("allreduce", "a", "total", 10)))
+                .isEqualTo(Status.ABORTED);
+        assertThat(source.call(Caller.named("ada", 2).call("allreduce", "a", "total", oldest)))
+                .isEqualTo(oldest);
     }
 
     /** Returns a call whose result shows all of it. */

@@ -235,6 +235,33 @@ class RestoreTest {
     }
 
     @Test
+    void aNamedPartysWaitIsAnsweredThoughItsObjectGoesBeforeItsRerun() {
+        Replica upper = new Replica(source.state.splitOff(Slots.COUNT / 2));
+        String sum = Replica.nameIn(false, "a");
+        String barrier = Replica.nameIn(true, "b");
+        CallView reduce = Caller.numbered("ada", 1, 1).call("allreduce", sum, "reduce", 2, 0, 0, "sum", 1);
+        CallView await = Caller.named("bob", 1).call("barrier", barrier, "await", 2, "bob", 0);
+        source.send(reduce);
+        upper.send(await);
+        byte[] pieces = Pieces.inOneBatch(source.state, upper.state);
+        for (int attempt = 1; attempt <= 2; attempt++) {
+            range(target, "restore-begin", attempt, "b");
+            assertThat(range(target, "restore-load", attempt, 1, pieces, true)).isInstanceOf(Map.class);
+            target.reload();
+        }
+        range(target, "restore-finish", 2);
+
+        assertThat(target.call(Caller.generated(1, 1).call("allreduce", sum, "reduce", 2, 1, 0, "sum", 2)))
+                .isEqualTo(3L);
+        assertThat(target.call(Caller.generated(1, 2).await(barrier, 2))).isEqualTo(0L);
+        target.call(Caller.generated(1, 3).call("allreduce", sum, "delete"));
+        target.call(Caller.generated(1, 4).call("barrier", barrier, "delete"));
+
+        assertThat(target.call(reduce)).isEqualTo(3L);
+        assertThat(target.call(await)).isEqualTo(0L);
+    }
+
+    @Test
     void aGroupWithDataRefusesToBegin() {
         target.call(Caller.generated(1, 1).add("n"));
         assertThat(range(target, "restore-begin", 1, "b")).isEqualTo(Status.FAILED);

@@ -433,4 +433,9 @@ public enum LogRules {
     public boolean refusesNarrowSumsOfRounds() {
         return isSince(6);
     }
+
+    /** Before, an allreduce forgot totals for a refused long call's lack of room, and a failed round counted among the two kept. */
+    public boolean keepsTotalsThroughFailures() {
+        return isSince(6);
+    }
 }

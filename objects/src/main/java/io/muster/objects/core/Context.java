@@ -1,5 +1,6 @@
 package io.muster.objects.core;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.vectors.Accumulator;
 
 /** What an object can do to the calls parked on it. Valid only during the method that received it. */
@@ -26,6 +27,11 @@ public interface Context {
 
     /** Asks for one {@link LiveObject#onTime} at this time, in place of any earlier request; negative for none. */
     void wakeAt(long time);
+
+    /** Those of the release that logged the entry. */
+    default LogRules rules() {
+        return LogRules.CURRENT;
+    }
 
     /** The room that is left for data. It comes from the log, so it is the same on every replica. */
     default long freeBytes() {

@@ -12,11 +12,6 @@ public interface Invocation extends Context {
     /** The encoded arguments. The bytes must be copied if they are kept. */
     ByteReader arguments();
 
-    /** Those of the release that logged the call. */
-    default LogRules rules() {
-        return LogRules.CURRENT;
-    }
-
     /** In the directory, a random number that each primary draws anew, even after going back in time. Elsewhere 0. */
     default int era() {
         return 0;

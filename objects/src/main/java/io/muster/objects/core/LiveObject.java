@@ -49,6 +49,11 @@ public interface LiveObject {
      */
     void restore(ByteReader part);
 
+    /** For a restore: has a parked call go on waiting under a higher number. Returns false if it must be withdrawn instead. */
+    default boolean renumber(long waiter, long newNumber) {
+        return false;
+    }
+
     /**
      * Takes each part of one saved state in turn, and tells the heap that {@link #restore} would add for it beyond a few
      * times the part's size. It does not use this object, and builds nothing.

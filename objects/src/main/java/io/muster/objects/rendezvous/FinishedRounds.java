@@ -1,5 +1,6 @@
 package io.muster.objects.rendezvous;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.RecordRuns;
 import io.muster.objects.core.SavedSums;
 import io.muster.objects.rendezvous.Contribution.Terms;
@@ -131,8 +132,9 @@ final class FinishedRounds {
     }
 
     /** Unless a caller has said what to keep, old results take no more than the room that is still free. */
-    void forgetOldest(long freeBytes) {
-        while (!rounds.isEmpty() && (keptFrom == NOT_SET ? areTooMany(freeBytes) : rounds.firstKey() < keptFrom)) {
+    void forgetOldest(long freeBytes, LogRules rules) {
+        while (!rounds.isEmpty()
+                && (keptFrom == NOT_SET ? areTooMany(freeBytes, rules) : rounds.firstKey() < keptFrom)) {
             Round oldest = rounds.pollFirstEntry().getValue();
             uncount(oldest);
             forgottenBytes += oldest.heapBytes();
@@ -140,9 +142,15 @@ final class FinishedRounds {
         }
     }
 
-    private boolean areTooMany(long freeBytes) {
+    private boolean areTooMany(long freeBytes, LogRules rules) {
         boolean tooLarge = dataBytes > MOST_KEPT_BYTES || Footprint.atMost(dataBytes) > freeBytes;
-        return rounds.size() > MOST_KEPT || (rounds.size() > LEAST_KEPT && tooLarge);
+        return rounds.size() > MOST_KEPT || (tooLarge && countTotals(rules) > LEAST_KEPT);
+    }
+
+    private long countTotals(LogRules rules) {
+        return rounds.values().stream()
+                .filter(round -> !round.isAborted() || !rules.keepsTotalsThroughFailures())
+                .count();
     }
 
     /** The allreduce's own record holds {@link #forgottenBelow}. */

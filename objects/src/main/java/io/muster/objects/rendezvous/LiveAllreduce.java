@@ -326,7 +326,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
     }
 
     private void forgetOldest(Context context) {
-        finished.forgetOldest(context.freeBytes());
+        finished.forgetOldest(context.freeBytes(), context.rules());
         for (long skipped : awaitedBelow(finished.forgottenBelow())) {
             if (isOver(skipped)) {
                 release(skipped, tooOld(skipped).result(), context);

@@ -91,6 +91,17 @@ abstract sealed class Rendezvous implements LiveObject permits LiveLatch, LiveBa
         return true;
     }
 
+    @Override
+    public final boolean renumber(long waiter, long newNumber) {
+        for (Waiters waiters : byRound.values()) {
+            if (waiters.remove(waiter)) {
+                waiters.add(newNumber);
+                return true;
+            }
+        }
+        return false;
+    }
+
     final List<Long> awaitedBelow(long round) {
         return List.copyOf(byRound.headMap(round).keySet());
     }

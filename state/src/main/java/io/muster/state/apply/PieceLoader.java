@@ -20,6 +20,7 @@ import io.muster.state.core.SnapshotFormat;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
+import io.muster.state.namespace.Waiter;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
@@ -195,6 +196,8 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
                 OldWorkers.restoreFloor(
                         client, number, SnapshotFormat.readNumber(in), slot, slot + slots, host.rules());
             }
+        } else if (tag == SnapshotFormat.WAITER) {
+            loadWait(space, slot, client, number, in);
         } else if (tag == SnapshotFormat.RESULT_PIECE) {
             // The record may be another group's with the same number, or an earlier attempt may have gone further.
             if (client.findRecord(number, record)
@@ -221,6 +224,40 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
             client.addRecord(record);
         }
         clients.table.reweigh(client.key, client);
+    }
+
+    /** Its number may be another group's too, so it gets a new one. */
+    private void loadWait(NamespaceState space, int slot, Client client, long sequence, ByteReader in) {
+        byte[] name = in.blob();
+        long oldNumber = in.varint();
+        long millisLeft = in.signed();
+        boolean isRecorded = in.hasMore() && client.mayHold(sequence);
+        CallRecord record = new CallRecord();
+        record.sequence = sequence;
+        record.fingerprint = isRecorded ? in.i64() : 0;
+        record.slot = slot;
+        record.set(CallRecord.PARKED, namespaces.clocks.nextNumber++);
+        // An earlier attempt's wait has ended with that attempt's object.
+        CallRecord earlier = new CallRecord();
+        boolean hasEarlier = isRecorded && client.findRecord(sequence, earlier);
+        boolean mayWait = isRecorded && (!hasEarlier || earlier.slot == slot);
+        long key = Slots.keyOfName(name, 0, name.length);
+        StoredObject object = Objects.requireNonNull(space.objects.find(key, name, 0, name.length));
+        host.change(space, key, object, Replies.NONE, context -> {
+            if (!mayWait || !object.live.renumber(oldNumber, record.value)) {
+                object.live.withdraw(oldNumber, context);
+                return;
+            }
+            long limit = millisLeft < 0 ? GroupClocks.NEVER : context.now() + millisLeft;
+            space.room.add(new Waiter(space.room.open(key, object), record.value, limit, client, sequence));
+            client.waits++;
+            if (hasEarlier) {
+                earlier.addHolders(-1, client.results);
+                client.replaceRecord(record);
+            } else {
+                client.addRecord(record);
+            }
+        });
     }
 
     private static void lengthenResult(Client client, CallRecord record, ByteReader in) {

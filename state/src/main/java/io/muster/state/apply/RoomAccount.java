@@ -87,7 +87,8 @@ final class RoomAccount {
     }
 
     long freeForData() {
-        return rules().tellsObjectsTheirRoom() ? room.forData() : Long.MAX_VALUE;
+        boolean isMadeUp = room.forData() == Room.NONE.forData() && rules().keepsTotalsThroughFailures();
+        return rules().tellsObjectsTheirRoom() && !isMadeUp ? room.forData() : Long.MAX_VALUE;
     }
 
     /** A backup of a full cluster holds records that were in the reserve, so a restore may use that too. */

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one group's snapshot apart into pieces that any group can load, whatever its slots, clock and waiter numbers. It
- * leaves out what dies with the old cluster: its members, its generated clients and the records of waiting calls.
+ * leaves out what dies with the old cluster: its members, its generated clients and all waits but {@link RoundWaits}.
  * Throws {@link io.muster.protocol.MalformedException} on bytes that are no snapshot.
  */
 public final class Unpacker {
@@ -44,6 +44,8 @@ public final class Unpacker {
     //   CLIENT  generation, kind, name, floor, and a worker's turns or a positional client's stamp
     //   RECORD  generation, kind, name, sequence number, fingerprint, form, and a value, a result or a result's hash
     //   RESULT_PIECE  the same up to the fingerprint, then how much of the result has been sent, and more of it
+    //   WAITER  generation, kind, name, sequence number, the object's name, the number, time left or -1, and any
+    // fingerprint
     // A result's bytes are followed by whether it goes on.
 
     /** Smaller results go with each of their records, which costs less than remembering where they have been. */
@@ -107,6 +109,7 @@ public final class Unpacker {
 
     private final LongArrayList floorPlaces = new LongArrayList();
     private final Map<Sent, Long> sentHashes = new HashMap<>();
+    private final RoundWaits roundWaits = new RoundWaits();
     private final Set<String> deployedNames = new HashSet<>();
     private final ByteWriter body = new ByteWriter();
     private final ByteWriter piece = new ByteWriter();
@@ -120,6 +123,10 @@ public final class Unpacker {
     public void add(byte[] chunk) {
         reader.add(chunk);
         if (reader.hasEnded()) {
+            roundWaits.drain((wait, slot) -> {
+                body.raw(wait);
+                emit(slot, slot + 1);
+            });
             sentHashes.clear();
             piecePlaces.clear();
             resultPlaces.clear();
@@ -157,7 +164,9 @@ public final class Unpacker {
         private byte[] identity = {};
         private boolean wanted;
         private boolean positional;
-        private boolean isAllreduce;
+        private @Nullable ObjectType builtIn;
+        private long objectGeneration;
+        private byte[] objectName = {};
         private int slot;
         private boolean first;
         private ToLongFunction<ByteReader> weigher = _ -> 0;
@@ -201,16 +210,17 @@ public final class Unpacker {
             wanted = !new String(typeName, UTF_8).equals(Gate.CLUSTER_TYPE);
             slot = Slots.ofKey(key);
             first = true;
-            ObjectType builtIn = builtInNamed(new String(typeName, UTF_8));
+            builtIn = builtInNamed(new String(typeName, UTF_8));
             weigher = builtIn == null ? _ -> 0 : builtIn.create().partWeigher();
-            isAllreduce = LiveAllreduce.TYPE.equals(builtIn);
+            objectGeneration = generation;
+            objectName = name;
             timer = -1;
             waiters.clear();
         }
 
         @Override
         public void part(ByteReader part) {
-            if (isAllreduce) {
+            if (LiveAllreduce.TYPE.equals(builtIn)) {
                 LongRecords.cut(part, this::addPart);
             } else {
                 addPart(part);
@@ -236,7 +246,19 @@ public final class Unpacker {
 
         @Override
         public void waiter(long number, long limit, int kind, byte @Nullable [] client, long sequence) {
-            waiters.add(number);
+            if (client == null || !RoundWaits.includes(builtIn, kind)) {
+                waiters.add(number);
+                return;
+            }
+            long millisLeft = limit == GroupClocks.NEVER ? -1 : Math.max(0, limit - namespaces.clocks.now);
+            roundWaits.addWaiter(
+                    body.varint(objectGeneration)
+                            .u8(kind)
+                            .blob(client)
+                            .varint(sequence)
+                            .take(),
+                    slot,
+                    new ByteWriter().blob(objectName).varint(number).signed(millisLeft));
         }
 
         @Override
@@ -289,11 +311,16 @@ public final class Unpacker {
 
         @Override
         public void record(CallRecord record) {
-            if (!wanted || record.form == CallRecord.PARKED) {
+            if (!wanted) {
                 return;
             }
             boolean isFirst =
                     numbersSent.add(body.u8(SnapshotFormat.RECORD).raw(identity).varint(record.sequence));
+            if (record.form == CallRecord.PARKED) {
+                body.clear();
+                roundWaits.addRecord(body.raw(identity).varint(record.sequence).take(), record.fingerprint);
+                return;
+            }
             body.i64(record.fingerprint);
             if (record.form == CallRecord.SHARED) {
                 writeResult(record, isFirst);

@@ -102,6 +102,11 @@ final class WatchedAllreduces {
         }
 
         @Override
+        public boolean renumber(long waiter, long newNumber) {
+            return real.renumber(waiter, newNumber);
+        }
+
+        @Override
         public Saved save() {
             return real.save();
         }
