@@ -225,12 +225,16 @@ final class RedisCaller implements Connection {
 
     /** The relay knows only a result's length, so one with packed arrays waits here for the rest of its reply's room. */
     private void answerWhenRoom(Call call, Status status, ByteReader reply, int held, int more) {
-        if (more > 0 && call.equals(underWay) && attempts++ < MAX_ATTEMPTS && !owner.hasRoomForReply(more)) {
-            thread.after(Relay.TICK_MILLIS, () -> answerWhenRoom(call, status, reply, held, more));
+        int rest = call.equals(underWay) ? Math.max(0, more) : 0;
+        if (rest > 0 && !tryTakeRest(rest)) {
+            host.thread().after(Relay.TICK_MILLIS, () -> answerWhenRoom(call, status, reply, held, more));
             return;
         }
         boolean answered = finish(status, reply);
-        port.memory().giveBack(held);
+        port.memory().giveBack(held + rest);
+        if (rest > 0) {
+            port.unpacking().decrementAndGet();
+        }
         if (answered) {
             owner.afterAnswer();
         }
@@ -303,5 +307,21 @@ final class RedisCaller implements Connection {
         sent = null;
         call.answer.accept(status, reply);
         return true;
+    }
+
+    /**
+     * Relays take turns, or all would find the same room. Waiting results hold some too, so one that has waited long goes
+     * on regardless, but alone.
+     */
+    private boolean tryTakeRest(int bytes) {
+        synchronized (port.memory()) {
+            boolean room = owner.hasRoomForReply(bytes)
+                    || (attempts++ >= MAX_ATTEMPTS && port.unpacking().get() == 0);
+            if (room) {
+                port.memory().take(bytes);
+                port.unpacking().incrementAndGet();
+            }
+            return room;
+        }
     }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param parked counts long calls that wait for other clients, in place of {@code commands}, so that those can get in
  * @param waiting how many connections have a long command that waits so
  * @param repliesPutOff how often a long reply has been left in its group for lack of memory
+ * @param unpacking how many replies are being made of packed arrays
  * @param pipelining how many have enough commands in line for a wave of writes
  */
 public record RedisPort(
@@ -27,6 +28,7 @@ public record RedisPort(
         Credits parked,
         AtomicInteger waiting,
         AtomicLong repliesPutOff,
+        AtomicInteger unpacking,
         AtomicInteger pipelining,
         Departure departure) {
     private static final long LEAST_BYTES = 96 << 20;
@@ -42,6 +44,7 @@ public record RedisPort(
                 new Credits(Math.max(LEAST_BYTES, memoryBytes / 8) / 2),
                 new AtomicInteger(),
                 new AtomicLong(),
+                new AtomicInteger(),
                 new AtomicInteger(),
                 departure);
     }

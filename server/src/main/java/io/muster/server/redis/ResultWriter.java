@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.muster.ext.redis.Resp;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.PackedArray;
 import io.muster.protocol.ValueWalk;
 import io.muster.protocol.Values;
 import io.muster.server.text.NumberListText;
+import io.muster.server.text.PackedElements;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +52,9 @@ final class ResultWriter {
     /** Lists and maps are copied an item at a time, since decoded they can take fifty times their bytes. */
     private boolean writeEncoded(ByteReader value) {
         int tag = value.peek();
-        if (tag != Values.LIST && tag != Values.MAP) {
+        if (tag == Values.PACKED) {
+            return writePacked(PackedArray.read(value)) && hasRoomFor(0);
+        } else if (tag != Values.LIST && tag != Values.MAP) {
             return writeFlat(Values.read(value)) && hasRoomFor(0);
         }
         value.u8();
@@ -69,6 +73,18 @@ final class ResultWriter {
             }
         }
         return hasRoomFor(0);
+    }
+
+    private boolean writePacked(PackedArray array) {
+        PackedElements elements = new PackedElements(array);
+        if (array.layout().tag() == Values.ARRAY) {
+            return writeText(elements.asText());
+        }
+        reply.array(array.layout().length());
+        for (int i = 0; i < array.layout().length() && hasRoomFor(0); i++) {
+            writeFlat(elements.apply(i));
+        }
+        return true;
     }
 
     private boolean writeFlat(@Nullable Object value) {

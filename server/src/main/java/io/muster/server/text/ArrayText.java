@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,13 +52,20 @@ final class ArrayText {
     }
 
     static NumberListText inPieces(NdArray array) {
-        int[] shape = array.shape();
+        return inPieces(array.layout(), i -> elementAt(array, i));
+    }
+
+    static Object elementAt(NdArray array, int i) {
+        return array.type().isSmallInteger() ? smallAt(array, i) : Array.get(array.elements(), i);
+    }
+
+    static NumberListText inPieces(Layout layout, IntFunction<Object> element) {
+        int[] shape = layout.shape();
         String sizes = Arrays.stream(shape).mapToObj(String::valueOf).collect(Collectors.joining("x", "", ":"));
         return new NumberListText(
-                array.type() + ":" + (shape.length == 1 ? "" : sizes),
-                array.layout().length(),
-                i -> String.valueOf(
-                        array.type().isSmallInteger() ? smallAt(array, i) : Array.get(array.elements(), i)));
+                layout.type() + ":" + (shape.length == 1 ? "" : sizes),
+                layout.length(),
+                i -> String.valueOf(element.apply(i)));
     }
 
     static Map<String, Object> toJson(NdArray array) {

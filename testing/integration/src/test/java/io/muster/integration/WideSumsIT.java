@@ -1,15 +1,24 @@
 package io.muster.integration;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
 import io.muster.protocol.SparseArray;
+import io.muster.server.net.Address;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,6 +79,28 @@ class WideSumsIT extends LocalClusterFixture {
                             [5])
                     .isEqualTo(2_000_000_000);
         }
+    }
+
+    @Test
+    void manyRedisClientsReadTheLongestSparseVector() throws Exception {
+        LocalCluster cluster =
+                start(1, new Shell(scratch).with("MUSTER_JAVA_OPTS", "-Xmx512m -XX:ActiveProcessorCount=8"));
+        try (Muster muster = cluster.client().connect();
+                ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
+            muster.call("map", "m", "merge", "k", SparseArray.of(new int[] {5}, new long[] {1}, 8_000_000));
+            Address redis = Address.parse(cluster.view().map().member(0).resp());
+            Callable<Long> read = () -> {
+                try (Socket socket = new Socket(redis.host(), redis.port())) {
+                    socket.getOutputStream().write("MUSTER.CALL map m get k\r\nQUIT\r\n".getBytes(UTF_8));
+                    return socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+                } catch (IOException _) {
+                    return 0L; // A node may close clients that are in its way.
+                }
+            };
+            assertThat(readers.invokeAll(Collections.nCopies(8, read)))
+                    .anyMatch(bytes -> bytes.resultNow() > 32_000_000);
+        }
+        assertThat(cluster.node(0).isRunning()).as("the node lives").isTrue();
     }
 
     private void assertIsSum(Object value) {
