@@ -26,6 +26,9 @@ public final class PackedAccumulator extends Accumulator {
     /** More than any block is saved as, so that one number tells a block and a record. */
     private static final int RECORDS_PER_BLOCK = 1 << 16;
 
+    /** A result that may be this long, and longer than the sum's own heap, is measured first so that it is never copied. */
+    private static final int LEAST_MEASURED_BYTES = 8 << 20;
+
     private final @Nullable MergedBlock[] blocks;
     private final Pages pages;
     private long blockBytes;
@@ -116,18 +119,37 @@ public final class PackedAccumulator extends Accumulator {
         }
         ByteWriter head = new ByteWriter();
         new Packer(head, layout);
-        ByteWriter out = CommonResults.begin(head.size() + (int) most);
+        ByteWriter out = CommonResults.begin(
+                head.size() + (int) (most > Math.max(bytes(), LEAST_MEASURED_BYTES) ? measureBlocks() : most));
         Packer packer = new Packer(out, layout);
         try (Workbench bench = Workbench.ofThread()) {
             for (MergedBlock block : blocks) {
-                if (block == null) {
-                    packer.addEmpty();
-                } else {
-                    block.writeRounded(packer, bench);
-                }
+                writeRounded(block, packer, bench);
             }
         }
         return out.size() == out.array().length ? out.array() : out.toArray();
+    }
+
+    private long measureBlocks() {
+        ByteWriter scratch = new ByteWriter();
+        Packer packer = new Packer(scratch, layout);
+        try (Workbench bench = Workbench.ofThread()) {
+            long length = 0;
+            for (MergedBlock block : blocks) {
+                scratch.truncate(0);
+                writeRounded(block, packer, bench);
+                length += scratch.size();
+            }
+            return length;
+        }
+    }
+
+    private static void writeRounded(@Nullable MergedBlock block, Packer packer, Workbench bench) {
+        if (block == null) {
+            packer.addEmpty();
+        } else {
+            block.writeRounded(packer, bench);
+        }
     }
 
     @Override
