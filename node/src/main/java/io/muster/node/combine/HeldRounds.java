@@ -160,7 +160,7 @@ final class HeldRounds {
                     round.unjudged.isEmpty() && round.judgedAtIndex == group.appliedIndex() ? null : group.view();
             if (view != null) {
                 RoundKey key = round.key;
-                judge(round, view.countedParties(key.namespace(), key.objectKey(), key.round()), now);
+                judge(round, view.countedParties(key.namespace(), key.objectKey(), key.round(), round.termsHash), now);
             }
             if (now >= round.dueAt) {
                 release(round);
@@ -169,7 +169,7 @@ final class HeldRounds {
         rounds.values().removeIf(round -> round.unjudged.isEmpty() && round.accepted.isEmpty());
     }
 
-    /** With no counted parties, the round is over. */
+    /** With no counted parties, the round is over or has other terms. */
     private void judge(Round round, @Nullable BitSet counted, long now) {
         int firstNew = round.held.size();
         List<OfferedPile> repeats = new ArrayList<>(0);

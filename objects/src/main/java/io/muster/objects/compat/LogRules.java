@@ -438,4 +438,9 @@ public enum LogRules {
     public boolean keepsTotalsThroughFailures() {
         return isSince(6);
     }
+
+    /** Before, a group heard of a quota only once it had been passed. */
+    public boolean knowsRoomOfQuotas() {
+        return isSince(6);
+    }
 }

@@ -38,6 +38,11 @@ public interface Context {
         return Long.MAX_VALUE;
     }
 
+    /** The same, or about what is left of the namespace's quota if that is less. */
+    default long freeBytesWithinQuota() {
+        return freeBytes();
+    }
+
     /** For monitoring: one of the object's rounds has ended. It is timed from the end of the one before. */
     default void roundEnded(long round, Latecomers latecomers) {}
 

@@ -97,9 +97,9 @@ public interface LiveObject {
         /** The least that the round of such a call must hold before it can end. It is the same on every replica. */
         long bytesOfRound(ByteReader arguments);
 
-        /** A copy of the set of parties that have counted in a round, or null if no more can. */
+        /** A copy of the set of parties that have counted in a round, or null if no more can with those terms. */
         @Nullable
-        BitSet countedParties(long round);
+        BitSet countedParties(long round, int termsHash);
     }
 
     /** A state fixed at one instant. An object has at most one open at a time. */

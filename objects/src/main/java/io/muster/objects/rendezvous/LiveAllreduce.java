@@ -117,9 +117,12 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
     }
 
     @Override
-    public @Nullable BitSet countedParties(long number) {
+    public @Nullable BitSet countedParties(long number, int termsHash) {
         OpenRound round = open.get(number);
-        return abortMessage != null || isOver(number) ? null : round == null ? new BitSet() : round.counted();
+        boolean differs = round != null && round.terms.toString().hashCode() != termsHash;
+        return abortMessage != null || isOver(number) || differs
+                ? null
+                : round == null ? new BitSet() : round.counted();
     }
 
     /** The totals of the rounds below this are not kept. */
@@ -326,7 +329,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
     }
 
     private void forgetOldest(Context context) {
-        finished.forgetOldest(context.freeBytes(), context.rules());
+        finished.forgetOldest(context.freeBytesWithinQuota(), context.rules());
         for (long skipped : awaitedBelow(finished.forgottenBelow())) {
             if (isOver(skipped)) {
                 release(skipped, tooOld(skipped).result(), context);

@@ -3,6 +3,8 @@ package io.muster.placement.directory;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.LocalNode;
 import io.muster.protocol.Operation;
+import io.muster.state.apply.OperatorMethods;
+import io.muster.state.core.QuotaRoom;
 import io.muster.state.core.QuotaSteps;
 import io.muster.state.core.Slots;
 import java.util.HashMap;
@@ -46,6 +48,7 @@ public final class NamespaceQuotas {
     private final Map<Long, Overrun> overruns = new HashMap<>();
     private Map<Long, Long> quotas = Map.of();
     private SortedMap<Long, Integer> over = new TreeMap<>();
+    private QuotaRoom room = QuotaRoom.PLENTY;
     private boolean changed;
     private long periodMillis;
     private long askedAtIndex = -1;
@@ -84,6 +87,7 @@ public final class NamespaceQuotas {
         if (changed) {
             changed = false;
             judge();
+            room = roomLeft();
             periodMillis = choosePeriod();
         }
         List.copyOf(probesByStart.values()).forEach(Probe::advance);
@@ -110,6 +114,13 @@ public final class NamespaceQuotas {
         });
         over = nowOver;
         overruns.keySet().retainAll(over.keySet());
+    }
+
+    private QuotaRoom roomLeft() {
+        Map<Long, Long> left = new HashMap<>(quotas);
+        left.values().removeIf(quota -> quota == NamespaceDirectory.LIFTED);
+        left.replaceAll((generation, quota) -> quota - totals.getOrDefault(generation, 0L));
+        return QuotaRoom.of(left);
     }
 
     private int stepOf(long generation, long quota, long total) {
@@ -179,6 +190,7 @@ public final class NamespaceQuotas {
             heldResults = replace(resultTotals, heldResults, zip(usage.get("namespaces"), usage.get("results")));
             believedOver = QuotaSteps.byGeneration((long[]) Objects.requireNonNull(usage.get("over")));
             countedUnder = believedOver;
+            QuotaRoom believedRoom = QuotaRoom.ofPairs((long[]) Objects.requireNonNull(usage.get("room")));
             answered = true;
             changed = true;
             int end = Math.toIntExact((Long) Objects.requireNonNull(usage.get("end")));
@@ -187,6 +199,10 @@ public final class NamespaceQuotas {
             }
             if (held.keySet().stream().anyMatch(this::hasJustPassedQuota)) {
                 NamespaceQuotas.this.advance();
+            }
+            if (repeatedCall.isFree() && !believedRoom.equals(room)) {
+                QuotaRoom told = room;
+                repeatedCall.call(start, OperatorMethods.QUOTA_ROOM, List.of(told.pairs()), true, _ -> {});
             }
         }
 

@@ -27,9 +27,9 @@ public interface StateView {
 
     List<Reminder> reminders();
 
-    /** A copy of the parties that have counted in a round of an allreduce, or null if no more can. Keys may collide, so it is a hint. */
+    /** A copy of the parties that have counted in a round of an allreduce, or null if no more can with those terms. Keys may collide, so it is a hint. */
     @Nullable
-    BitSet countedParties(long namespace, long objectKey, long round);
+    BitSet countedParties(long namespace, long objectKey, long round, int termsHash);
 
     /** Whether this backup has paused the group, so that nothing but its clock has changed since. */
     boolean isPausedFor(long backup);

@@ -477,6 +477,11 @@ public final class ObjectHost implements Invocation, ObjectChanges {
     }
 
     @Override
+    public long freeBytesWithinQuota() {
+        return Math.min(freeBytes(), clocks.quotaRoom.bytesFor(space().generation));
+    }
+
+    @Override
     public LogRules rules() {
         return account.rules();
     }

@@ -6,6 +6,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.core.QuotaRoom;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +22,15 @@ import org.jspecify.annotations.Nullable;
  *       {@code restore-finish
  *       ATTEMPT} and {@code restore-cancel ATTEMPT}.
  *   <li>{@code align-numbers}, which a primary logs first of all on an upgraded folder.
+ *   <li>{@code quota-room PAIRS}, by which the directory tells the {@link QuotaRoom}.
  *   <li>Those of the {@link CallHook}.
  * </ul>
  */
 public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
     /** Release 0.4.0 logged this on upgraded folders. Only replayed. */
     public static final String ALIGN_NUMBERS = "align-numbers";
+
+    public static final String QUOTA_ROOM = "quota-room";
 
     byte[] run(CallView call, boolean full) {
         String method = call.method().toString();
@@ -82,6 +86,15 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
             case "restore-finish" ->
                 gate.finishRestore(number(in), loader.host().rules());
             case "restore-cancel" -> gate.cancelRestore(number(in));
+            case QUOTA_ROOM -> {
+                if (!loader.host().rules().knowsRoomOfQuotas()) {
+                    throw noSuchMethod(method);
+                }
+                if (!(Values.readFlat(in) instanceof long[] pairs)) {
+                    throw new MalformedException("expected a vector of longs");
+                }
+                loader.namespaces().clocks.quotaRoom = QuotaRoom.ofPairs(pairs);
+            }
             case ALIGN_NUMBERS -> {
                 if (!loader.host().rules().alignsNumbers()) {
                     throw noSuchMethod(method);

@@ -81,7 +81,7 @@ record StateReport(
     }
 
     @Override
-    public @Nullable BitSet countedParties(long namespace, long objectKey, long round) {
+    public @Nullable BitSet countedParties(long namespace, long objectKey, long round, int termsHash) {
         if (namespaces.refusal(namespace) != null) {
             return null;
         }
@@ -89,7 +89,9 @@ record StateReport(
         if (space == null || !(space.objects.guess(objectKey) instanceof StoredObject object)) {
             return new BitSet();
         }
-        return object.live instanceof LiveObject.Collective collective ? collective.countedParties(round) : null;
+        return object.live instanceof LiveObject.Collective collective
+                ? collective.countedParties(round, termsHash)
+                : null;
     }
 
     @Override

@@ -35,12 +35,17 @@ record Usage(GroupNamespaces spaces, int end) {
                         .toList();
         return Map.of(
                 "namespaces",
-                        found.stream().mapToLong(space -> space.generation).toArray(),
-                "bytes", found.stream().mapToLong(NamespaceState::bytes).toArray(),
+                found.stream().mapToLong(space -> space.generation).toArray(),
+                "bytes",
+                found.stream().mapToLong(NamespaceState::bytes).toArray(),
                 "results",
-                        found.stream().mapToLong(space -> space.clients.bytes()).toArray(),
-                "over", spaces.overQuota(),
-                "end", end);
+                found.stream().mapToLong(space -> space.clients.bytes()).toArray(),
+                "over",
+                spaces.overQuota(),
+                "room",
+                spaces.clocks.quotaRoom.pairs(),
+                "end",
+                end);
     }
 
     Map<String, @Nullable Object> byClient(long generation, long from) {

@@ -48,6 +48,9 @@ public final class GroupClocks {
     /** Whether a call has taken {@link #charged} past its entry's ceiling, and no ceiling has been seen to cover it. */
     public boolean overdrawn;
 
+    /** As the directory last told it. */
+    public QuotaRoom quotaRoom = QuotaRoom.PLENTY;
+
     /** See {@link io.muster.objects.core.Invocation#era}. */
     public int era;
 
@@ -88,6 +91,7 @@ public final class GroupClocks {
         copy.overdrawn = overdrawn;
         copy.oldNumbers = oldNumbers.copy();
         copy.droppedMerges = droppedMerges.copy();
+        copy.quotaRoom = quotaRoom;
         return copy;
     }
 

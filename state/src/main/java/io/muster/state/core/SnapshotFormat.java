@@ -74,6 +74,9 @@ public final class SnapshotFormat {
     /** After a record whose result's bytes are empty: a 32-bit length, a piece of that result, and whether it is the last. */
     public static final int RESULT_PIECE = 40;
 
+    /** Before any object, unless all have plenty: {@link GroupClocks#quotaRoom}. */
+    public static final int QUOTA_ROOM = 41;
+
     private SnapshotFormat() {}
 
     /** Checks how a chunk starts, and returns its entries. */

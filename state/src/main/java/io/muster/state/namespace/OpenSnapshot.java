@@ -9,6 +9,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.PackedLongs;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Hashes;
+import io.muster.state.core.QuotaRoom;
 import io.muster.state.core.SnapshotFormat;
 import io.muster.state.table.CopyOnWrite;
 import io.muster.state.table.Item;
@@ -122,6 +123,9 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
                         out.u8(SnapshotFormat.REOPENED).varint(generation).varint(time));
         if (namespaces.clocks.era != 0) {
             out.u8(SnapshotFormat.ERA).i32(namespaces.clocks.era);
+        }
+        if (!namespaces.clocks.quotaRoom.equals(QuotaRoom.PLENTY)) {
+            PackedLongs.write(out.u8(SnapshotFormat.QUOTA_ROOM), namespaces.clocks.quotaRoom.pairs());
         }
         if (namespaces.clocks.retiredNumber > 0) {
             out.u8(SnapshotFormat.RETIRED_NUMBER).varint(namespaces.clocks.retiredNumber);

@@ -9,6 +9,7 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.PackedLongs;
 import io.muster.state.apply.Gate;
 import io.muster.state.core.GroupClocks;
+import io.muster.state.core.QuotaRoom;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.core.SnapshotFormat;
@@ -114,6 +115,7 @@ final class SnapshotParser {
                 case SnapshotFormat.CHARGED -> namespaces.clocks.charged = readNumber(in);
                 case SnapshotFormat.FAULTS -> namespaces.clocks.faults = readNumber(in);
                 case SnapshotFormat.OVERDRAWN -> namespaces.clocks.overdrawn = true;
+                case SnapshotFormat.QUOTA_ROOM -> namespaces.clocks.quotaRoom = QuotaRoom.ofPairs(PackedLongs.read(in));
                 case SnapshotFormat.OVER_QUOTA -> namespaces.setOverQuota(PackedLongs.read(in));
                 case SnapshotFormat.GONE_BACK -> {
                     for (long generation : PackedLongs.read(in)) {

@@ -55,8 +55,8 @@ final class WatchedAllreduces {
         }
 
         @Override
-        public @Nullable BitSet countedParties(long round) {
-            return real.countedParties(round);
+        public @Nullable BitSet countedParties(long round, int termsHash) {
+            return real.countedParties(round, termsHash);
         }
 
         @Override
