@@ -84,10 +84,9 @@ class CallCostsTest {
     }
 
     @Test
-    void aPageCopiesAWideSumOnce() {
+    void aSumThatAloneOverfillsAPageIsCopiedOnce() {
         FakeHost map = new FakeHost(LiveMap.TYPE);
-        map.call("merge", "k", new Random(1).longs(LENGTH, 1, 100).toArray());
-        map.call("merge", "k", inEveryBlock(0, 1L << 40));
+        map.call("merge", "k", new Random(1).longs(2 * LENGTH, 1, 1L << 40).toArray());
         byte[] sum = map.send("get", "k").result;
 
         assertThat(allocatedBy(() -> map.send("all"))).isLessThan(FIXED_BYTES + sum.length);
