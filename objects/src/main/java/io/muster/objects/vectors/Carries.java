@@ -7,6 +7,7 @@ import io.muster.protocol.ElementType;
 import io.muster.protocol.Limits;
 import io.muster.protocol.PackedArray;
 import java.util.Arrays;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -21,9 +22,9 @@ public final class Carries {
     private static final int SPAN = 1 << 16;
 
     /** By their first elements. None is empty. */
-    private final TreeMap<Integer, Term> spans;
+    private final NavigableMap<Integer, Term> spans;
 
-    private Carries(TreeMap<Integer, Term> spans) {
+    private Carries(NavigableMap<Integer, Term> spans) {
         this.spans = spans;
     }
 

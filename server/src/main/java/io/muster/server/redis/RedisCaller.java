@@ -227,13 +227,17 @@ final class RedisCaller implements Connection {
     private void answerWhenRoom(Call call, Status status, ByteReader reply, int held, int more) {
         int rest = call.equals(underWay) ? Math.max(0, more) : 0;
         if (rest > 0 && !tryTakeRest(rest)) {
-            host.thread().after(Relay.TICK_MILLIS, () -> answerWhenRoom(call, status, reply, held, more));
+            thread.after(Relay.TICK_MILLIS, () -> answerWhenRoom(call, status, reply, held, more));
             return;
         }
-        boolean answered = finish(status, reply);
-        port.memory().giveBack(held + rest);
-        if (rest > 0) {
-            port.unpacking().decrementAndGet();
+        boolean answered;
+        try {
+            answered = finish(status, reply);
+        } finally {
+            port.memory().giveBack((long) held + rest);
+            if (rest > 0) {
+                port.unpacking().decrementAndGet();
+            }
         }
         if (answered) {
             owner.afterAnswer();
