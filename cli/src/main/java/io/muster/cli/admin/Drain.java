@@ -62,7 +62,8 @@ final class Drain {
     }
 
     void requireAbleToGoOn(ClusterView view) {
-        String obstacle = view.health().whyUnsafeToDrain(member.id());
+        String danger = view.health().whyUnsafeToDrain(member.id());
+        String obstacle = danger != null ? danger : view.whyNoneCanLeave(member.id());
         if (obstacle != null) {
             throw CommandFailure.refused(obstacle);
         }

@@ -1,8 +1,10 @@
 package io.muster.cli.common;
 
+import io.muster.node.status.Absence;
 import io.muster.node.status.NodeStatus;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.GroupPlacement;
 import io.muster.placement.map.Member;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.placement.plan.DrainForecast;
@@ -57,6 +59,31 @@ public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses, Set
         statuses.forEach((id, status) -> limits.put(id, status.pressure().stateLimitBytes()));
         String danger = health.whyUnsafeToDrain(member.id());
         return danger != null ? danger : DrainForecast.whyNoRoom(map, member, health::bytesOf, limits, blank);
+    }
+
+    /** Why none of a draining node's remaining replicas can move, or null if some can. */
+    public @Nullable String whyNoneCanLeave(int node) {
+        List<String> obstacles = map.groups().stream()
+                .filter(group -> group.nodes().contains(node))
+                .map(this::obstacleToMoving)
+                .toList();
+        return obstacles.isEmpty() || obstacles.contains("") ? null : obstacles.getFirst();
+    }
+
+    /** A move that has yet to start may also wait behind one that is stuck at the same node. */
+    private String obstacleToMoving(GroupPlacement group) {
+        for (int node : group.intended()) {
+            NodeStatus status = statuses.get(node);
+            if (status == null) {
+                return addressOf(node) + " does not answer, and is to hold group " + group.id();
+            }
+            for (Absence absence : status.absences()) {
+                if (!absence.isLeftOut() && (absence.group() == group.id() || !group.moving())) {
+                    return addressOf(node) + " " + absence.describe();
+                }
+            }
+        }
+        return "";
     }
 
     /** Why stopping the node now would stall a group, or null if it is safe. */

@@ -30,6 +30,22 @@ class DrainIT extends LocalClusterFixture {
     }
 
     @Test
+    void aNodeThatCannotDrainBesideADeadOneStopsAndSaysWhy() throws Exception {
+        LocalCluster cluster = start(5, new Shell(scratch).with("MUSTER_DRAIN_ON_STOP", "true"));
+        cluster.node(4).kill();
+        await(cluster, view -> view.health().stuckGroups().isEmpty());
+
+        cluster.node(3).process().orElseThrow().destroy();
+
+        Polling.await(
+                Duration.ofMinutes(2),
+                Duration.ofMillis(200),
+                () -> !cluster.node(3).isRunning());
+        assertThat(cluster.node(3).isRunning()).isFalse();
+        assertThat(cluster.node(3).log()).content().contains(cluster.node(4).address() + " does not answer");
+    }
+
+    @Test
     void aWholeClusterThatDrainsOnStopStillStops() throws Exception {
         LocalCluster cluster = start(4, new Shell(scratch).with("MUSTER_DRAIN_ON_STOP", "true"));
         List<NodeProcess> nodes = IntStream.range(0, 4).mapToObj(cluster::node).toList();
