@@ -180,9 +180,9 @@ final class Snapshots {
                 : downloads.stream().mapToLong(SnapshotDownload::growthBytes).sum();
     }
 
-    /** Whether saves, or the uploads that they wait for, are getting on. */
+    /** Whether saves, or the uploads that they wait for, are getting on. An export that is not will soon be given up. */
     boolean isAdvancing() {
-        return view.now() < advancingUntil;
+        return view.now() < advancingUntil || jobs.stream().anyMatch(Export.class::isInstance);
     }
 
     /** What the open snapshots keep of values that have changed since. */
