@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TurnsTest {
     private static final byte[] ADA = "ada".getBytes(StandardCharsets.UTF_8);
@@ -114,6 +115,16 @@ class TurnsTest {
 
         assertThat(halfDoneWorkers()).containsExactly("'ada'");
         assertThat(takeOver(1)).isEqualTo(Status.EXPIRED);
+    }
+
+    @Test
+    @ExpectedToFail("a checkpoint of 0.1.0 is taken to cover none of its worker's records")
+    void oneThatEndedWithACheckpointGoesOn() {
+        asRelease4(
+                Caller.namedInVersion1("ada", 1).add("n"),
+                Caller.namedInVersion1("ada", 2).call("checkpoint", "$checkpoint/ada", "save", 2, new byte[1]));
+
+        assertThat(takeOver(1)).isEqualTo(0L);
     }
 
     private List<String> halfDoneWorkers() {
