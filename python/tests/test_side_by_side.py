@@ -62,11 +62,11 @@ def test_a_read_by_name_gives_a_rerun_its_original_result(run, client):
 def test_only_those_that_have_no_recorded_answer_are_sent_again():
     progress = ChainProgress([True, True, False, False])
     assert progress.restart() == [(0, True), (1, True), (2, False), (3, False)]
-    assert progress.on_part(2, Result(Status.NOT_SENT, "busy")) is None
-    assert progress.on_part(0, Result(Status.OVERFLOW, "no")) is None
-    assert progress.on_part(1, Result(Status.OK, 20)).status is Status.NOT_SENT
+    assert progress.on_part(2, Result(Status.NOT_SENT, "busy"), 0) is None
+    assert progress.on_part(0, Result(Status.OVERFLOW, "no"), 0) is None
+    assert progress.on_part(1, Result(Status.OK, 20), 0).status is Status.NOT_SENT
     assert progress.restart() == [(2, False)]  # The chain is broken, so only its stage is finished.
-    assert progress.on_reply(Result(Status.LATER, "again")).status is Status.LATER
+    assert progress.on_reply(Result(Status.LATER, "again"), 0).status is Status.LATER
     assert progress.restart() == [(2, False)]
-    assert progress.on_reply(Result(Status.OK, 30)).status is Status.OVERFLOW
+    assert progress.on_reply(Result(Status.OK, 30), 0).status is Status.OVERFLOW
     assert (progress.current, progress.calls_done()) == (0, 2)
