@@ -394,6 +394,11 @@ public enum LogRules {
         return isSince(6);
     }
 
+    /** Before, the named parties of latches and barriers took no room either. */
+    public boolean chargesParties() {
+        return isSince(6);
+    }
+
     /** Before, checkpoints at one number were ordered only by how many their runs had saved there. */
     public boolean ordersCheckpointsByKeys() {
         return isSince(6);

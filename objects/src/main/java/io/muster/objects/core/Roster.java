@@ -36,11 +36,22 @@ public final class Roster {
         return parties.get(place);
     }
 
+    /** Takes room for a party that is about to be added, or throws {@code Refusal}. */
+    public static void reserveFor(Object party, Invocation call) {
+        if (call.rules().chargesParties()) {
+            call.reserveFootprint(HEAP_BYTES_PER_PARTY + textBytesOf(party));
+        }
+    }
+
+    private static long textBytesOf(Object party) {
+        return party instanceof String name ? name.length() : 0;
+    }
+
     /** Returns the new party's place. */
     public int add(Object party) {
         places.put(party, size());
         parties.add(party);
-        textBytes += party instanceof String name ? name.length() : 0;
+        textBytes += textBytesOf(party);
         return size() - 1;
     }
 

@@ -93,7 +93,7 @@ public final class LiveBarrier extends Rendezvous {
         if (party instanceof Long number && number >= count) {
             throw arguments.bad("PARTY must be below PARTIES, which is " + count + ", not " + number);
         }
-        if (party != null && !admit(party, partysRound, count, call.rules())) {
+        if (party != null && !admit(party, partysRound, count, call)) {
             call.complete(partysRound);
             return;
         }
@@ -124,7 +124,8 @@ public final class LiveBarrier extends Rendezvous {
     }
 
     /** Marks a named party as arrived, or returns false if its round has already opened. */
-    private boolean admit(Object party, long partysRound, int count, LogRules rules) {
+    private boolean admit(Object party, long partysRound, int count, Invocation call) {
+        LogRules rules = call.rules();
         boolean fixed = !rules.letsPartiesChange();
         requireNotAborted(partysRound);
         if (partysRound > round) {
@@ -134,6 +135,9 @@ public final class LiveBarrier extends Rendezvous {
             throw new Refusal(Status.FAILED, "'" + party + "' is not one of the barrier's " + count + " parties");
         }
         if (partysRound == round) {
+            if (!named.knows(party)) {
+                Roster.reserveFor(party, call);
+            }
             named.arrive(party, fixed ? Attendance.EVERY_ROUND : round);
         } else if (named.missed(party, partysRound)) {
             throw new Refusal(Status.FAILED, "round " + partysRound + " opened without '" + party + "'");

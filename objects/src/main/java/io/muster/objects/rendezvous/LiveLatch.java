@@ -71,7 +71,7 @@ public final class LiveLatch extends Rendezvous {
         return true;
     }
 
-    private long countDown(Arguments arguments, Context context) {
+    private long countDown(Arguments arguments, Invocation call) {
         Object party = arguments.hasMore() ? arguments.party() : null;
         arguments.end();
         requireCount();
@@ -82,9 +82,12 @@ public final class LiveLatch extends Rendezvous {
             if (counted.size() == Roster.MAX_PARTIES) {
                 throw new Refusal(Status.TOO_LARGE, "a latch has at most " + Roster.MAX_PARTIES + " named parties");
             }
+            if (left > 1) { // The last one frees them all.
+                Roster.reserveFor(party, call);
+            }
             counted.add(party);
         }
-        setLeft(left - 1, context);
+        setLeft(left - 1, call);
         return left;
     }
 

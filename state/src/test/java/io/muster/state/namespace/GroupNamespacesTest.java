@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
+import io.muster.state.Caller;
 import io.muster.state.Replica;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
@@ -127,5 +128,24 @@ class GroupNamespacesTest {
                 .containsAllEntriesOf(Map.of("namespace", 2L, "name", "b", "type", "barrier", "count", 2L))
                 .containsKeys("since", "status");
         assertThat(answer.get("end")).isEqualTo((long) Slots.COUNT);
+    }
+
+    @Test
+    void overAQuotaOnlyKnownPartiesArriveUnlessTheyOpenALatch() {
+        group.call(Caller.generated(1, 1).in(3).call("latch", "files", "init", 3));
+        group.call(Caller.generated(1, 2).in(3).call("latch", "files", "count-down", "ada"));
+        group.call(Caller.generated(1, 3).in(3).call("barrier", "step", "arrive", 1, "ada", 0));
+        group.call(logged().call("$range", "0", "over-quota", new long[] {3}));
+
+        assertThat(group.call(Caller.generated(1, 4).in(3).call("latch", "files", "count-down", "bob")))
+                .isEqualTo(Status.FULL);
+        assertThat(group.call(Caller.generated(1, 5).in(3).call("latch", "files", "count-down")))
+                .isEqualTo(1L);
+        assertThat(group.call(Caller.generated(1, 6).in(3).call("latch", "files", "count-down", "bob")))
+                .isEqualTo(0L);
+        assertThat(group.call(Caller.generated(1, 7).in(3).call("barrier", "step", "arrive", 1, "bob", 1)))
+                .isEqualTo(Status.FULL);
+        assertThat(group.call(Caller.generated(1, 8).in(3).call("barrier", "step", "arrive", 1, "ada", 1)))
+                .isEqualTo(1L);
     }
 }
