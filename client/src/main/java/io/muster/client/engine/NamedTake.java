@@ -183,7 +183,7 @@ final class NamedTake extends LeaseRequest implements Line.Starter {
 
     /** Returns the item, if the confirm that was under way may have removed it. */
     private @Nullable Object endConfirm() {
-        boolean isInDoubt = isConfirming && place.mayHaveSent();
+        boolean isInDoubt = outlastsClose();
         isConfirming = false;
         return isInDoubt ? ((List<?>) Objects.requireNonNull(numberAndItem)).get(1) : null;
     }
@@ -195,6 +195,11 @@ final class NamedTake extends LeaseRequest implements Line.Starter {
         } else if (grant != null) {
             leases.release(grant, now);
         }
+    }
+
+    @Override
+    boolean outlastsClose() {
+        return isConfirming && place.mayHaveSent();
     }
 
     @Override

@@ -125,6 +125,7 @@ final class NumberedCall implements Call.Listener {
                 listener.answered(result.status() == Status.CONFLICT ? result : result.inDoubt(), now);
             }
         });
+        call.outlastsClose = true;
         calls.add(call);
     }
 

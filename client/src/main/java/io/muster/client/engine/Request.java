@@ -245,6 +245,7 @@ public class Request<T> extends CompletableFuture<T> {
         Call call = new Call(identity, sent, listener);
         call.waits = kind.waits();
         call.waitLimitAt = waitLimitAt;
+        call.outlastsClose = true; // Its handler ends it, unless that too outlasts the close.
         return call;
     }
 

@@ -32,6 +32,22 @@ class ClosingStoriesTest extends Story {
     }
 
     @Test
+    void aNamedTakeThatIsConfirmingAsItsClientClosesGetsItsItem() {
+        putTwo();
+        SimulatedClient taker = clientNamed("ada", b);
+        valueOf(taker.muster().counter(TAG + "warm").getAsync());
+        int[] frames = {0};
+        taker.afterSending(_ -> frames[0]++);
+        var take = taker.muster().queue(JOBS).takeAsync();
+        assertThat(world.runUntil(() -> frames[0] == 2, SECOND)).isTrue();
+
+        taker.muster().close();
+
+        assertThat(valueOf(take)).isEqualTo(1L);
+        assertPolls(2);
+    }
+
+    @Test
     void aCancelledTakeLeavesItsItemInPlace() {
         var take = clientOf(b).muster().queue(JOBS).takeAsync();
         world.runFor(SECOND);
