@@ -48,23 +48,27 @@ public final class FollowerOffers {
         return least;
     }
 
-    /** The same for long deletes. It is 0 unless every member is taking the log, as another would get them all at once. */
+    /** The same for long deletes. It is 0 while a member answers, but is not taking the log. */
     public long leastForDeletes(long own, Replica replica, long since) {
         return areAllTakingLog(replica, since)
                 ? takingLog(replica, since).mapToLong(Heard::forDeletes).reduce(own, Math::min)
                 : 0;
     }
 
-    /** Whether every follower is known to have written all of the log but less than these bytes. */
+    /** Whether every follower that answers has written all of the log but less than these bytes. */
     public boolean allLackLessThan(long bytes, Replica replica, long since) {
         return bytes > 0
                 && areAllTakingLog(replica, since)
                 && takingLog(replica, since).allMatch(heard -> replica.log().bytesAfter(heard.index) < bytes);
     }
 
+    /** A silent minority does not count, since it asks for a snapshot if its disk cannot take what it has missed. */
     private boolean areAllTakingLog(Replica replica, long since) {
-        return takingLog(replica, since).count() + 1
-                >= replica.log().membership().everyone().size();
+        Log log = replica.log();
+        return 2 * (takingLog(replica, since).count() + 1)
+                        > log.membership().everyone().size()
+                && latest.stream()
+                        .noneMatch(heard -> heard.at > since && log.membership().has(heard.node) && !heard.isIn(log));
     }
 
     private Stream<Heard> takingLog(Replica replica, long since) {

@@ -29,6 +29,9 @@ final class MissedEntries {
     /** After a refusal, so long goes by before the primary is told to send again. */
     private static final long PAUSE_MILLIS = 50;
 
+    /** Fewer bytes of entries are not worth a snapshot, however low the disk is. */
+    private static final long SLIGHT_BYTES = 256 << 10;
+
     // How many primaries' queues may wait for the disk.
     private static final int UNSYNCED_QUEUES = 8;
     private static final int UNSYNCED_QUEUES_IN_STALL = 2;
@@ -132,9 +135,7 @@ final class MissedEntries {
             return Verdict.WAIT;
         }
         long now = view.now();
-        long bearable = Math.min(
-                budget.memory().bearableBytes(),
-                growth.addsData ? budget.condition().bearableDiskBytes() : Long.MAX_VALUE);
+        long bearable = Math.min(budget.memory().bearableBytes(), bearableOnDisk(growth, committed));
         long others = 0;
         for (Taken each : taken) {
             others += each.group == group ? 0 : each.bytes;
@@ -151,6 +152,16 @@ final class MissedEntries {
             taken.add(new Taken(group, growth.most(), previous.index() + entries.size(), now));
         }
         return Verdict.TAKE;
+    }
+
+    /** Entries that were made for a low disk add no data, and so take only half their growth. Long deletes could still fill it. */
+    private long bearableOnDisk(Growth growth, boolean committed) {
+        if (growth.addsData) {
+            return budget.condition().bearableDiskBytes();
+        }
+        return committed && growth.bytes >= SLIGHT_BYTES
+                ? 2 * budget.condition().spareDiskBytes()
+                : Long.MAX_VALUE;
     }
 
     /** Entries that come after refused ones are rejected whatever their size, so they say nothing of those. */
