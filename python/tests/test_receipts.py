@@ -17,10 +17,10 @@ os._exit(0)
 """
 
 
-def result_bytes(client):
+def result_bytes(client, *generation):
     slot = total = 0
     while slot < 1 << 20:
-        usage = client.object("$range", str(slot)).read("usage")
+        usage = client.object("$range", str(slot)).read("usage", *generation)
         total += sum(usage["results"])
         slot = usage["end"]
     return total
@@ -47,14 +47,14 @@ def test_workers_that_vanish(client, run):
 
 @pytest.mark.parametrize(("size", "calls", "maps"), [(200_000, 20, 1), (4000, 1000, 1), (4000, 1000, 50)])
 def test_results_that_come_beside_a_wait(client, run, size, calls, maps):
-    before = result_bytes(client)
+    generation = int(run.rpartition("/")[2])
 
     async def main():
         async with muster.AsyncClient(namespace=run) as worker:
             stop = asyncio.ensure_future(worker.barrier("stop", 2).wait())
             for call in range(calls):
                 await worker.map(f"model-{call % maps}").put("latest", os.urandom(size))
-            await asyncio.to_thread(eventually, lambda: result_bytes(client) < before + 1_000_000)
+            await asyncio.to_thread(eventually, lambda: result_bytes(client, generation) < 1_000_000)
             await asyncio.gather(stop, worker.barrier("stop", 2).wait())
 
     asyncio.run(main())
