@@ -128,13 +128,16 @@ class RedisTakeFaultsIT {
         Namespace run = muster.namespaces().create("small");
         muster.namespaces().setQuota(run, 1L << 20);
         String in = "NAMESPACE " + run.token();
-        for (int seq = 1; seq <= 20; seq++) {
+        for (int seq = 1; seq <= 60; seq++) {
             String item = seq + "x".repeat(60_000);
             untilThereIsRoom(in + " queue jobs put " + item);
             assertThat(untilThereIsRoom(in + " CLIENT fay SEQ " + seq + " queue jobs take"))
                     .endsWith(" " + item);
             assertThat(repeat(in + " checkpoint $checkpoint/fay store " + (seq + 1) + " 1 base64: null"))
                     .isEqualTo(":1");
+        }
+        while (repeat(in + " CLIENT fay SEQ 1 counter c add 1").startsWith("-CONFLICT")) {
+            Thread.sleep(100); // Its claim has yet to be freed.
         }
         for (int counter = 0; counter < 16; counter++) {
             assertThat(untilThereIsRoom(in + " CLIENT fay SEQ 1 counter c" + counter + " add 1"))

@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The heaps have far more room than the disks, which must be able to save whatever the nodes take. */
@@ -147,19 +149,34 @@ class SmallDisksStoriesTest extends Story {
         assertThat(statusOfDeleting(3000)).isEqualTo(Status.OK);
     }
 
-    /** Nobody knows what the absent replica's disk can spare. */
     @Test
-    void whileAReplicaIsDownOnlyShortOnesAre() {
+    void soIsOneWhileAReplicaIsDown() {
         lowerTheDisks();
         c.crash();
         world.runFor(5 * SECOND);
-        assertThat(statusOf(sendRedis("HDEL", 3000))).isEqualTo(Status.FULL);
-        assertThat(statusOf(sendRedis("HDEL", 1200))).isEqualTo(Status.FULL);
-        assertThat(statusOf(sendRedis("HDEL", 100))).isEqualTo(Status.OK);
+        for (int fields : new int[] {3000, 1200, 100}) {
+            assertThat(statusOf(sendRedis("HDEL", fields))).isEqualTo(Status.OK);
+        }
 
         c.start();
         untilHealthy();
         assertThat(statusOf(sendRedis("HDEL", 1200))).isEqualTo(Status.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1200, 2000, 3000})
+    void aReplicaCatchesUpThoughItsDiskCannotLogTheDeletesThatItMissed(int fields) {
+        lowerTheDisks();
+        c.drive().disk().setCapacity(2 * MIB);
+        Runnable resume = c.pause();
+        world.runFor(5 * SECOND);
+        for (int i = 0; i < 4; i++) {
+            assertThat(statusOf(sendRedis("HDEL", fields))).isEqualTo(Status.OK);
+        }
+
+        resume.run();
+        untilHealthy();
+        assertThat(c.running()).isNotNull();
     }
 
     @Test
