@@ -288,19 +288,29 @@ final class AttemptBatcher {
     synchronized void onEnded(BatcherPort port, List<WorkerCall> members, BatchEnding ending) {
         if (ending == BatchEnding.ALL_DONE) {
             claims.end(port, members);
-        } else {
-            List<WorkerCall> leaving = new ArrayList<>();
-            for (WorkerCall member : members) {
-                if (member.claim == null) {
-                    leaving.add(member);
-                    claims.expect(member.worker, false); // It has more tasks, unless it is leaving.
-                } else {
-                    claims.add(port, member);
-                }
-            }
-            WorkerCall.answer(leaving, ending == BatchEnding.BEATEN ? CommonResults.of(true) : Claims.NO_TASKS);
+        } else if (ending == BatchEnding.WON) {
+            letGoOn(port, members, Claims.NO_TASKS);
+        } else if (!members.isEmpty()) {
+            afterWinnersWrites(port, members, () -> letGoOn(port, members, CommonResults.of(true)));
         }
         sealThoseDue(port, true);
+    }
+
+    void afterWinnersWrites(BatcherPort port, List<WorkerCall> beaten, Runnable then) {
+        new WinnersWrites(port, set, node::nanos, beaten).await(then);
+    }
+
+    private synchronized void letGoOn(BatcherPort port, List<WorkerCall> members, byte[] answerWithoutClaim) {
+        List<WorkerCall> leaving = new ArrayList<>();
+        for (WorkerCall member : members) {
+            if (member.claim == null) {
+                leaving.add(member);
+                claims.expect(member.worker, false); // It has more tasks, unless it is leaving.
+            } else {
+                claims.add(port, member);
+            }
+        }
+        WorkerCall.answer(leaving, answerWithoutClaim);
     }
 
     /**

@@ -41,6 +41,7 @@ public final class WorkerCalls {
             "applied",
             "settle",
             "is-won",
+            "unwritten",
             "join",
             "commit",
             "reserve",
@@ -147,7 +148,7 @@ public final class WorkerCalls {
         Consumer<byte[]> onLeased = isOpen -> {
             String objection = inlet.limits().objectionTo(parts);
             if (Arrays.equals(isOpen, CommonResults.of(false))) {
-                port.answer(caller.tag, isOpen);
+                batcher.afterWinnersWrites(port, List.of(caller), () -> port.answer(caller.tag, isOpen));
             } else if (objection != null) {
                 String reason = tooLarge(task) + objection;
                 ask(
@@ -181,16 +182,27 @@ public final class WorkerCalls {
     /** The heap may hold only other attempts' staged writes, which pass. */
     private void putOffOrRefuse(AttemptBatcher batcher, WorkerCall caller, long bytes) {
         batcher.checkProgress(port, () -> port.moveOn(caller.tag), phase -> {
-            if (phase
-                    == AttemptBatcher.Phase
-                            .ENDED) { // It has lost, which a finish is told by true, and a hold by false.
-                port.answer(caller.tag, CommonResults.of(caller.task != WorkerCall.NO_TASK));
+            if (phase == AttemptBatcher.Phase.ENDED) {
+                tellEnding(batcher.set, caller);
             } else if (batcher.shortageMayPass()) {
                 port.answer(caller.tag, WorkerCall.NO_ROOM_YET);
             } else {
                 port.answer(
                         caller.tag,
                         Status.FULL.result("a node's heap is too short of room for writes of " + bytes + " bytes"));
+            }
+        });
+    }
+
+    private void tellEnding(SetAddress set, WorkerCall caller) {
+        port.call(set.reading("unwritten"), () -> port.moveOn(caller.tag), result -> {
+            if (!SetAddress.isOk(result)) {
+                WorkerCall.fail(List.of(caller), result);
+            } else if (SetAddress.valueOf(result) == null) {
+                // It has lost, which a finish is told by true, and a hold by false.
+                port.answer(caller.tag, CommonResults.of(caller.task != WorkerCall.NO_TASK));
+            } else {
+                port.answer(caller.tag, WorkerCall.NO_ROOM_YET); // The set has been reopened.
             }
         });
     }

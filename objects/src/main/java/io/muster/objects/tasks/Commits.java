@@ -42,6 +42,10 @@ final class Commits {
         return pending.containsKey(batch);
     }
 
+    long[] pendingBatches() {
+        return pending.keySet().stream().mapToLong(batch -> batch).toArray();
+    }
+
     boolean wasGivenUp(long batch) {
         return givenUp.contains(batch);
     }

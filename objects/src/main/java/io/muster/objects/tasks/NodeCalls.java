@@ -28,6 +28,7 @@ import java.util.stream.LongStream;
  *   <li>{@code applied BATCH [ERROR]}: whether all are done.
  *   <li>{@code settle BATCH WORKER}: whether the batch's staged writes may yet be applied. If not, they never will.
  *   <li>{@code is-won TASK}: whether an attempt at it has been committed. A full node answers too.
+ *   <li>{@code unwritten}, which reads: null if all are done, or the batches that are committed and not yet applied.
  * </ul>
  */
 record NodeCalls(SetState set) implements TiedBatches.Judge {
@@ -201,6 +202,12 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
         arguments.end();
         set.requireLive(set.count);
         return set.schedule == null ? set.isDone() : set.schedule.isWon(task);
+    }
+
+    byte[] unwritten(Arguments arguments) {
+        arguments.end();
+        set.requireLive(set.count);
+        return set.isDone() ? CommonResults.NULL : Values.result(set.commits.pendingBatches());
     }
 
     boolean settle(Arguments arguments, LogRules rules) {

@@ -51,6 +51,7 @@ public final class TaskSet implements LiveObject {
                     entry("await", UPDATES),
                     entry("status", READS),
                     entry("failures", READS),
+                    entry("unwritten", READS),
                     entry("reopen", UPDATES),
                     entry("abort", UPDATES),
                     // These three reach the set only from logs of format 2.
@@ -85,6 +86,10 @@ public final class TaskSet implements LiveObject {
         if (call.method().equals("failures")) {
             arguments.end();
             call.complete(Values.result(set.schedule == null ? List.of() : set.schedule.failures()));
+            return;
+        }
+        if (call.method().equals("unwritten")) {
+            call.complete(new NodeCalls(set).unwritten(arguments));
             return;
         }
         boolean wasRunning = set.schedule != null;
