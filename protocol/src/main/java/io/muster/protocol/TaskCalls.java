@@ -23,6 +23,9 @@ public final class TaskCalls {
 
     public static final int MAX_TRACEBACK_BYTES = 8 << 10;
 
+    /** Stands for the worker of a staged piece that keeps another batch waiting. Its set keeps such a batch only if it is committed. */
+    public static final long CONTESTED = Long.MIN_VALUE;
+
     private static final int COUNT_BITS = 31;
 
     private TaskCalls() {}

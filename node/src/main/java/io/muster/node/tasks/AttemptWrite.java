@@ -9,6 +9,7 @@ import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Partial;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
@@ -57,7 +58,8 @@ record AttemptWrite(
 
     private static final Set<String> METHODS_OF_SETS = Set.of("abort", "delete");
     private static final byte[] TASKS = TaskCalls.TYPE.getBytes(UTF_8);
-    private static final byte[] MAP = "map".getBytes(UTF_8);
+    private static final String ENCODED_MAP =
+            new String(new ByteWriter().text("map").toArray(), ISO_8859_1);
     private static final byte[] COUNTER = "counter".getBytes(UTF_8);
     private static final byte[] ADD = "add".getBytes(UTF_8);
     private static final byte[] CONTRIBUTE = "contribute".getBytes(UTF_8);
@@ -114,13 +116,17 @@ record AttemptWrite(
         return writes;
     }
 
-    /** Whether it is a map's write that is no merge, and so may change a key's shape. */
-    boolean mayReplaceKeys() {
-        if (partial != null) {
-            return false;
-        }
-        CallView call = new CallView().wrapOperation(bytes, offset, length);
-        return call.type().is(MAP) && !call.method().toString().startsWith("merge");
+    boolean isOfMap() {
+        return object.startsWith(ENCODED_MAP);
+    }
+
+    boolean isMerge() {
+        return partial != null
+                || new CallView()
+                        .wrapOperation(bytes, offset, length)
+                        .method()
+                        .toString()
+                        .startsWith("merge");
     }
 
     /** Whether an attempt has only sums, which are large and nearly all of a kind that can be added up. */

@@ -1,6 +1,7 @@
 package io.muster.node.tasks;
 
 import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
 import io.muster.state.api.AbandonedBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashSet;
@@ -55,10 +56,17 @@ public final class BatchRecovery {
                     case AbandonedBatch.Unapplied batch ->
                         new StagedBatch(port, job.set, job.batch, batch.receipts(), () -> {})
                                 .apply(_ -> underWay.remove(job));
-                    case AbandonedBatch.Unsettled piece -> settle(job, piece.worker(), ends);
+                    case AbandonedBatch.Unsettled piece ->
+                        settle(job, isContested(ends) ? TaskCalls.CONTESTED : piece.worker(), ends);
                 }
             }
         });
+    }
+
+    private static boolean isContested(List<AbandonedBatch> pieces) {
+        return pieces.stream()
+                .anyMatch(each ->
+                        each instanceof AbandonedBatch.Unsettled piece && piece.worker() == TaskCalls.CONTESTED);
     }
 
     /** If the name is not a set's, there is nobody to commit the batch. */

@@ -3,18 +3,27 @@ package io.muster.node.tasks;
 import io.muster.node.pile.Pile;
 import io.muster.node.pile.PileMemory;
 import io.muster.node.pile.Pulls;
+import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Partial;
+import io.muster.objects.map.KeyShapes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
 import io.muster.protocol.Payload;
+import io.muster.state.apply.CheckedKeys;
+import io.muster.state.apply.StagedWrites;
 import io.muster.state.apply.Staging;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +38,9 @@ final class PiledWrites {
     private static final int STRETCH_BYTES = 4 << 20;
 
     private final Map<Stop, Run> runs = new ConcurrentHashMap<>();
-    private final Map<Integer, Integer> firstReplacingStepBySlot = new ConcurrentHashMap<>();
+    private final Set<String> mapsWithMerges = ConcurrentHashMap.newKeySet();
+    private final Set<String> mapsWithOtherWrites = ConcurrentHashMap.newKeySet();
+    private final IdentityHashMap<Entry, CheckedKeys> checkedKeys = new IdentityHashMap<>(0);
     private final AtomicLong bytes = new AtomicLong();
     private final AtomicLong nodeBytes;
     private final PileMemory memory;
@@ -60,12 +71,26 @@ final class PiledWrites {
     /** A whole operation, or the names of one and its total. */
     @SuppressWarnings("ArrayRecordComponent")
     private record Entry(
+            String object,
             byte[] head,
             boolean leads,
             @Nullable Target target,
             @Nullable Pile total) {
         long mostEncodedBytes() {
             return 8L + head.length + (total == null ? 0 : total.mostEncodedBytes());
+        }
+
+        CallView view() {
+            return new CallView().wrapOperation(head, 0, head.length);
+        }
+
+        KeyShapes shapes() {
+            if (total == null) {
+                return new KeyShapes(view().method().toString(), view().arguments());
+            }
+            ByteWriter out = new ByteWriter();
+            total.writeTo(out);
+            return new KeyShapes(Combiner.METHOD, new ByteReader(out.array(), 0, out.size()));
         }
 
         long bytes() {
@@ -84,8 +109,8 @@ final class PiledWrites {
         long gained = 0;
         for (AttemptWrite write : writes) {
             gained += runAt(new Stop(write.step(), write.slot())).add(write);
-            if (write.mayReplaceKeys()) {
-                firstReplacingStepBySlot.merge(write.slot(), write.step(), Math::min);
+            if (write.isOfMap()) {
+                (write.isMerge() ? mapsWithMerges : mapsWithOtherWrites).add(write.object());
             }
         }
         count(gained);
@@ -106,9 +131,31 @@ final class PiledWrites {
         return hasTotals;
     }
 
-    /** Whether the merges there may meet other values than their maps hold now. */
-    boolean mayReplaceKeysBy(Stop stop) {
-        return firstReplacingStepBySlot.getOrDefault(stop.slot, Integer.MAX_VALUE) <= stop.step;
+    /** Whether some merges may meet other values than their maps hold now. */
+    boolean mayReplaceMergedKeys() {
+        return mapsWithOtherWrites.stream().anyMatch(mapsWithMerges::contains);
+    }
+
+    /** Finds the merges' {@link CheckedKeys}, between adding and encoding. Returns why one of them would be refused, or null. */
+    @Nullable
+    String checkReplacedKeys() {
+        Map<String, List<Entry>> byMap = runs.keySet().stream()
+                .sorted()
+                .flatMap(stop -> runAt(stop).entries.stream())
+                .filter(entry -> mapsWithMerges.contains(entry.object) && mapsWithOtherWrites.contains(entry.object))
+                .collect(Collectors.groupingBy(Entry::object, LinkedHashMap::new, Collectors.toList()));
+        for (List<Entry> entries : byMap.values()) {
+            ReplacedKeys keys = new ReplacedKeys();
+            entries.stream().filter(entry -> entry.total == null).forEach(entry -> keys.expect(entry.shapes()));
+            entries.forEach(entry -> checkedKeys.put(entry, keys.follow(entry.shapes())));
+            String mismatch = keys.mismatch();
+            if (mismatch != null) {
+                CallView call = entries.getFirst().view();
+                return StagedWrites.describeRefusal(
+                        call.type().toString(), call.name().toString(), mismatch);
+            }
+        }
+        return null;
     }
 
     int stopCount() {
@@ -176,7 +223,7 @@ final class PiledWrites {
         synchronized long add(AttemptWrite write) {
             Partial more = write.partial();
             if (more == null) {
-                return append(new Entry(copyOf(write, write.length()), write.leads(), null, null));
+                return append(new Entry(write.object(), copyOf(write, write.length()), write.leads(), null, null));
             }
             Target target = new Target(write.object(), more.target());
             Pile open = totals.get(target);
@@ -186,7 +233,7 @@ final class PiledWrites {
             }
             Pile fresh = new Pile(memory);
             fresh.add(more);
-            return append(new Entry(copyOf(write, write.namesLength()), write.leads(), target, fresh));
+            return append(new Entry(write.object(), copyOf(write, write.namesLength()), write.leads(), target, fresh));
         }
 
         private boolean isShortEnough(Pile open) {
@@ -243,6 +290,7 @@ final class PiledWrites {
             }
             ByteWriter out = new ByteWriter(Math.toIntExact(stretch.mostEncodedBytes));
             for (Entry entry : entries.subList(stretch.from, stretch.to)) {
+                checkedKeys.getOrDefault(entry, CheckedKeys.NONE).writeTo(out);
                 int begun = Staging.beginWrite(out, entry.total != null, entry.leads);
                 out.raw(entry.head);
                 if (entry.total != null) {

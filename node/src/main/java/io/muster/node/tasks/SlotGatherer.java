@@ -13,7 +13,6 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
-import io.muster.state.apply.Staging;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -185,7 +184,7 @@ public final class SlotGatherer {
             int bytes = sum.length();
             memory.hold(bytes);
             keepRoom(unasked.isEmpty() ? bytes : roomBytes);
-            stager.stage(Staging.STAGE, slot, sum, _ -> StagedPiece.unorderedTurn(port.random()), () -> {
+            stager.stage(slot, sum, _ -> StagedPiece.unorderedTurn(port.random()), () -> {
                 memory.hold(-bytes);
                 byte[] failure = stager.failure();
                 if (failure != null) {

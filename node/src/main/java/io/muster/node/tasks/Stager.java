@@ -8,6 +8,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
+import io.muster.state.apply.CheckedKeys;
 import io.muster.state.apply.Staging;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -48,32 +49,48 @@ final class Stager {
 
     /** Stages all of them in their order. Large ones are encoded on other threads. */
     void stageAll(PiledWrites writes, Adders threads, Runnable then) {
+        if (!writes.mayReplaceMergedKeys()) {
+            stageStretches(writes, threads, then);
+            return;
+        }
+        threads.execute(writes.bytes(), () -> {
+            String mismatch = writes.checkReplacedKeys();
+            port.execute(() -> {
+                if (mismatch == null) {
+                    stageStretches(writes, threads, then);
+                } else {
+                    failure = Status.BAD_ARGUMENT.result(mismatch);
+                    then.run();
+                }
+            });
+        });
+    }
+
+    private void stageStretches(PiledWrites writes, Adders threads, Runnable then) {
         CallSweep.over(
                 writes.stretches(),
                 Stretch::mostEncodedBytes,
                 (stretch, ended) -> threads.execute(stretch.mostEncodedBytes(), () -> {
                     Payload encoded = Objects.requireNonNull(writes.encode(stretch));
                     long turn = (long) stretch.stop().step() << STEP_SHIFT | (long) stretch.from() << STRETCH_SHIFT;
-                    String method = writes.mayReplaceKeysBy(stretch.stop()) ? Staging.STAGE_ANY_SHAPE : Staging.STAGE;
-                    port.execute(
-                            () -> stage(method, stretch.stop().slot(), encoded, position -> turn + position, ended));
+                    port.execute(() -> stage(stretch.stop().slot(), encoded, position -> turn + position, ended));
                 }),
                 then);
     }
 
     /** @param turnOf gives each piece its turn, by its position */
-    void stage(String method, int slot, Payload writes, IntToLongFunction turnOf, Runnable then) {
+    void stage(int slot, Payload writes, IntToLongFunction turnOf, Runnable then) {
         List<Payload> pieces = failure == null ? cut(writes.reader()) : List.of();
         CallSweep.over(
                 IntStream.range(0, pieces.size()).boxed().toList(),
                 i -> pieces.get(i).length(),
-                (i, ended) -> stagePiece(method, slot, turnOf.applyAsLong(i), pieces.set(i, Payload.EMPTY), ended),
+                (i, ended) -> stagePiece(slot, turnOf.applyAsLong(i), pieces.set(i, Payload.EMPTY), ended),
                 then);
     }
 
-    private void stagePiece(String method, int slot, long turn, Payload piece, Runnable then) {
+    private void stagePiece(int slot, long turn, Payload piece, Runnable then) {
         ByteWriter call = set.stagingCall(
-                slot, method, piece.length() + set.name().length(), batch, turn, set.nameBytes(), worker);
+                slot, Staging.STAGE, piece.length() + set.name().length(), batch, turn, set.nameBytes(), worker);
         piece.writeTo(call);
         port.call(call, stuck, result -> {
             if (SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof Long ticket) {
@@ -90,6 +107,7 @@ final class Stager {
         int from = in.position();
         for (int writes = 0; in.hasMore(); writes++) {
             int start = in.position();
+            CheckedKeys.read(in);
             in.skip(2); // The flags of Staging.beginWrite.
             in.skip(in.i32());
             if (writes == PIECE_WRITES || (writes > 0 && in.position() - from > PIECE_BYTES)) {

@@ -369,6 +369,11 @@ public enum LogRules {
 
     // Since version 6.
 
+    /** Before, staging compared only some new keys' shapes, for a while, and none in a slot where a key was set. */
+    public boolean checksShapesByKey() {
+        return isSince(6);
+    }
+
     /** Older outcomes came from a release that stored fields and results otherwise, so running them again would seem to differ. */
     public boolean hasCheckableOutcomes() {
         return isSince(6);

@@ -2,6 +2,7 @@ package io.muster.objects.core;
 
 import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,10 @@ public interface Forecast {
         return null;
     }
 
+    /** The next calls' merges into these keys will not meet what the keys hold now, and so may have any shape. */
+    default void expectReplaced(Predicate<String> keys) {}
+
+    /** For entries of version 5. */
     default NewShapes newShapes() {
         return new NewShapes();
     }

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The shapes that some merges, which have yet to be made, would give to the keys that a map lacks. */
+/** The shapes that some merges, which have yet to be made, would give to the keys that a map lacks, as version 5 noted them. */
 public final class NewShapes {
     /** A count of words may bring 100,000 keys at once, and noting them all would take as long as merging them. */
     private static final int MOST_KEYS = 4096;

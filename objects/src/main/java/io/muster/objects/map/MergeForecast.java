@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What merges would reserve in a map, as {@link MergeStep} and {@link ShortMerges} do. */
@@ -28,6 +29,7 @@ final class MergeForecast implements Forecast {
     private final LogRules rules;
     private final Map<String, SumForecast> reached = new HashMap<>();
     private final NewShapes newShapes = new NewShapes();
+    private Predicate<String> isReplacedFirst = key -> false;
     private @Nullable String mismatch;
     private long longestNewValue;
 
@@ -64,7 +66,7 @@ final class MergeForecast implements Forecast {
                         .sum();
     }
 
-    private static @Nullable ShortMerges readShort(String method, ByteReader in) {
+    static @Nullable ShortMerges readShort(String method, ByteReader in) {
         return method.equals(Combiner.METHOD)
                 ? ShortMerges.readCombined(in)
                 : ShortMerges.of(in, method.equals("merge-all"));
@@ -87,10 +89,16 @@ final class MergeForecast implements Forecast {
 
     void noteShape(Key key, Layout given, @Nullable Object held) {
         if (mismatch == null && held != null) {
-            mismatch = MergeStep.mismatch(key, given, held);
-        } else if (mismatch == null && !newShapes.isFull()) {
+            String found = MergeStep.mismatch(key, given, held);
+            mismatch = found == null || isReplacedFirst.test(key.toString()) ? null : found;
+        } else if (mismatch == null && !rules.checksShapesByKey() && !newShapes.isFull()) {
             mismatch = newShapes.add(key.toString(), given);
         }
+    }
+
+    @Override
+    public void expectReplaced(Predicate<String> keys) {
+        isReplacedFirst = keys;
     }
 
     @Override

@@ -14,9 +14,11 @@ import io.muster.objects.vectors.ShortValue;
 import io.muster.objects.vectors.Sums;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Layout;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Values;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -204,6 +206,12 @@ final class ShortMerges implements Partial {
             room += merge == Merge.SUM ? given.value.layerBytes() : 0;
         }
         return room;
+    }
+
+    void forEachKey(BiConsumer<Key, Layout> visitor) {
+        for (Walk given = new Walk(entries); given.isOnEntry(); given.next()) {
+            visitor.accept(given.key(), given.value.layout());
+        }
     }
 
     private static long weightOfNew(ShortValue value) {

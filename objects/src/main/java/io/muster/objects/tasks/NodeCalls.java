@@ -210,10 +210,16 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
         return set.isDone() ? CommonResults.NULL : Values.result(set.commits.pendingBatches());
     }
 
-    boolean settle(Arguments arguments, LogRules rules) {
+    boolean settle(Arguments arguments, LogRules rules, long now) {
         long batch = arguments.integer("BATCH");
         long worker = arguments.integer("WORKER");
         arguments.end();
+        if (worker == TaskCalls.CONTESTED
+                && rules.checksShapesByKey()
+                && set.waves != null
+                && set.waves.isGathering(batch)) {
+            set.waves.giveUp(Setback.REFUSED, NONE, now);
+        }
         if (set.commits.isPending(batch)
                 || (set.waves != null && set.waves.isGathering(batch))
                 || mayBeStaging(worker, batch, rules)) {

@@ -109,7 +109,8 @@ public final class TaskSet implements LiveObject {
             case "grant", "grant-next" -> new NodeCalls(set).grant(arguments, call);
             case "decide" -> new NodeCalls(set).decide(arguments, call);
             case "applied" -> new NodeCalls(set).applied(arguments, call);
-            case "settle" -> call.complete(CommonResults.of(new NodeCalls(set).settle(arguments, call.rules())));
+            case "settle" ->
+                call.complete(CommonResults.of(new NodeCalls(set).settle(arguments, call.rules(), call.now())));
             case "is-won" -> call.complete(CommonResults.of(new NodeCalls(set).isWon(arguments)));
             case "reserve" -> new WaveCalls(set).reserve(arguments, call);
             case "attend" -> new WaveCalls(set).attend(arguments, call);

@@ -1,7 +1,6 @@
 package io.muster.state.apply;
 
 import io.muster.objects.compat.LogRules;
-import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Forecast;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
@@ -15,9 +14,12 @@ import io.muster.state.core.Slots;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.types.TypeTable;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reckons the room for a piece's writes as it is staged: what each would reserve if they were made at once, in order. */
@@ -31,6 +33,7 @@ final class PieceRoom {
     private final NamespaceState space;
     private final LogRules rules;
     private final Map<List<String>, Forecast> forecasts = new LinkedHashMap<>();
+    private final Map<String, Set<String>> checkedByMap = new HashMap<>();
     private long footprint;
     private @Nullable String badMerge;
 
@@ -41,13 +44,13 @@ final class PieceRoom {
     }
 
     /** Returns the write with its room. */
-    Write add(Write write) {
+    Write add(Write write, CheckedKeys checked) {
         if (!rules.forecastsStagedWrites()) {
             Write guessed = write.withRoom(trimmedGuess(write));
             footprint += Footprint.atMost(guessed.room());
             return guessed;
         }
-        long room = Math.max(write.room(), StagedWrites.BYTES_PER_WRITE + growthOf(write));
+        long room = Math.max(write.room(), StagedWrites.BYTES_PER_WRITE + growthOf(write, checked.isReplacedFirst()));
         footprint += Math.max(room, rules.footprint(write.call().length));
         return write.withRoom(room);
     }
@@ -63,6 +66,11 @@ final class PieceRoom {
         return badMerge;
     }
 
+    /** The {@link CheckedKeys} of all its merges into a map. */
+    Set<String> keysCheckedByHome(String map) {
+        return checkedByMap.getOrDefault(map, Set.of());
+    }
+
     long footprint() {
         return footprint;
     }
@@ -74,7 +82,7 @@ final class PieceRoom {
                 .orElse(0);
     }
 
-    private long growthOf(Write write) {
+    private long growthOf(Write write, Map<String, Boolean> isReplacedFirst) {
         CallView call = write.view();
         ObjectType type =
                 types.named(call.bytes(), call.type().offset(), call.type().length());
@@ -86,10 +94,14 @@ final class PieceRoom {
         if (!(object instanceof Forecast.Source source)) {
             return 0;
         }
+        String name = call.name().toString();
+        if (!isReplacedFirst.isEmpty()) {
+            checkedByMap.computeIfAbsent(name, _ -> new HashSet<>()).addAll(isReplacedFirst.keySet());
+        }
         try {
-            return forecasts
-                    .computeIfAbsent(List.of(type.name(), call.name().toString()), _ -> source.forecast(rules))
-                    .roomFor(methodOf(write), call.arguments());
+            Forecast forecast = forecasts.computeIfAbsent(List.of(type.name(), name), _ -> source.forecast(rules));
+            forecast.expectReplaced(key -> isReplacedFirst.getOrDefault(key, false));
+            return forecast.roomFor(write.method(), call.arguments());
         } catch (Refusal | MalformedException e) {
             // A bad contribution is refused when it is made, since it must also fail its round.
             if (badMerge == null && type == LiveMap.TYPE) {
@@ -111,10 +123,6 @@ final class PieceRoom {
         if (object == null || !call.type().toString().equals(LiveMap.TYPE.name())) {
             return write.room();
         }
-        return Math.min(write.room(), modest + LiveMap.guessedGrowth(object.live, methodOf(write), call.arguments()));
-    }
-
-    private static String methodOf(Write write) {
-        return write.total() ? Combiner.METHOD : write.view().method().toString();
+        return Math.min(write.room(), modest + LiveMap.guessedGrowth(object.live, write.method(), call.arguments()));
     }
 }

@@ -3,20 +3,25 @@ package io.muster.state.apply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.objects.compat.LogRules;
+import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.NewShapes;
 import io.muster.objects.core.ObjectType;
+import io.muster.objects.map.KeyShapes;
+import io.muster.objects.map.LiveMap;
 import io.muster.objects.values.Footprint;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
+import io.muster.state.namespace.PendingShapes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Some of a batch's writes to the objects of one slot, which nobody sees until they are applied. It is an object in that
  * slot, so splits, snapshots, backups, quotas and drops treat it like any other.
  */
-public final class StagedWrites implements LiveObject {
+public final class StagedWrites implements LiveObject, PendingShapes.Piece {
     public static final DeclaredType TYPE = new DeclaredType("$staged", StagedWrites::new, Map.of());
 
     /** Its batch is normally applied within milliseconds. After this long, its set is asked whether it ever will be. */
@@ -35,6 +40,7 @@ public final class StagedWrites implements LiveObject {
 
     static final int BYTES_PER_WRITE = 256;
     private static final int MAX_FAILURE_CHARS = 250;
+    private static final byte[] MAP = LiveMap.TYPE.name().getBytes(UTF_8);
 
     /** Tells this copy from one that a late call stages again after this one has been applied. */
     long ticket;
@@ -48,10 +54,10 @@ public final class StagedWrites implements LiveObject {
     /** How many batches have writes in it. */
     int batches = 1;
 
-    /** By map, for {@link PieceShapes}. */
+    /** By map, for {@link Version5Shapes}. */
     final Map<String, NewShapes> newShapes = new TreeMap<>();
 
-    /** Known only if it has new shapes. */
+    /** It is 0 in a piece from before version 6 that has no new shapes. */
     long stagedAt;
 
     /** Null for those that have been made. */
@@ -110,6 +116,10 @@ public final class StagedWrites implements LiveObject {
             return new Write(total, isPacked, leads, retried, bytes, call);
         }
 
+        String method() {
+            return total ? Combiner.METHOD : view().method().toString();
+        }
+
         CallView view() {
             return new CallView().wrap(call, 0, call.length);
         }
@@ -126,6 +136,24 @@ public final class StagedWrites implements LiveObject {
 
     int size() {
         return writes.size();
+    }
+
+    @Override
+    public long batch() {
+        return batch;
+    }
+
+    @Override
+    public Map<String, List<KeyShapes>> writesToMaps() {
+        Map<String, List<KeyShapes>> byMap = new LinkedHashMap<>();
+        for (Write write : writes) {
+            CallView call = write == null || (write.total && !write.isPacked) ? null : write.view();
+            if (write != null && call != null && call.type().is(MAP)) {
+                byMap.computeIfAbsent(call.name().toString(), _ -> new ArrayList<>(1))
+                        .add(new KeyShapes(write.method(), call.arguments().duplicate()));
+            }
+        }
+        return byMap;
     }
 
     /** The write at this place, if it has yet to be begun. */
@@ -172,7 +200,7 @@ public final class StagedWrites implements LiveObject {
         }
     }
 
-    static String describeRefusal(String type, String name, String why) {
+    public static String describeRefusal(String type, String name, String why) {
         return cut("a task's write to " + type + " '" + cut(name, 60) + "' was refused: " + why, MAX_FAILURE_CHARS);
     }
 
@@ -209,7 +237,11 @@ public final class StagedWrites implements LiveObject {
     @Override
     public void shiftTimes(long millis) {
         running.clear();
-        stagedAt += millis;
+        stagedAt += knowsAge() ? millis : 0;
+    }
+
+    private boolean knowsAge() {
+        return stagedAt != 0 || !newShapes.isEmpty();
     }
 
     @Override
@@ -240,7 +272,7 @@ public final class StagedWrites implements LiveObject {
     /** What older formats lack is left out where it can be. */
     private byte[] saveTail() {
         ByteWriter out = new ByteWriter();
-        if (!newShapes.isEmpty()) {
+        if (knowsAge()) {
             out.varint(batches).signed(stagedAt);
             newShapes.forEach((map, shapes) -> shapes.save(out.text(map)));
         } else if (batches > 1) {

@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code stage BATCH TURN SET WORKER}, followed by the writes: a ticket. A late copy gets a new one, which no
- *       commit names, so its writes can never be made. A merge of the wrong shape gives BAD_ARGUMENT.
- *   <li>{@code stage-any-shape}: the same, for merges whose keys their batch may replace first.
+ *       commit names, so its writes can never be made. A merge of the wrong shape gives BAD_ARGUMENT. {@link CheckedKeys} may precede a write.
+ *   <li>{@code stage-any-shape}: the same, and in version 5 with no check of shapes.
  *   <li>{@code apply-staged BATCH TURN TICKET}: null once the writes have been made, why one was refused, or false if
  *       it has got further, and should be called again at once.
  *   <li>{@code discard-staged BATCH TURN}: null.
@@ -49,12 +49,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Staging {
     public static final String STAGE = "stage";
-    public static final String STAGE_ANY_SHAPE = "stage-any-shape";
     public static final String APPLY = "apply-staged";
     public static final String DISCARD = "discard-staged";
 
     private static final byte[] STAGE_BYTES = STAGE.getBytes(UTF_8);
-    private static final byte[] STAGE_ANY_SHAPE_BYTES = STAGE_ANY_SHAPE.getBytes(UTF_8);
+    private static final byte[] STAGE_ANY_SHAPE_BYTES = "stage-any-shape".getBytes(UTF_8);
     private static final byte[] APPLY_BYTES = APPLY.getBytes(UTF_8);
     private static final byte[] DISCARD_BYTES = DISCARD.getBytes(UTF_8);
     private static final byte[] DELETE_BYTES = "delete".getBytes(UTF_8);
@@ -128,11 +127,7 @@ public final class Staging {
                     staged.turn = turn;
                     others = readLabel(staged, call, arguments);
                     PieceRoom room = readWrites(space, staged, in);
-                    if (host.rules().checksStagedShapes() && call.method().is(STAGE_BYTES)) {
-                        PieceShapes.check(staged, room, space, Slots.ofKey(key), namespaces.clocks.now);
-                    }
-                    reserve(space, call, room, full);
-                    add(space, key, new StoredObject(name, staged));
+                    admit(space, call, key, new StoredObject(name, staged), room, full);
                 }
                 return staged == null ? Status.WRONG_TYPE.result("the name is taken") : tell(others, staged, replies);
             }
@@ -159,6 +154,25 @@ public final class Staging {
             host.account.cancel();
             host.letGo();
         }
+    }
+
+    private void admit(
+            NamespaceState space, CallView call, long key, StoredObject piece, PieceRoom room, boolean full) {
+        StagedWrites staged = (StagedWrites) piece.live;
+        space.room.shapes.add(piece);
+        try {
+            if (host.rules().checksShapesByKey()) {
+                staged.stagedAt = namespaces.clocks.now;
+                new PieceShapes(namespaces, space).check(piece, room);
+            } else if (host.rules().checksStagedShapes() && call.method().is(STAGE_BYTES)) {
+                Version5Shapes.check(staged, room, space, Slots.ofKey(key), namespaces.clocks.now);
+            }
+            reserve(space, call, room, full);
+        } catch (Refusal e) {
+            space.room.shapes.remove(piece);
+            throw e;
+        }
+        add(space, key, piece);
     }
 
     /** A piece that an old entry means takes that entry's ticket, since its set knows it by that. */
@@ -192,7 +206,8 @@ public final class Staging {
     private PieceRoom readWrites(NamespaceState space, StagedWrites staged, ByteReader in) {
         PieceRoom room = new PieceRoom(types, space, host.rules());
         while (in.hasMore()) {
-            staged.add(room.add(Write.read(in, host.rules())));
+            CheckedKeys checked = host.rules().checksShapesByKey() ? CheckedKeys.read(in) : CheckedKeys.NONE;
+            staged.add(room.add(Write.read(in, host.rules()), checked));
         }
         return room;
     }
@@ -241,6 +256,7 @@ public final class Staging {
             }
         }
         space.objects.reweigh(key, object);
+        space.room.shapes.onChanged(object);
         if (staged.failure() != null) {
             return Values.result(staged.failure());
         }

@@ -16,6 +16,9 @@ public final class WaitingRoom {
     private static final int BYTES_PER_WAITER = 128;
     private static final int BYTES_PER_OBJECT = 320;
 
+    /** Each staged piece has a timer for as long as it exists. */
+    public final PendingShapes shapes = new PendingShapes();
+
     private final Set<Waits> byObject = new LinkedHashSet<>();
     private final TreeSet<Alarm> alarms = new TreeSet<>(Alarm.ORDER);
 
@@ -140,6 +143,7 @@ public final class WaitingRoom {
     private void list(Waits waits) {
         byObject.add(waits);
         waits.room = this;
+        shapes.add(waits.object);
         if (waits.object.live instanceof Intent intent && intents.add(intent) && intent.locks) {
             lockedSlots.add(Slots.ofKey(waits.key));
         }
@@ -147,6 +151,7 @@ public final class WaitingRoom {
 
     private void unlist(Waits waits) {
         byObject.remove(waits);
+        shapes.remove(waits.object);
         if (waits.object.live instanceof Intent intent && intents.remove(intent) && intent.locks) {
             lockedSlots.remove(Slots.ofKey(waits.key));
         }

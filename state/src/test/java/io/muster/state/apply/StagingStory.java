@@ -12,6 +12,8 @@ public abstract class StagingStory {
     protected static final String NAME = Replica.nameIn(true, "}odd{");
     protected static final String SLOT = Integer.toString(Slots.ofName(NAME));
 
+    protected long batch = BATCH;
+    protected long turn;
     protected Replica replica = new Replica();
 
     /** Whether the arguments of the writes that are staged are those of combined calls. */
@@ -27,7 +29,7 @@ public abstract class StagingStory {
     }
 
     protected Object stage(boolean ofDifferentTasks, CallView... writes) {
-        CallView head = Caller.logged().call("$range", SLOT, Staging.STAGE, BATCH, 0, new byte[] {'t'}, 1);
+        CallView head = Caller.logged().call("$range", SLOT, Staging.STAGE, batch, turn, new byte[] {'t'}, 1);
         ByteWriter out = new ByteWriter().raw(head.bytes());
         for (CallView write : writes) {
             int begun = Staging.beginWrite(out, stagesTotals, ofDifferentTasks);
@@ -38,6 +40,6 @@ public abstract class StagingStory {
     }
 
     protected Object apply(Object ticket) {
-        return replica.call(Caller.logged().call("$range", SLOT, Staging.APPLY, BATCH, 0, ticket));
+        return replica.call(Caller.logged().call("$range", SLOT, Staging.APPLY, batch, turn, ticket));
     }
 }

@@ -9,11 +9,14 @@ import io.muster.client.engine.Operations;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.SimulatedClient;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +110,73 @@ class ShapeStoriesTest extends WaveStory {
         });
 
         assertAllSucceed(List.of(run));
+        assertThat(sum()).isEqualTo(7L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"another map", "another key", "the key later", "the key first", "a text", "a delete"})
+    void aTaskThatAlsoSetsKeysWritesNothingIfItsMergeIsWrong(String what) {
+        valueOf(clientOf(a).muster().map(ON_B).mergeAsync("k", wide(1, 3)));
+        Answer run = work(clientOnlyOf(c), 1, task -> {
+            task.counter(COUNTER).add(1);
+            switch (what) {
+                case "another map" -> task.map(TAG + "meta").set("k", 0);
+                case "another key" -> task.map(ON_B).set("other", 0);
+                case "the key first" -> task.map(ON_B).set("k", wide(1, 5));
+                case "a text" -> task.map(ON_B).set("k", "text");
+                case "a delete" -> {
+                    task.call("map", ON_B, "delete");
+                    task.map(ON_B).merge("k", 1);
+                }
+                default -> {}
+            }
+            task.map(ON_B).mergeAll(Map.of("k", wide(1, 4), "other", 1));
+            if (what.equals("the key later")) {
+                task.map(ON_B).set("k", wide(1, 4));
+            }
+        });
+
+        assertAborted(List.of(run));
+        assertNothingWasWritten();
+    }
+
+    @Test
+    void aTaskMayMergeTwoShapesIntoANewKeyThatItRemovesInBetween() {
+        Answer run = work(clientOnlyOf(c), 1, task -> {
+            task.map(SUM).merge("k", wide(1, 3));
+            task.call("map", SUM, "remove", "k");
+            task.map(SUM).merge("k", 7);
+        });
+
+        assertAllSucceed(List.of(run));
+        assertThat(sum()).isEqualTo(7L);
+    }
+
+    @Test
+    void aWrongShapeIsFoundBehindThousandsOfNewKeys() {
+        Map<String, Object> counts = new HashMap<>(Map.of("k", 1));
+        IntStream.range(0, 5000).forEach(word -> counts.put("a" + word, 1));
+        Answer run = work(clientOnlyOf(c), 1, task -> {
+            task.counter(COUNTER).add(1);
+            task.map(ON_B).mergeAll(counts);
+            task.map(ON_B).merge("k", wide(1, 100));
+        });
+
+        assertAborted(List.of(run));
+        assertNothingWasWritten();
+    }
+
+    @Test
+    void aDeadHomesBatchOfAnotherShapeIsGivenUpThoughItsWorkersLeaseLasts() {
+        handOut(1);
+        SimulatedClient first = clientOnlyOf(c);
+        finish(first, 1, 0, List.of(Operations.encode("map", SUM, "merge", "k", 0.5)));
+        until(a, Moment.WRITES_STAGED);
+        c.crash();
+        first.kill();
+        Answer second = finish(clientOnlyOf(a), 1, 0, merging(7));
+
+        within(20 * SECOND, second::isGiven);
         assertThat(sum()).isEqualTo(7L);
     }
 

@@ -1,0 +1,83 @@
+package io.muster.state.apply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PieceShapesTest extends StagingStory {
+    private record Staged(long batch, Object ticket) {}
+
+    @ParameterizedTest
+    @CsvSource({"merge, merge", "set, merge", "merge, set"})
+    void aBatchWaitsForAsLongAsAnotherWithAnotherShapeIsStaged(String first, String second) {
+        stage(write("map", first, "k", 1));
+        batch++;
+        for (int round = 0; round < 3; round++) {
+            assertThat(stage(write("map", second, "k", 0.5))).isEqualTo(Status.LATER);
+            replica.pass(60_000);
+            replica = replica.restored();
+        }
+        assertThat(stage(write("map", second, "k", 2), write("map", second, "other", 0.5)))
+                .isInstanceOf(Long.class);
+    }
+
+    @Test
+    void whateverHasBeenStagedCanBeAppliedInAnyOrder() {
+        Random random = new Random(1);
+        List<Object> values = List.of(1, 0.5, new long[3], new long[100], "text");
+        List<Staged> staged = new ArrayList<>();
+        int applied = 0;
+        for (int step = 1; step <= 5000; step++) {
+            if (random.nextInt(12) < staged.size()) {
+                Staged chosen = staged.remove(random.nextInt(staged.size()));
+                batch = chosen.batch;
+                assertThat(apply(chosen.ticket)).isNull();
+                applied++;
+                continue;
+            }
+            batch = step;
+            String key = "k" + random.nextInt(4);
+            String method =
+                    List.of("merge", "merge", "set", "put-if-absent", "remove").get(random.nextInt(5));
+            Object answer = stage(
+                    method.equals("remove")
+                            ? write("map", method, key)
+                            : write("map", method, key, values.get(random.nextInt(values.size()))));
+            if (answer instanceof Long) {
+                staged.add(new Staged(batch, answer));
+            } else if (staged.isEmpty()) {
+                assertThat(answer).isEqualTo(Status.BAD_ARGUMENT);
+            }
+            replica.pass(random.nextInt(1000));
+            replica = random.nextInt(50) == 0 ? replica.restored() : replica;
+        }
+        assertThat(applied).isGreaterThan(1000);
+    }
+
+    /** Comparing a piece with another allocates, so bytes stand in for time. */
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aPieceCostsNoMoreForTheNewKeysThatAreStagedAlready(boolean mixesShapes) {
+        long first = bytesToStage(500, mixesShapes);
+        bytesToStage(5000, mixesShapes);
+        assertThat(bytesToStage(500, mixesShapes)).isLessThan(2 * first);
+    }
+
+    private long bytesToStage(int pieces, boolean mixesShapes) {
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        for (int piece = 0; piece < pieces; piece++, turn++) {
+            CallView merge = write("map", "merge", "word" + turn, new long[mixesShapes ? 1 + piece % 2 : 1]);
+            assertThat(stage(merge)).isInstanceOf(Long.class);
+        }
+        return threads.getCurrentThreadAllocatedBytes() - before;
+    }
+}
