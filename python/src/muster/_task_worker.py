@@ -8,7 +8,7 @@ from collections.abc import Generator
 from contextlib import suppress
 
 from ._engine.effect import effect_of
-from ._engine.keys import key_of
+from ._engine.keys import digest_of
 from ._engine.request import Kind, Options, Request
 from ._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status
 from ._run_token import without_signatures
@@ -25,7 +25,6 @@ _HEAD_BYTES = 5
 _MAY_COUNT = "may count"
 _MAX_REASON_CHARACTERS = 240
 _MAX_TRACEBACK_BYTES = 8 << 10
-_COUNT_BITS = 31
 _CANCELLING = (Status.ABORTED, Status.DELETED, Status.NO_NAMESPACE, Status.DROPPED)
 
 
@@ -62,7 +61,7 @@ class Worker:
         self.final_value: list[Any] | None = None
         self.name = name
         self._terms = terms
-        self._count_and_job = terms.count_of_tasks if terms.job is None else _with_job(terms.count_of_tasks, terms.job)
+        self._count_and_job = (terms.count_of_tasks, *(() if terms.job is None else (digest_of(b"\3", terms.job),)))
         self._renewal: Request[Any] | None = None
         self._options = options._replace(step=None, sequence=0)
         self._number = int.from_bytes(os.urandom(8), "little", signed=True)
@@ -225,7 +224,7 @@ class Worker:
 
     def _wait(self, method: str, *arguments: object) -> Request[Any]:
         """As a wait, it has no deadline for a frozen worker to wake up behind."""
-        return self._request("wait", method, self._count_and_job, self._number, *arguments)
+        return self._request("wait", method, *self._count_and_job, self._number, *arguments)
 
     def _about_lease(self, method: str, *arguments: object) -> Request[Any]:
         request = self._request("change", method, self._number, *arguments)
@@ -237,10 +236,6 @@ class Worker:
         request.object_name, request.effect = self.name, effect_of("tasks", method, arguments, kind)
         request.is_clients_own = True
         return request
-
-
-def _with_job(count: int, job: str) -> int:
-    return max(1, key_of(b"\3", job) % (1 << 32)) << _COUNT_BITS | int(count)
 
 
 def _described(error: Exception) -> tuple[str, bytes]:

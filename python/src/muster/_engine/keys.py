@@ -10,10 +10,14 @@ STEP, TASKS_DONE, TASKS_FAILED = b"\0", b"\1", b"\2"
 _RECEIVE, _SPENT = 1, 2
 
 
-def key_of(kind: bytes, name: str) -> int:
+def digest_of(kind: bytes, name: str) -> bytes:
     from hashlib import sha256
 
-    return int.from_bytes(sha256(kind + name.encode()).digest()[:8], "little")
+    return sha256(kind + name.encode()).digest()
+
+
+def key_of(kind: bytes, name: str) -> int:
+    return int.from_bytes(digest_of(kind, name)[:8], "little")
 
 
 class Keys:

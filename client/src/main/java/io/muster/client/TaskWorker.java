@@ -50,7 +50,7 @@ final class TaskWorker {
     private final Caller caller;
     private final String name;
     private final int count;
-    private final long countAndJob;
+    private final byte @Nullable [] jobDigest;
     private final Tasks.Terms terms;
     private final String holder;
     private final long number;
@@ -72,14 +72,14 @@ final class TaskWorker {
 
     private volatile @Nullable List<?> finalValue;
 
-    TaskWorker(Caller caller, String name, long countAndJob, Tasks.Terms terms) {
+    TaskWorker(Caller caller, String name, int count, byte @Nullable [] jobDigest, Tasks.Terms terms) {
         if (caller.chain() != null) {
             throw new IllegalStateException("tasks cannot be run inside a chain");
         }
         this.caller = caller.with(caller.options().withoutIdentity());
         this.name = name;
-        this.countAndJob = countAndJob;
-        count = TaskCalls.countIn(countAndJob);
+        this.count = count;
+        this.jobDigest = jobDigest;
         this.terms = terms;
         holder = terms.holder() != null
                 ? terms.holder()
@@ -268,8 +268,7 @@ final class TaskWorker {
 
     private CompletableFuture<@Nullable Task> begin() {
         if (held.isEmpty()) {
-            return send(request(Kind.WAIT, "claim", withClaim(countAndJob, number)))
-                    .thenCompose(this::claimed);
+            return send(loopCall("claim", withClaim())).thenCompose(this::claimed);
         }
         current = new Task(held.firstTask(), caller.lends(), this::onLostWrite, held::requireWanted);
         return completedFuture(current);
@@ -372,15 +371,7 @@ final class TaskWorker {
     /** Gives the upload's id once the home node has room for it, or false if the task has been won. */
     private CompletableFuture<Object> hold(Task task, long[] sizes) {
         held.expectLease();
-        return send(request(
-                        Kind.WAIT,
-                        "hold",
-                        countAndJob,
-                        number,
-                        task.index(),
-                        holder,
-                        terms.lease().toMillis(),
-                        sizes))
+        return send(loopCall("hold", task.index(), holder, terms.lease().toMillis(), sizes))
                 .whenComplete((id, failure) -> {
                     held.expectLease();
                     setAborted = failure instanceof MusterException refusal && refusal.status() == Status.TOO_LARGE;
@@ -391,19 +382,19 @@ final class TaskWorker {
         if (first == parts.size()) {
             return completedFuture(true);
         }
-        return send(request(Kind.WAIT, "part", countAndJob, number, id, first, new TaskWrite.Several(parts.get(first))))
+        return send(loopCall("part", id, first, new TaskWrite.Several(parts.get(first))))
                 .thenCompose(
                         kept -> Boolean.TRUE.equals(kept) ? sendParts(id, parts, first + 1) : completedFuture(false));
     }
 
     /** It is a wait, as are the calls before it, so it has no deadline for a frozen worker to wake up behind. */
     private CompletableFuture<Object> sendFinish(Task task, boolean claims, Object... writes) {
-        List<Object> attempt = new ArrayList<>(List.of(countAndJob, number, task.index()));
+        List<Object> attempt = new ArrayList<>(List.of(task.index()));
         if (terms.overlaps() && !task.isLast()) {
             attempt.add(true);
         }
         Collections.addAll(attempt, writes);
-        return send(request(Kind.WAIT, "finish", claims ? withClaim(attempt.toArray()) : attempt.toArray()))
+        return send(loopCall("finish", claims ? withClaim(attempt.toArray()) : attempt.toArray()))
                 .exceptionallyCompose(failure -> finishFailed(failure, false));
     }
 
@@ -414,6 +405,13 @@ final class TaskWorker {
                                 && (refusal.status() == Status.NO_ROOM || (mayCount && refusal.status() == Status.FULL))
                         ? new OutcomeUnknownException(Status.FULL, MAY_COUNT)
                         : failure);
+    }
+
+    private Request<Object> loopCall(String method, @Nullable Object... rest) {
+        List<@Nullable Object> arguments =
+                new ArrayList<>(jobDigest == null ? List.of(count, number) : List.of(count, jobDigest, number));
+        arguments.addAll(Arrays.asList(rest));
+        return request(Kind.WAIT, method, arguments.toArray());
     }
 
     private Request<Object> request(Kind kind, String method, @Nullable Object... arguments) {

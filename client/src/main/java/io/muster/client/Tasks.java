@@ -23,7 +23,7 @@ public final class Tasks extends SharedObject {
 
     private final int count;
     private final Terms terms;
-    private final long countAndJob;
+    private final byte @Nullable [] jobDigest;
 
     /** How a worker takes tasks. Without a holder, it goes by its client's name or its process. 0 attempts leaves the set's limit alone. */
     record Terms(
@@ -38,13 +38,13 @@ public final class Tasks extends SharedObject {
     }
 
     Tasks(Caller caller, String name, int count, Terms terms) {
-        this(caller, name, count, count, terms);
+        this(caller, name, count, null, terms);
     }
 
-    private Tasks(Caller caller, String name, int count, long countAndJob, Terms terms) {
+    private Tasks(Caller caller, String name, int count, byte @Nullable [] jobDigest, Terms terms) {
         super(caller, TaskCalls.TYPE, name);
         this.count = count;
-        this.countAndJob = countAndJob;
+        this.jobDigest = jobDigest;
         this.terms = terms;
     }
 
@@ -53,7 +53,7 @@ public final class Tasks extends SharedObject {
      * differs from its first worker's.
      */
     public Tasks forJob(String job) {
-        return new Tasks(caller, name(), count, TaskCalls.withJob(count, job), terms);
+        return new Tasks(caller, name(), count, TaskCalls.digestOf(job), terms);
     }
 
     /** How long a silent worker keeps its tasks, 10 seconds by default. A live worker's client renews the lease. */
@@ -129,7 +129,7 @@ public final class Tasks extends SharedObject {
     }
 
     private Tasks with(Terms changed) {
-        return new Tasks(caller, name(), count, countAndJob, changed);
+        return new Tasks(caller, name(), count, jobDigest, changed);
     }
 
     /**
@@ -139,12 +139,12 @@ public final class Tasks extends SharedObject {
      */
     public void run(Consumer<Task> work) {
         caller.checkMayBlock();
-        new TaskWorker(caller, name(), countAndJob, terms).run(work);
+        new TaskWorker(caller, name(), count, jobDigest, terms).run(work);
     }
 
     /** As {@link #run}. The work begins on an I/O thread, so it must not block, and ends with the stage that it returns. */
     public CompletableFuture<Void> runAsync(Function<Task, ? extends CompletionStage<?>> work) {
-        return new TaskWorker(caller, name(), countAndJob, terms).runAsync(work);
+        return new TaskWorker(caller, name(), count, jobDigest, terms).runAsync(work);
     }
 
     /**
@@ -153,7 +153,7 @@ public final class Tasks extends SharedObject {
      */
     public @Nullable Object runThenGet(String map, String key, Consumer<Task> work) {
         caller.checkMayBlock();
-        TaskWorker worker = new TaskWorker(caller, name(), countAndJob, terms).askingFor(map, key);
+        TaskWorker worker = new TaskWorker(caller, name(), count, jobDigest, terms).askingFor(map, key);
         worker.run(work);
         return worker.finalValue(() -> CompletableFuture.completedFuture(new SharedMap(caller, map).get(key)))
                 .join();
@@ -161,7 +161,7 @@ public final class Tasks extends SharedObject {
 
     public CompletableFuture<@Nullable Object> runThenGetAsync(
             String map, String key, Function<Task, ? extends CompletionStage<?>> work) {
-        TaskWorker worker = new TaskWorker(caller, name(), countAndJob, terms).askingFor(map, key);
+        TaskWorker worker = new TaskWorker(caller, name(), count, jobDigest, terms).askingFor(map, key);
         CompletableFuture<Void> run = worker.runAsync(work);
         CompletableFuture<@Nullable Object> value =
                 run.thenCompose(ended -> worker.finalValue(() -> new SharedMap(caller, map).getAsync(key)));

@@ -21,6 +21,8 @@ public final class TaskCalls {
     public static final String DONE_AND_DELETED =
             "the tasks were done and then deleted, and cannot be begun again under this name in this namespace";
 
+    public static final int JOB_DIGEST_BYTES = 32;
+
     public static final int MAX_TRACEBACK_BYTES = 8 << 10;
 
     /** Stands for the worker of a staged piece that keeps another batch waiting. Its set keeps such a batch only if it is committed. */
@@ -30,9 +32,13 @@ public final class TaskCalls {
 
     private TaskCalls() {}
 
-    /** A worker's COUNT carries 32 bits of its job's digest above the number of tasks. */
-    public static long withJob(int count, String job) {
-        return Math.max(1, Integer.toUnsignedLong((int) TurnCalls.key(3, job))) << COUNT_BITS | count;
+    public static byte[] digestOf(String job) {
+        return TurnCalls.digest(3, job);
+    }
+
+    /** The COUNT of a grant carries 32 bits of the digest above the number of tasks. A set from before version 6 knows no more. */
+    public static long withJob(int count, byte[] digest) {
+        return Math.max(1, Integer.toUnsignedLong(LittleEndian.getInt(digest, 0))) << COUNT_BITS | count;
     }
 
     public static int countIn(long countAndJob) {

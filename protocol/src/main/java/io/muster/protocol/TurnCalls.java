@@ -59,10 +59,14 @@ public final class TurnCalls {
     }
 
     static long key(int kind, String name) {
+        return LittleEndian.getLong(digest(kind, name), 0);
+    }
+
+    static byte[] digest(int kind, String name) {
         try {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
             digest.update((byte) kind);
-            return LittleEndian.getLong(digest.digest(name.getBytes(UTF_8)), 0);
+            return digest.digest(name.getBytes(UTF_8));
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every Java platform must have SHA-256", e);
         }

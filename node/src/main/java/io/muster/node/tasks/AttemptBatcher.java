@@ -1,8 +1,8 @@
 package io.muster.node.tasks;
 
+import io.muster.objects.tasks.CountAndJob;
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.Status;
-import io.muster.protocol.TaskCalls;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,7 +39,7 @@ final class AttemptBatcher {
 
     final SetAddress set;
     final int count;
-    final long countAndJob;
+    final CountAndJob countAndJob;
     final long id;
 
     private final AttemptBatchers node;
@@ -70,12 +70,12 @@ final class AttemptBatcher {
     private long doneSeen;
     private boolean isWriting;
 
-    AttemptBatcher(AttemptBatchers node, SetAddress set, long countAndJob, long id) {
+    AttemptBatcher(AttemptBatchers node, SetAddress set, CountAndJob countAndJob, long id) {
         this.id = id;
         this.node = node;
         this.set = set;
         this.countAndJob = countAndJob;
-        count = TaskCalls.countIn(countAndJob);
+        count = countAndJob.count();
         claims = new Claims(this, node);
         usedAt = avoidsWavesUntil = node.nanos();
     }

@@ -2,6 +2,7 @@ package io.muster.node.tasks;
 
 import io.muster.node.pile.PileMemory;
 import io.muster.objects.core.Arguments;
+import io.muster.objects.tasks.CountAndJob;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
@@ -33,7 +34,7 @@ public final class AttemptBatchers {
     private final LongSupplier nanoClock;
     private final long maxBytes;
 
-    private record Key(SetAddress set, long countAndJob) {}
+    private record Key(SetAddress set, CountAndJob countAndJob) {}
 
     /** Writes that have yet to be applied leave a quarter of the piles' memory to other calls. */
     public AttemptBatchers(LongSupplier nanoClock, PileMemory memory, WaveExchange waves) {
@@ -80,7 +81,7 @@ public final class AttemptBatchers {
         return fits;
     }
 
-    AttemptBatcher batcherOf(SetAddress set, long countAndJob, BatcherPort port) {
+    AttemptBatcher batcherOf(SetAddress set, CountAndJob countAndJob, BatcherPort port) {
         Key key = new Key(set, countAndJob);
         AttemptBatcher batcher = batchers.get(key);
         return batcher != null

@@ -173,7 +173,7 @@ final class Claims {
             boolean usesReserve,
             Runnable stuck,
             Consumer<byte[]> then) {
-        ByteWriter grant = batcher.set.operation(usesReserve ? "grant-next" : "grant", batcher.countAndJob);
+        ByteWriter grant = batcher.countAndJob.writeTo(batcher.set.operation(usesReserve ? "grant-next" : "grant"));
         callers.forEach(caller -> grant.raw(Objects.requireNonNull(caller.claim)));
         batcher.set.ask(port, grant, stuck, result -> {
             if (result[0] == Status.FULL.code()) {

@@ -6,6 +6,7 @@ import io.muster.node.bulk.HeldParts;
 import io.muster.node.bulk.Inlet;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.tasks.Claim;
+import io.muster.objects.tasks.CountAndJob;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
@@ -93,7 +94,7 @@ public final class WorkerCalls {
             ByteReader in = call.arguments();
             Arguments arguments = new Arguments(method, in);
             SetAddress set = SetAddress.of(call.namespace(), call.name().toArray());
-            long countAndJob = arguments.integer("COUNT", 0, Long.MAX_VALUE);
+            CountAndJob countAndJob = CountAndJob.read(arguments, in);
             long limit = call.waitLimitMillis();
             long deadline = limit < 0 || limit > LONGEST_LIMIT_MILLIS
                     ? WorkerCall.NO_DEADLINE

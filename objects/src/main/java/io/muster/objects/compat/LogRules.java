@@ -369,6 +369,11 @@ public enum LogRules {
 
     // Since version 6.
 
+    /** Before, a set knew its workers' job by 32 bits of its digest. */
+    public boolean knowsWholeJobs() {
+        return isSince(6);
+    }
+
     /** Before, staging compared only some new keys' shapes, for a while, and none in a slot where a key was set. */
     public boolean checksShapesByKey() {
         return isSince(6);

@@ -35,14 +35,17 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
     private static final long[] NONE = {};
 
     void grant(Arguments arguments, Invocation call) {
-        long countAndJob =
-                arguments.integer("COUNT", 0, call.rules().reopensSets() ? Long.MAX_VALUE : Integer.MAX_VALUE);
-        int wanted = TaskCalls.countIn(countAndJob);
+        CountAndJob countAndJob = call.rules().knowsWholeJobs()
+                ? CountAndJob.read(arguments, call.arguments())
+                : new CountAndJob(
+                        arguments.integer("COUNT", 0, call.rules().reopensSets() ? Long.MAX_VALUE : Integer.MAX_VALUE),
+                        "");
+        int wanted = countAndJob.count();
         List<Claim> claims = new ArrayList<>();
         while (arguments.hasMore()) {
             claims.add(Claim.read(arguments.integer("WORKER"), arguments));
         }
-        set.requireLive(wanted, TaskCalls.jobIn(countAndJob));
+        set.requireLive(countAndJob);
         Schedule live = set.joined ? set.schedule : new Schedule(wanted);
         call.reserve(live == null ? 0 : live.bytesFor(claims));
         set.join(wanted, live, call.now());

@@ -37,6 +37,7 @@ final class SetState {
     private static final int CUT_OFF = 18;
     private static final int TOOK = 28;
     private static final int REPAIR = 40;
+    private static final int JOB_DIGEST = 42;
 
     final Commits commits = new Commits();
     final Precedence precedence = new Precedence();
@@ -77,6 +78,9 @@ final class SetState {
     /** The fingerprint that its first worker gave, or 0. */
     private long job;
 
+    /** The whole digest, if that worker gave it. */
+    private String jobDigest = "";
+
     boolean isDone() {
         return done == count && abortMessage == null;
     }
@@ -92,23 +96,29 @@ final class SetState {
         return (int) arguments.integer("COUNT", 0, Integer.MAX_VALUE);
     }
 
-    private void requireJob(long given) {
-        if (joined && given != job) {
+    private boolean hasJobOf(CountAndJob given) {
+        return given.shortJob() == job
+                && (jobDigest.isEmpty() || given.digest().isEmpty() || jobDigest.equals(given.digest()));
+    }
+
+    private void requireJob(CountAndJob given) {
+        if (joined && !hasJobOf(given)) {
             throw new Refusal(
                     Status.FAILED,
                     "the set's workers have " + (job == 0 ? "no job, and this one has" : "another job than this one")
                             + ": give them all the same settings, or use another set");
         }
-        job = given;
+        job = given.shortJob();
+        jobDigest = joined ? jobDigest : given.digest();
     }
 
     /** Other tasks than the set's own were never done. */
-    void requireLive(int wanted, long givenJob) {
-        if (isDoneAndDeleted() && (wanted != count || givenJob != job)) {
+    void requireLive(CountAndJob given) {
+        if (isDoneAndDeleted() && (given.count() != count || !hasJobOf(given))) {
             throw new Refusal(Status.DELETED, DELETED_MESSAGE);
         }
-        requireLive(wanted);
-        requireJob(givenJob);
+        requireLive(given.count());
+        requireJob(given);
     }
 
     void requireLive(int wanted) {
@@ -301,6 +311,9 @@ final class SetState {
         if (job != 0 || haltMessage != null) {
             records.add(REPAIR, new ByteWriter().varint(job).text(haltMessage == null ? "" : haltMessage));
         }
+        if (!jobDigest.isEmpty()) {
+            records.add(JOB_DIGEST, new ByteWriter().text(jobDigest));
+        }
         if (schedule != null) {
             schedule.save(records);
         }
@@ -319,6 +332,7 @@ final class SetState {
                     String halted = part.text();
                     haltMessage = halted.isEmpty() ? null : halted;
                 }
+                case JOB_DIGEST -> jobDigest = part.text();
                 case TOOK -> tookMillis = part.varint();
                 case SetWaves.PROGRESS, SetWaves.HOME, SetWaves.RESERVATION, SetWaves.RIVAL ->
                     wavesOf(Objects.requireNonNull(schedule), 0).restore(tag, part);
@@ -380,6 +394,7 @@ final class SetState {
         long text = abortMessage == null ? 0 : 2L * abortMessage.length();
         return 80
                 + text
+                + 2L * jobDigest.length()
                 + commits.bytes()
                 + precedence.bytes()
                 + tied.bytes()

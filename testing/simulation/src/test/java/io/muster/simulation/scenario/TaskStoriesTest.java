@@ -310,6 +310,17 @@ class TaskStoriesTest extends TaskStory {
         assertThat(sum()).isEqualTo(1L);
     }
 
+    @Test
+    void jobsWhoseDigestsBeginAlikeAreToldApart() {
+        SimulatedClient worker = clientOf(c);
+        assertAllSucceed(List.of(work(worker, tasksOf(worker, 2).forJob("seed=31546"), Task::leave)));
+
+        assertThat(resultOf(work(worker, tasksOf(worker, 2).forJob("seed=56726"), _ -> {}))
+                        .status())
+                .isEqualTo(Status.FAILED);
+        assertAllSucceed(List.of(work(worker, tasksOf(worker, 2).forJob("seed=31546"), _ -> {})));
+    }
+
     private List<Answer> contributeTogether(String set, int count) {
         return workers(count, this::clientOnlyOf, c).stream()
                 .map(worker -> work(
