@@ -22,7 +22,7 @@ public record KeyShapes(String method, ByteReader arguments) {
     }
 
     public interface Visitor {
-        /** @param layout null for a value that nothing can be merged into */
+        /** The layout is null for a value that nothing can be merged into. */
         void visit(Key key, @Nullable Layout layout, Effect effect);
     }
 
@@ -34,7 +34,7 @@ public record KeyShapes(String method, ByteReader arguments) {
         forEach(visitor, key -> {});
     }
 
-    /** @param removed gets a key that the call may remove */
+    /** The same, and {@code removed} gets a key that the call may remove. */
     public void forEach(Visitor visitor, Consumer<Key> removed) {
         ByteReader in = arguments.duplicate();
         Arguments named = new Arguments(method, in);

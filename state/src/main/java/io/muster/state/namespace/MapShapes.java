@@ -63,7 +63,8 @@ public final class MapShapes {
         }
         writes.forEach(outline);
         if (outline.isMixed && outline.merges) {
-            ShapeCounts all = counts = new ShapeCounts();
+            ShapeCounts all = new ShapeCounts();
+            counts = all;
             byBatch.values().forEach(batch -> batch.forEach(each -> each.calls.forEach(all::add)));
         }
     }
