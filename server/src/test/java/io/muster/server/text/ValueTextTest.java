@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.muster.protocol.Limits;
 import io.muster.protocol.NdArray;
+import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.Values;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ValueTextTest {
     @ParameterizedTest
@@ -83,6 +85,13 @@ class ValueTextTest {
         assertThat(ValueText.formatResult("queue", "receive", List.of(4L, 8L))).isEqualTo("[4,8]");
         assertThat(ValueText.formatResult("allreduce", "allgather", List.of(4L, 8L)))
                 .isEqualTo("[4,8]");
+    }
+
+    @Test
+    @ExpectedToFail("only its elements show a sparse vector's type")
+    void anEmptySparseVectorOfDoublesIsReadBackAsOne() {
+        assertThat(ValueText.parse(ValueText.format(new SparseDoubles(5, new int[0], new double[0]))))
+                .isInstanceOf(SparseDoubles.class);
     }
 
     @Test
