@@ -11,7 +11,7 @@ from ._chain import AsyncChainBlock, BlockingChainBlock, Chain
 from ._engine.engine import Engine
 from ._engine.request import Options, Request
 from ._engine.settings import Nodes, Settings, cluster_and_addresses, numpy_finder
-from ._errors import MusterError
+from ._errors import MusterError, without_secrets
 from ._followed_file import Followed
 from ._handle import Asyncio, Blocking, Form, Handle, checked_deadline, millis, remote, with_wait_limit
 from ._namespaces import Namespace, Namespaces
@@ -312,4 +312,4 @@ def _credentials(
         current = Followed.file(os.path.join(folder, "token")) if token is None else Followed(token.strip())
         return tls or os.path.join(folder, "ca.pem"), current
     except OSError as error:
-        raise ValueError(f"cannot read a worker's or an operator's credentials: {error}") from None
+        raise ValueError(without_secrets(f"cannot read a worker's or an operator's credentials: {error}")) from None

@@ -49,6 +49,19 @@ LAST_RECORDED = 10
 FIRST_UNKNOWN = 32
 FIRST_SEND_AGAIN = 64
 
+#: Any part of a run token's signature that is long enough to matter, or most of any other token.
+_TOKEN = r"(run\.[\w-]+\.|(?<![0-9a-f])[0-9a-f]{6}(?=[0-9a-f]{58}))([0-9a-f]{32,})"
+_DIGITS_TO_ZERO = str.maketrans("123456789abcdef", "0" * 15)
+
+
+def without_secrets(text: str) -> str:
+    """Errors often quote what they were given. A token looks like a digest, so six digits stay to tell that by."""
+    if "0" * 32 not in text.translate(_DIGITS_TO_ZERO):  # Which spares most programs the import.
+        return text
+    import re
+
+    return re.sub(_TOKEN, lambda found: found[1] + "*" * len(found[2]), text)
+
 
 class MisuseError(RuntimeError):
     """A request that the client cannot make. Its own class tells it from what a signal handler may raise."""
@@ -58,6 +71,7 @@ class MusterError(Exception):
     """A call failed. The subclasses say whether it can have taken effect."""
 
     def __init__(self, status: Status, message: str) -> None:
+        message = without_secrets(message)
         super().__init__(status, message)
         self.status = status
         self.message = message
@@ -75,7 +89,7 @@ class ChainBrokenError(MusterError):
 
     def __init__(self, status: Status, message: str, calls_done: int) -> None:
         super().__init__(status, message)
-        self.args = (status, message, calls_done)
+        self.args = (status, self.message, calls_done)
         self.calls_done = calls_done
 
     def __str__(self) -> str:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from ._engine.engine import NAMESPACES
 from ._engine.request import Request
+from ._errors import without_secrets
 from ._handle import Form, Handle, Target, given, millis, remote
 from ._session import Session
 from ._typing import Any, NamedTuple
@@ -28,7 +29,7 @@ class Namespace(NamedTuple):
         cluster_id, _, rest = token.partition("/")
         name, _, generation = rest.rpartition("/")
         if not (cluster_id and name and generation.isdecimal() and 0 < int(generation) < 10**18):
-            raise ValueError(f"a namespace token is CLUSTER_ID/NAME/GENERATION, not {token!r}")
+            raise ValueError(f"a namespace token is CLUSTER_ID/NAME/GENERATION, not {without_secrets(token)!r}")
         return Namespace(cluster_id, name, int(generation))
 
 
@@ -57,6 +58,8 @@ class Namespaces(Target[Form]):
         """
         if "/" in name:
             raise ValueError(f"a namespace's name cannot hold '/', which marks a token: {name!r}")
+        if name.startswith("run.") and name.count(".") == 2 and without_secrets(name).endswith("." + "*" * 64):
+            raise ValueError(f"a namespace's name is public, so it cannot be the run token {without_secrets(name)}")
         limits = given(millis(ttl)) if quota is None else (_or_unlimited(millis(ttl)), quota)
         request = self._request("change", "create", name, *limits)
         return request.then(lambda generation: self._namespace(name, generation))

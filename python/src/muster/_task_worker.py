@@ -10,8 +10,7 @@ from contextlib import suppress
 from ._engine.effect import effect_of
 from ._engine.keys import digest_of
 from ._engine.request import Kind, Options, Request
-from ._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status
-from ._run_token import without_signatures
+from ._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status, without_secrets
 from ._task_history import Trail
 from ._typing import Any, Callable, NamedTuple
 from ._wire import frames
@@ -242,13 +241,13 @@ def _described(error: Exception) -> tuple[str, bytes]:
     import traceback
 
     kind = type(error)
-    trace = "".join(traceback.format_exception(kind, error, error.__traceback__)).encode(errors="backslashreplace")
+    trace = without_secrets("".join(traceback.format_exception(kind, error, error.__traceback__)))
     summary = "".join(traceback.format_exception_only(kind, error)).strip()
-    return _short(summary), without_signatures(trace)[-_MAX_TRACEBACK_BYTES:]
+    return _short(summary), trace.encode(errors="backslashreplace")[-_MAX_TRACEBACK_BYTES:]
 
 
 def _short(text: str) -> str:
-    return without_signatures(text.encode(errors="replace")).decode()[:_MAX_REASON_CHARACTERS]
+    return without_secrets(text)[:_MAX_REASON_CHARACTERS].encode(errors="replace").decode()
 
 
 def _size(writes: list[bytes]) -> int:

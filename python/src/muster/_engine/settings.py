@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from .._errors import without_secrets
 from .._typing import Any, Callable, Literal, NamedTuple
 from .._wire.vectors import imported_numpy
 from .eras import SeenEras
@@ -51,7 +52,7 @@ class AddressError(ValueError):
 def host_and_port(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     if not host or not port.isdecimal() or not 0 < int(port) < 1 << 16:
-        raise AddressError(f"an address is HOST:PORT, not {address!r}")
+        raise AddressError(f"an address is HOST:PORT, not {without_secrets(address)!r}")
     return host.strip("[]"), int(port)
 
 

@@ -8,6 +8,7 @@ import os
 import re
 import ssl
 
+from .._errors import without_secrets
 from .._followed_file import Followed
 
 #: In every node's certificate, wherever the node runs.
@@ -31,7 +32,7 @@ def trusting(authority: str | os.PathLike[str]) -> ssl.SSLContext:
         return _trusting(Followed(str(authority)) if is_text else Followed.file(authority))
     except (OSError, ValueError) as error:
         source = "the PEM text" if is_text else repr(os.fspath(authority))
-        raise ValueError(f"cannot read certificates from {source}: {error}") from None
+        raise ValueError(without_secrets(f"cannot read certificates from {source}: {error}")) from None
 
 
 def refreshed(context: ssl.SSLContext) -> ssl.SSLContext:

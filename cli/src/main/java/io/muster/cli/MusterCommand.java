@@ -28,6 +28,7 @@ import io.muster.cli.forest.DemoCommand;
 import io.muster.cli.forest.ForestCommand;
 import io.muster.cli.local.LocalCommand;
 import io.muster.client.MusterException;
+import io.muster.protocol.Secrets;
 import io.muster.server.net.Address;
 import io.muster.server.net.StartFailure;
 import java.io.IOException;
@@ -179,7 +180,7 @@ public final class MusterCommand {
     private static int explainUsage(ParameterException mistake, String[] arguments) {
         CommandLine command = mistake.getCommandLine();
         PrintWriter err = command.getErr();
-        err.println("muster: " + mistake.getMessage());
+        err.println(Secrets.hiddenIn("muster: " + mistake.getMessage()));
         if (!(mistake instanceof UnmatchedArgumentException)
                 && !command.getSubcommands().isEmpty()) {
             command.usage(err);
@@ -204,7 +205,7 @@ public final class MusterCommand {
             case UncheckedIOException io -> CommandFailure.of(Objects.requireNonNull(io.getCause()));
             default -> throw failure;
         };
-        command.getErr().println("muster: " + explained.getMessage());
+        command.getErr().println(Secrets.hiddenIn("muster: " + explained.getMessage()));
         for (Throwable onClosing : failure.getSuppressed()) {
             command.getErr().println("muster: " + onClosing.getMessage());
         }

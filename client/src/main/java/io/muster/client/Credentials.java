@@ -1,5 +1,6 @@
 package io.muster.client;
 
+import io.muster.protocol.Secrets;
 import io.muster.protocol.net.Tls;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,8 +34,7 @@ public final class Credentials {
             Supplier<String> token = new FollowedFile<>(folder.resolve(TOKEN_FILE), Function.identity());
             return new Credentials(trusting(folder.resolve(AUTHORITY_FILE)), token);
         } catch (IOException e) {
-            throw new IllegalArgumentException(
-                    "cannot read a worker's or an operator's credentials from " + folder + ": " + e, e);
+            throw unreadable("a worker's or an operator's credentials", folder, e);
         }
     }
 
@@ -89,7 +89,12 @@ public final class Credentials {
         try {
             return new FollowedFile<>(authority, pem -> Tls.trusting(pem, authority.toString()));
         } catch (IOException e) {
-            throw new IllegalArgumentException("cannot read certificates from " + authority + ": " + e, e);
+            throw unreadable("certificates", authority, e);
         }
+    }
+
+    /** It has no cause, since that would quote the path, which may be a misplaced token. */
+    private static IllegalArgumentException unreadable(String what, Path path, IOException failure) {
+        return new IllegalArgumentException(Secrets.hiddenIn("cannot read " + what + " from " + path + ": " + failure));
     }
 }

@@ -1,5 +1,6 @@
 package io.muster.client;
 
+import io.muster.protocol.Secrets;
 import io.muster.protocol.Status;
 
 /** A call failed. The subclasses say whether it can have taken effect. */
@@ -10,7 +11,7 @@ public abstract sealed class MusterException extends RuntimeException
     private final Status status;
 
     MusterException(Status status, String message) {
-        super(message);
+        super(Secrets.hiddenIn(message));
         this.status = status;
     }
 

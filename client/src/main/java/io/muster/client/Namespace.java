@@ -1,5 +1,6 @@
 package io.muster.client;
 
+import io.muster.protocol.Secrets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -9,7 +10,8 @@ public record Namespace(String clusterId, String name, long generation) {
     public static Namespace parse(String token) {
         Matcher parts = Pattern.compile("(?s)([^/]+)/(.+)/([1-9][0-9]{0,17})").matcher(token);
         if (!parts.matches()) {
-            throw new IllegalArgumentException("a namespace token is CLUSTER_ID/NAME/GENERATION, not " + token);
+            throw new IllegalArgumentException(
+                    "a namespace token is CLUSTER_ID/NAME/GENERATION, not " + Secrets.hiddenIn(token));
         }
         return new Namespace(parts.group(1), parts.group(2), Long.parseLong(parts.group(3)));
     }

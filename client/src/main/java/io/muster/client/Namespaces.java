@@ -1,6 +1,7 @@
 package io.muster.client;
 
 import io.muster.client.engine.Request.Kind;
+import io.muster.protocol.Secrets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -163,6 +164,10 @@ public final class Namespaces {
     private static String checked(String name) {
         if (name.contains("/")) {
             throw new IllegalArgumentException("a namespace's name cannot hold '/', which marks a token: " + name);
+        }
+        if (RunToken.namespaceOf(name).isPresent()) {
+            throw new IllegalArgumentException(
+                    "a namespace's name is public, so it cannot be the run token " + Secrets.hiddenIn(name));
         }
         return name;
     }

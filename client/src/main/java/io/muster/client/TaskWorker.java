@@ -10,6 +10,7 @@ import io.muster.client.engine.Request.Kind;
 import io.muster.client.engine.TaskHistory;
 import io.muster.client.engine.TaskWrite;
 import io.muster.protocol.Limits;
+import io.muster.protocol.Secrets;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import io.muster.protocol.TurnCalls;
@@ -185,9 +186,9 @@ final class TaskWorker {
                 && !Thread.currentThread().isInterrupted()) {
             StringWriter trace = new StringWriter();
             failure.printStackTrace(new PrintWriter(trace));
-            byte[] bytes = trace.toString().getBytes(UTF_8);
+            byte[] bytes = Secrets.hiddenIn(trace.toString()).getBytes(UTF_8);
             error = new HeldTasks.Failure(
-                    shortened(failure.toString()),
+                    shortened(Secrets.hiddenIn(failure.toString())),
                     Arrays.copyOf(bytes, Math.min(bytes.length, TaskCalls.MAX_TRACEBACK_BYTES)));
         }
     }

@@ -15,6 +15,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +95,18 @@ class TasksTest {
         assertThatThrownBy(run::join).hasCauseInstanceOf(ArithmeticException.class);
         assertThatThrownBy(() -> leaked.get(0).counter("c").add(1)).hasMessageContaining("had ended");
         cluster.assertNothingSent();
+    }
+
+    @Test
+    void aFailureIsReportedWithoutTheTokenThatItQuotes() {
+        String token = "0123456789abcdef".repeat(4);
+        run(task -> {
+            throw new IllegalStateException("MUSTER_TOKEN=" + token);
+        });
+
+        assertThat(new String(sent(1).get(0).call().view().bytes(), StandardCharsets.ISO_8859_1))
+                .contains("MUSTER_TOKEN=012345*")
+                .doesNotContain(token);
     }
 
     @Test

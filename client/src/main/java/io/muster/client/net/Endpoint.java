@@ -1,5 +1,6 @@
 package io.muster.client.net;
 
+import io.muster.protocol.Secrets;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
@@ -11,7 +12,7 @@ record Endpoint(String host, int port) {
         boolean bracketed = host.startsWith("[") && host.endsWith("]");
         int port = port(address.substring(colon + 1));
         if (host.isEmpty() || host.contains("/") || (host.contains(":") && !bracketed) || port < 1 || port > 0xFFFF) {
-            throw new IllegalArgumentException("an address must be HOST:PORT, not '" + address + "'");
+            throw new IllegalArgumentException("an address must be HOST:PORT, not '" + Secrets.hiddenIn(address) + "'");
         }
         return new Endpoint(bracketed ? host.substring(1, host.length() - 1) : host, port);
     }

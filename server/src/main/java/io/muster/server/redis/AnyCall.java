@@ -14,6 +14,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Operation;
+import io.muster.protocol.Secrets;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.Arrays;
@@ -240,6 +241,6 @@ final class AnyCall {
 
     private void fail(String error) {
         isAnswered = true;
-        reply.error(error);
+        reply.error(Secrets.hiddenIn(error));
     }
 }

@@ -8,6 +8,7 @@ import io.muster.node.flow.Credits;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Secrets;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.ArrayDeque;
@@ -117,7 +118,7 @@ final class RedisSession {
             answer(take());
         } catch (RedisError error) {
             lastCall = null;
-            reply().error(error.reply());
+            reply().error(Secrets.hiddenIn(error.reply()));
         }
         return true;
     }

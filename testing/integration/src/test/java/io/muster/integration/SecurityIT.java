@@ -177,6 +177,19 @@ class SecurityIT {
     }
 
     @Test
+    void noErrorQuotesAMisplacedToken() throws Exception {
+        worker.run("namespace create misplaced").succeeds();
+        String token = worker.run("namespace run-token misplaced").succeeds();
+        String signature = token.substring(token.length() - 64, token.length() - 32);
+        for (String command : List.of("call counter trees get --namespace", "namespace drop", "status --cluster")) {
+            assertThat(worker.run(command, token).err()).contains("****").doesNotContain(signature);
+        }
+        String calls = "AUTH %s\r\nMUSTER.CALL NAMESPACE %s counter trees get\r\n%<s\r\nQUIT\r\n"
+                .formatted(tokenIn(credentials.worker()), token);
+        assertThat(talk(sidePort(Member::resp), tls(), calls)).contains("****").doesNotContain(signature);
+    }
+
+    @Test
     void noRedisCommandRunsOnAWrongToken() throws Exception {
         Address port = sidePort(Member::resp);
         String token = tokenIn(credentials.worker());
