@@ -21,7 +21,7 @@ from joblib import Parallel, delayed
 import muster
 import muster.worker
 from muster import _run_token
-from muster._run import fleet, intake
+from muster._run import board, fleet, intake
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
@@ -119,6 +119,16 @@ def test_a_result_leaves_its_class_alone_and_a_call_gets_the_class_as_it_is(nigh
     assert night.executor.submit(lambda score: score.limit(), shared).result() == 2
 
 
+def test_an_instance_with_slots_comes_back_whole(night):
+    class Point:
+        __slots__ = ("x",)
+
+        def __init__(self, x):
+            self.x = x
+
+    assert night.executor.submit(lambda point: Point(point.x + 1), Point(1)).result().x == 2
+
+
 def test_joblib_raises_for_a_late_item_that_cannot_be_submitted(night):
     with pytest.raises(TypeError, match="pickle"):
         Parallel(timeout=30)(delayed(id)(threading.Lock() if n == 50 else n) for n in range(100))
@@ -179,6 +189,27 @@ def test_ten_quotas_of_arguments_pass_through_a_run(night, rows, caplog):
         if future not in cancelled:
             assert future.exception(60).args == (n,) if n % 7 == 3 else set(future.result(60)) == {2 * n}
     eventually(lambda: night._inputs.stored_bytes == 1_600_000)
+
+
+def test_calls_leave_room_for_the_programs_own_objects(name, monkeypatch):
+    monkeypatch.setattr(board, "_SECONDS_FOR_ROOM", 30)
+    with muster.Client() as opener, muster.Client(namespace=opener.namespaces.create(name, quota=16 << 20)) as client:
+        client.value("own").set(bytes(15 << 20))
+    with muster.Run(name, workers=0) as night:
+        futures = [night.executor.submit(len, bytes(100_000)) for _ in range(40)]
+        assert night.client.queue("run/calls/1").size() * 100_000 < 1 << 20
+        eventually(lambda: in_thread(night.event) and futures[-1].done())
+        assert [future.result() for future in futures] == [100_000] * 40
+
+
+def test_results_that_fit_only_one_at_a_time_all_arrive(name):
+    def large():
+        muster.worker.client().barrier("all", 3).wait()
+        return bytes(5 << 20)
+
+    with muster.Run(name, workers=3) as night:
+        night.client.namespaces.set_quota(night.namespace, 6 << 20)
+        assert [len(future.result()) for future in [night.executor.submit(large) for _ in range(3)]] == [5 << 20] * 3
 
 
 def test_an_argument_is_freed_when_the_last_call_that_has_it_ends(night):

@@ -3,7 +3,9 @@ import contextlib
 import importlib.util
 import os
 import pickle
+import shutil
 import socket
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -11,6 +13,7 @@ import pytest
 from conftest import command, eventually, fails_with, output_of, python, running_cluster
 
 import muster
+from muster import _run_token
 
 
 @pytest.fixture(scope="module")
@@ -197,3 +200,43 @@ def test_a_runs_workers_get_only_a_run_token_and_not_in_their_arguments(secured,
             run.client.run_token(run.namespace),
             ["--parent", str(os.getpid())],
         )
+
+
+@pytest.mark.parametrize("setting", ["namespace", "cluster", "tls", "credentials"])
+def test_a_token_in_the_wrong_setting_is_not_quoted(run, setting):
+    workers = "0123456789abcdef" * 4
+    for token in (workers, _run_token.derive(workers, muster.Namespace.parse(run))):
+        with (
+            pytest.raises((ValueError, muster.MusterError), match=r"\*{58}") as caught,
+            muster.Client(**{setting: token}) as client,
+        ):
+            client.ready()
+        assert token[-20:] not in repr(caught.value)
+
+
+def test_a_run_token_is_not_taken_for_a_namespaces_name_or_token(client, run):
+    token = _run_token.derive("parent", muster.Namespace.parse(run))
+    for use in (client.namespaces.create, muster.Namespace.parse):
+        with pytest.raises(ValueError, match=r"\*{64}"):
+            use(token)
+
+
+def test_a_runs_workers_are_replaced_when_the_drivers_token_is(secured, worker, tmp_path):
+    tokens = secured.folder / "credentials/node/worker.tokens"
+    before, old = tokens.read_text(), uuid.uuid4().hex * 2
+    shutil.copy(worker / "ca.pem", tmp_path)
+    (tmp_path / "token").write_text(old)
+    tokens.write_text(f"{before}{old}\n")
+
+    def is_accepted(node):
+        with contextlib.suppress(muster.MusterError), muster.Client(node, credentials=tmp_path, token=old) as client:
+            client.ready()
+            return True
+
+    eventually(lambda: all(map(is_accepted, secured.nodes)))
+    with muster.Run("rotated", workers=1, cluster=secured.nodes, credentials=tmp_path) as run:
+        first = run.executor.submit(os.getpid).result()
+        shutil.copy(worker / "token", tmp_path)
+        tokens.write_text(before)
+        eventually(lambda: not any(map(is_accepted, secured.nodes)))
+        assert run.executor.submit(os.getpid).result(90) != first

@@ -9,10 +9,11 @@ import traceback
 import uuid
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
+from .._errors import without_secrets
 from .._run_token import without_signatures
-from .board import Board, Call, Outcome, patiently
+from .board import Board, Call, Outcome, patiently, persistently
 from .cache import Cache
 from .cancelling import RunCancelled
 from .code import Imports, current_folders
@@ -20,6 +21,13 @@ from .data import Store
 from .pickling import Classes, Loader, Parts, Pickle, ResultPickler, digest_of
 
 _LONGEST_TRACEBACK = 20_000
+
+
+class Answer(NamedTuple):
+    """An outcome that is yet to be stored."""
+
+    made: Pickle
+    traceback: str | None
 
 
 class Attempts:
@@ -36,7 +44,7 @@ class Attempts:
         self._stored_code = ""
         self._inputs = Store(board, None, driver)
 
-    def make(self, call: Call) -> Outcome:
+    def make(self, call: Call) -> Answer:
         self._inputs = Store(self._board, call.folder, self.driver)
         loader = Loader(self._classes, self._inputs.read, partial(self._cache.read, self._inputs.read))
         began = time.time()
@@ -49,16 +57,26 @@ class Attempts:
             finally:
                 self._imports.look(began)
             loader.require_no_lost_writes()
-            return self._store(call, result, None)
+            return Answer(result, None)
         except (KeyboardInterrupt, RunCancelled):
             raise
         except BaseException as error:
-            return self.fail(call, error)
+            return self.fail(error)
 
-    def fail(self, call: Call, error: BaseException) -> Outcome:
+    def fail(self, error: BaseException) -> Answer:
         text = "".join(traceback.format_exception(type(error), error, error.__traceback__))
-        sendable = without_signatures(text.encode(errors="backslashreplace")).decode()[-_LONGEST_TRACEBACK:]
-        return self._store(call, self._pickle_failure(error), sendable)
+        sendable = without_secrets(text)[-_LONGEST_TRACEBACK:].encode(errors="backslashreplace").decode()
+        return Answer(self._pickle_failure(error), sendable)
+
+    def store(self, call: Call, answer: Answer, state: int) -> None:
+        """Makes the answer the call's outcome, unless that has one already or is no longer wanted."""
+        try:
+            self._inputs.require_within_quota(answer.made.data)
+            patiently(self._store, call, answer, state)
+        except Exception as error:
+            if not answer.made.data:
+                raise
+            patiently(self._store, call, self.fail(error), state)
 
     def fetch(self, shared: Parts) -> Any:
         """For the call that is being made: a shared value that is not among its arguments, and is not cached."""
@@ -80,17 +98,27 @@ class Attempts:
         stand_in = RuntimeError(f"the call raised an exception that cannot be pickled or is too large: {text}")
         return ResultPickler(self._classes).pickle(stand_in, without_signatures)
 
-    def _store(self, call: Call, made: Pickle, trace: str | None) -> Outcome:
+    def _store(self, call: Call, answer: Answer, state: Any) -> None:
+        """Gives the answer's room back if it is refused, since other workers may be waiting for just that."""
         packed, attempt = self._imports.packed(), uuid.uuid4().hex[:16]
         if (code := digest_of(packed)) != self._stored_code:
-            patiently(self._board.codes(self.driver).set, code, packed)
+            persistently(self._board.codes(self.driver).set, code, packed)
             self._stored_code = code
-        store = Store(self._board, call.folder, self.driver, attempt)
-        store.require_within_quota(made.data)
+        store, states = Store(self._board, call.folder, self.driver, attempt), self._board.states(self.driver)
+        outcome = list(Outcome(answer.made.parts, answer.traceback, self.driver, call.folder, attempt, code))
+
+        def free_unless_stored() -> None:
+            if answer.made.data and patiently(states.get, call.key) != outcome:
+                store.free(answer.made.parts)
+
         try:
-            for digest, data in made.data.items():
+            for digest, data in answer.made.data.items():
                 store.write(digest, data)
+            while isinstance(state, int):
+                if persistently(states.compare_and_set, call.key, state, outcome):
+                    return
+                state = persistently(states.get, call.key)
         except Exception:
-            store.free(made.parts)
+            free_unless_stored()
             raise
-        return Outcome(made.parts, trace, self.driver, call.folder, attempt, code)
+        free_unless_stored()

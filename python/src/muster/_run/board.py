@@ -6,6 +6,7 @@ import logging
 import math
 import time
 from concurrent.futures import BrokenExecutor
+from random import SystemRandom
 from typing import Any, Callable, NamedTuple, TypeVar
 
 from .._client import Client
@@ -25,6 +26,7 @@ _DRIVERS_IN_GENERATION = 1_000_000
 _SECONDS_FOR_ROOM = 180.0
 _FIRST_PAUSE_SECONDS = 0.1
 _LONGEST_PAUSE_SECONDS = 2.0
+_SLOTS = 1 << 20
 
 
 class Call(NamedTuple):
@@ -114,19 +116,27 @@ def without_deadline(client: Client) -> Client:
     return client.with_deadline(math.inf)
 
 
-def patiently(repeatable: Callable[..., T], *arguments: Any) -> T:
-    """Makes a call that does no harm if it runs twice, for as long as the cluster is away, or minutes if it is full."""
-    first_refused_at = math.inf
+def persistently(repeatable: Callable[..., T], *arguments: Any) -> T:
+    """Makes a call that does no harm if it runs twice, for as long as the cluster is away."""
     while True:
         try:
             return repeatable(*arguments)
         except MusterError as error:
-            if error.status is Status.FULL:
-                first_refused_at = _wait_for_room(error, first_refused_at)
-            elif error.status in (Status.NO_ANSWER, Status.EXPIRED):
-                time.sleep(_FIRST_PAUSE_SECONDS)
-            else:
+            if error.status not in (Status.NO_ANSWER, Status.EXPIRED):
                 raise
+        time.sleep(_FIRST_PAUSE_SECONDS)
+
+
+def patiently(repeatable: Callable[..., T], *arguments: Any) -> T:
+    """As `persistently`, and for minutes if the cluster is full."""
+    first_refused_at = math.inf
+    while True:
+        try:
+            return persistently(repeatable, *arguments)
+        except MusterError as error:
+            if error.status is not Status.FULL:
+                raise
+            first_refused_at = _wait_for_room(error, first_refused_at)
 
 
 def _wait_for_room(refusal: MusterError, first_refused_at: float) -> float:
@@ -136,7 +146,8 @@ def _wait_for_room(refusal: MusterError, first_refused_at: float) -> float:
         raise type(refusal)(Status.FULL, message) from None
     if math.isinf(first_refused_at):
         logging.getLogger("muster").warning("The run is waiting for room: %s", refusal.message)
-    time.sleep(min(max(_FIRST_PAUSE_SECONDS, (now - first_refused_at) / 4), _LONGEST_PAUSE_SECONDS))
+    pause = min(max(_FIRST_PAUSE_SECONDS, (now - first_refused_at) / 4), _LONGEST_PAUSE_SECONDS)
+    time.sleep(pause * SystemRandom().uniform(0, 2))  # Writers that fit only one at a time must not keep in step.
     return min(now, first_refused_at)
 
 
@@ -150,3 +161,13 @@ def quota_of(client: Client) -> float:
             raise
         found = []
     return next((limits.quota for limits in found if limits.namespace.name == name), None) or math.inf
+
+
+def usage_of(client: Client) -> int:
+    """The bytes that count against the namespace's quota. Each group says where the next one's slots begin."""
+    generation, total, slot = client._session.driver().engine.settings.namespace, 0, 0
+    while slot < _SLOTS:
+        group = patiently(without_deadline(client).object("$range", str(slot)).read, "usage")
+        total += sum(int(size) for owner, size in zip(group["namespaces"], group["bytes"]) if owner == generation)
+        slot = group["end"]
+    return total

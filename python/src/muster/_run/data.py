@@ -9,7 +9,7 @@ from typing import Any, Callable
 
 from .._errors import DidNotHappenError, Status
 from . import storage
-from .board import Board, last_of_generation, patiently, quota_of
+from .board import Board, last_of_generation, patiently, persistently, quota_of
 from .pickling import Parts, digest_of
 from .threads import map_on_threads
 
@@ -36,13 +36,18 @@ class Store:
             )
 
     def write(self, digest: str, data: memoryview) -> None:
+        """Writes all or nothing. Writers that waited for room with a part written could wait for each other."""
         name = digest + self._suffix
         # Listed first, so that what a killed writer leaves is cleared too.
-        patiently(self._board.data.set, name, [len(data), self.folder, self._last_reader])
-        if self.folder:
-            storage.write(self.folder, name, data)
-        else:
-            self._for_parts(name, len(data), lambda part, span: patiently(part.set, bytes(data[span])))
+        persistently(self._board.data.set, name, [len(data), self.folder, self._last_reader])
+        try:
+            if self.folder:
+                storage.write(self.folder, name, data)
+            else:
+                self._for_parts(name, len(data), lambda part, span: persistently(part.set, bytes(data[span])))
+        except Exception:
+            self.delete(digest, len(data))
+            raise
 
     def read(self, digest: str, size: int) -> memoryview:
         name, data = digest + self._suffix, memoryview(bytearray(size))
@@ -127,7 +132,7 @@ class Inputs:
             with entry.changing:
                 if not entry.is_whole:
                     self._resize(entry, len(data))
-                    self.store.write(digest, data)
+                    patiently(self.store.write, digest, data)
                     entry.is_whole = True
 
     def release(self, digests: Iterable[str]) -> None:

@@ -64,8 +64,8 @@ class Executor(concurrent.futures.Executor):
         self._classes = Classes()
         self._imports = Imports()
         self._first_folders = current_folders()
-        self._intake = Intake(board, inputs, self._is_taken)
-        self._results = Results(board, driver, self._classes, self._intake.room)
+        self._intake = Intake(board, inputs, self._is_taken, lambda: self._results.kept_bytes)
+        self._results: Results = Results(board, driver, self._classes, self._intake.room)
         self._callbacks = Threads("muster-callbacks")
         self._freeing = Threads("muster-freeing")
         self._lock = threading.Condition()
@@ -137,6 +137,8 @@ class Executor(concurrent.futures.Executor):
         except BaseException as error:
             self._settle(future, Ending(failure=error))
             self._abandon(future)
+            if getattr(error, "status", None) is Status.FULL:  # Or each waiting call would wait for minutes in turn.
+                self._break(error)
 
     def _send(self, future: RemoteFuture[Any], call: Call, data: dict[str, memoryview]) -> None:
         earlier = patiently(self._states.put_if_absent, call.key, NOT_BEGUN)

@@ -16,8 +16,7 @@ from concurrent.futures import BrokenExecutor
 from contextlib import suppress
 from typing import Callable
 
-from .._errors import MusterError, Status
-from .._run_token import without_signatures
+from .._errors import MusterError, Status, without_secrets
 from .board import Board, patiently
 
 #: What a worker is told. As a variable of its environment, a key is in capitals after `MUSTER_`.
@@ -181,12 +180,12 @@ class LaunchedFleet:
         self._failures = min(self._failures + 1, _MOST_FAILURES_IN_A_ROW)
         self._failures_without_workers += 1
         self._last_failure = time.monotonic()
-        cause = f"brought no worker in {_SECONDS_TO_COME} s" if error is None else _public(f"raised {error!r}")
+        cause = f"brought no worker in {_SECONDS_TO_COME} s" if error is None else without_secrets(f"raised {error!r}")
         if self._failures_without_workers == _MOST_FAILURES_IN_A_ROW:
             broken = BrokenExecutor(f"{_MOST_FAILURES_IN_A_ROW} launches in a row have failed, and the last {cause}")
             if error is not None:
                 lines = traceback.format_exception(type(error), error, error.__traceback__)
-                broken.__cause__ = LaunchTraceback(_public("\n" + "".join(lines).rstrip()))
+                broken.__cause__ = LaunchTraceback(without_secrets("\n" + "".join(lines).rstrip()))
             raise broken
         logging.getLogger("muster").warning("A launch %s", cause)
 
@@ -204,7 +203,3 @@ class LaunchedFleet:
 
         # The callable may return only when its worker has.
         threading.Thread(target=launch, name="muster-launch", daemon=True).start()
-
-
-def _public(text: str) -> str:
-    return without_signatures(text.encode(errors="backslashreplace")).decode()

@@ -9,7 +9,7 @@ import time
 from collections import Counter, OrderedDict
 from typing import Callable, NamedTuple
 
-from .board import Board, quota_of
+from .board import Board, quota_of, usage_of
 from .data import Inputs
 from .threads import Threads
 
@@ -33,26 +33,33 @@ class Load(NamedTuple):
 
 
 class Intake:
-    def __init__(self, board: Board, inputs: Inputs, is_taken: Callable[[str], bool]) -> None:
+    def __init__(
+        self, board: Board, inputs: Inputs, is_taken: Callable[[str], bool], kept_bytes: Callable[[], int]
+    ) -> None:
         self._board = board
         self._inputs = inputs
         self._is_taken = is_taken
+        self._kept_bytes = kept_bytes
         self._changed = threading.Condition()
         self._waiting: OrderedDict[str, tuple[Load, Callable[[], object]]] = OrderedDict()
         self._admitted: dict[str, Load] = {}
         self._users: Counter[str] = Counter()
-        self._own_bytes = self._argument_bytes = 0
+        self._own_bytes = self._argument_bytes = self._others_bytes = 0
         self._moved_at = time.monotonic()
         self._has_warned = False
         self._quota, self._quota_read_at = math.inf, -math.inf
         self._sender = Threads("muster-calls")
 
     def room(self) -> float:
-        """What shared values leave of the quota."""
+        """What shared values and the program's own objects leave of the quota, for calls and kept results."""
         if time.monotonic() > self._quota_read_at + _QUOTA_LIFE_SECONDS:
-            self._quota, self._quota_read_at = quota_of(self._board.client), time.monotonic()
-        shared = 0 if self._inputs.store.folder else max(0, self._inputs.stored_bytes - self._argument_bytes)
-        return max(0, self._quota - shared)
+            self._quota = quota_of(self._board.client)
+            if math.isfinite(self._quota):
+                usage = usage_of(self._board.client)
+                self._others_bytes = usage - self._own_bytes - self._argument_bytes - self._kept_bytes()
+            self._quota_read_at = time.monotonic()
+        shared = 0 if self._inputs.store.folder else self._inputs.stored_bytes - self._argument_bytes
+        return max(0, self._quota - max(0, shared, self._others_bytes))
 
     def admit_at_once(self, key: str, load: Load) -> bool:
         room = self.room()

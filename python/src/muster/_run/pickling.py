@@ -166,6 +166,9 @@ class CallPickler(SharedPickler):
 
     def _reduce_class(self, kind: type, by_value: tuple[Any, ...]) -> tuple[Any, ...]:
         make, (*arguments, _random_id, extra), *filling = by_value
+        if "__slots__" in vars(kind) and isinstance(arguments[-1], dict):
+            # cloudpickle's copy would have no slots, so its instances would come back with another kind of state.
+            arguments[-1]["__slots__"] = vars(kind)["__slots__"]
         return _define_class, (self._classes.name(kind), make, (*arguments, None, extra)), *filling
 
 

@@ -48,7 +48,7 @@ class Results:
         self._room = room
         self._codes: dict[str, WorkersCode] = {}
         self._kept: deque[_Kept] = deque()
-        self._kept_bytes = 0
+        self.kept_bytes = 0
         self._keeping = threading.Lock()
 
     def inherit(self) -> None:
@@ -81,14 +81,14 @@ class Results:
     def keep(self, key: str, outcome: Outcome) -> None:
         with self._keeping:
             self._kept.append(_Kept.of(key, outcome))
-            self._kept_bytes += self._kept[-1].size
+            self.kept_bytes += self._kept[-1].size
         self.free_oldest()
 
     def free_oldest(self) -> None:
         """Or the run would wait for the room that its own results take."""
         with self._keeping:
-            while self._kept and self._kept_bytes > self._bound():
-                self._kept_bytes -= self._kept[0].size
+            while self._kept and self.kept_bytes > self._bound():
+                self.kept_bytes -= self._kept[0].size
                 self._free(self._kept.popleft())
 
     def store_of(self, outcome: Outcome) -> Store:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 import math
 import time
 from concurrent.futures import BrokenExecutor
@@ -11,10 +12,9 @@ from typing import Callable
 
 from .._errors import MusterError, Status
 from .._leased import Delivery
-from .attempts import Attempts
-from .board import Board, Call, Outcome, patiently
+from .attempts import Answer, Attempts
+from .board import Board, Call, patiently
 from .cancelling import GONE, RunCancelled, interrupted_by_cancelling
-from .data import Store
 
 MAX_ATTEMPTS = 10
 
@@ -79,6 +79,9 @@ class Worker:
             except MusterError as error:
                 if error.status in GONE and self._calls_made:
                     return
+                if error.status is Status.NOT_SENT:  # Its token has been withdrawn, and its successor gets a new one.
+                    logging.getLogger("muster").warning("The worker is leaving: %s", error)
+                    return
                 if error.status not in _PASSING:
                     raise
 
@@ -121,26 +124,22 @@ class Worker:
         while isinstance(state, int) and not patiently(states.compare_and_set, call.key, state, state + 1):
             state = patiently(states.get, call.key)
         if isinstance(state, int):
-            outcome = self._run(call) if state < MAX_ATTEMPTS else self.attempts.fail(call, _too_many_attempts(call))
-            state += 1
-            while isinstance(state, int) and not patiently(states.compare_and_set, call.key, state, list(outcome)):
-                state = patiently(states.get, call.key)
-            if state is None or (isinstance(state, list) and Outcome(*state).attempt != outcome.attempt):
-                Store(self.board, call.folder, driver, outcome.attempt).free(outcome.pickled)
+            start = time.monotonic()
+            answer = self._run(call) if state < MAX_ATTEMPTS else self.attempts.fail(_too_many_attempts(call))
+            self.attempts.store(call, answer, state + 1)
+            if not math.isinf(self._end):
+                patiently(self.board.durations.merge, call.function, time.monotonic() - start, "max")
         patiently(self.board.finished(driver).put, call.key)
 
-    def _run(self, call: Call) -> Outcome:
+    def _run(self, call: Call) -> Answer:
         self._calls_made += 1
-        start, outer = time.monotonic(), _calling.set(self)
+        outer = _calling.set(self)
         busy.append(self)
         try:
-            outcome = self.attempts.make(call)
+            return self.attempts.make(call)
         finally:
             busy.remove(self)
             _calling.reset(outer)
-        if not math.isinf(self._end):
-            patiently(self.board.durations.merge, call.function, time.monotonic() - start, "max")
-        return outcome
 
 
 def _too_many_attempts(call: Call) -> BrokenExecutor:

@@ -6,7 +6,7 @@ import logging
 import threading
 from collections import deque
 from collections.abc import Iterable, Iterator
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from contextlib import contextmanager
 from functools import partial
 from typing import Any, Callable, TypeVar
@@ -76,5 +76,10 @@ def on_threads(name: str, most: int, function: Callable[[Any], T], items: Iterab
 
 
 def map_on_threads(name: str, most: int, function: Callable[[Any], T], items: Iterable[Any]) -> list[T]:
+    """After a failure it waits for the items that have begun, but not after an interrupt."""
     with on_threads(name, most, function, items) as futures:
-        return [future.result() for future in futures]
+        try:
+            return [future.result() for future in futures]
+        except Exception:
+            wait([future for future in futures if not future.cancel()])
+            raise

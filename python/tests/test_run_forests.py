@@ -1,0 +1,51 @@
+"""What a forest asks of its run."""
+
+import uuid
+
+import numpy
+import pytest
+from conftest import eventually
+
+import muster
+import muster.worker
+from muster._forest import grove, levels
+from muster._forest.crew import Crew
+from muster.sklearn import RandomForestClassifier
+
+
+@pytest.fixture
+def night(run):
+    with muster.Run(uuid.uuid4().hex, 1, launch=lambda event: muster.worker.handler({**event, "idle": 0.3})) as night:
+        yield night
+
+
+def fitted(run, rows):
+    X = numpy.random.default_rng(0).random((rows, 8))
+    forest = RandomForestClassifier(2, max_depth=2, growth="levels", random_state=0, run=run)
+    return forest.fit(X, X.sum(axis=1) > 4).predict_proba(X[:100]).tolist()
+
+
+def test_a_worker_that_is_short_of_time_leaves_a_pass_between_its_tasks(night, monkeypatch):
+    counted_by_call, counting, shard = [], grove.Plan.counting, grove.Grove.shard
+
+    def note_call(*arguments):
+        counted_by_call.append(set())
+        return counting(*arguments)
+
+    def note_shard(own, number):
+        counted_by_call[-1].add(number)
+        return shard(own, number)
+
+    expected = fitted(None, 1200)
+    monkeypatch.setattr(levels, "_MOST_SHARD_ROWS", 100)
+    monkeypatch.setattr(muster.worker, "seconds_left", lambda: 0)
+    monkeypatch.setattr(grove.Plan, "counting", note_call)
+    monkeypatch.setattr(grove.Grove, "shard", note_shard)
+    assert fitted(night, 1200) == expected
+    assert max(map(len, counted_by_call)) == 1
+
+
+def test_a_fit_frees_the_rows_that_it_sent(night):
+    fitted(night, 50_000)
+    assert list(Crew(night).map(numpy.take, numpy.ones(100_000), range(3))) == [1] * 3
+    eventually(lambda: night.client.map("run/data").size() == 0)
