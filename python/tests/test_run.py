@@ -179,17 +179,19 @@ def test_delivered_results_make_way_under_a_quota(night):
         assert night.executor.submit(bytes, size).result() == bytes(size)
 
 
-def test_joblib_stores_each_array_once_and_sees_later_changes(night):
+def test_joblib_stores_each_array_once_and_sees_later_changes(night, monkeypatch):
     def look(rows):
         return rows.sum(), muster.worker.client().map("run/data").size(), os.getpid()
 
-    rows = numpy.ones(100_000)
-    with joblib.parallel_config(backend="muster"), joblib.Parallel() as parallel:
+    rows, writes, write = numpy.ones(100_000), [], Store.write
+    monkeypatch.setattr(Store, "write", lambda *arguments: writes.append(write(*arguments)))
+    with joblib.parallel_config(backend="muster"), joblib.Parallel(pre_dispatch=1) as parallel:
         for round in (1, 2):
             seen = parallel(joblib.delayed(look)(rows) for _ in range(10))
             assert {(total, stored) for total, stored, _ in seen} == {(100_000 * round, 1)}
             assert os.getpid() not in {pid for _, _, pid in seen}
-            assert night.client.map("run/data").size() == 0
+            eventually(lambda: night.client.map("run/data").size() == 0)
+            assert len(writes) == round
             rows += 1
 
 

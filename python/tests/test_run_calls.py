@@ -10,6 +10,7 @@ import traceback
 import uuid
 import weakref
 from concurrent.futures import Future
+from typing import NamedTuple
 
 import cloudpickle
 import joblib
@@ -120,6 +121,10 @@ def test_a_result_leaves_its_class_alone_and_a_call_gets_the_class_as_it_is(nigh
 
 
 def test_an_instance_with_slots_comes_back_whole(night):
+    class Pair(NamedTuple):
+        first: int
+        second: int
+
     class Point:
         __slots__ = ("x",)
 
@@ -127,6 +132,7 @@ def test_an_instance_with_slots_comes_back_whole(night):
             self.x = x
 
     assert night.executor.submit(lambda point: Point(point.x + 1), Point(1)).result().x == 2
+    assert night.executor.submit(Pair, 1, 2).result() == Pair(1, 2)
 
 
 def test_joblib_raises_for_a_late_item_that_cannot_be_submitted(night):
@@ -210,6 +216,19 @@ def test_results_that_fit_only_one_at_a_time_all_arrive(name):
     with muster.Run(name, workers=3) as night:
         night.client.namespaces.set_quota(night.namespace, 6 << 20)
         assert [len(future.result()) for future in [night.executor.submit(large) for _ in range(3)]] == [5 << 20] * 3
+
+
+def test_kept_results_make_way_in_a_cluster_that_is_full(name, monkeypatch):
+    def set_unless_full(value, data):
+        if night.client.map("run/data").size() > 6:
+            raise muster.DidNotHappenError(muster.Status.FULL, "a node is short of memory")
+        set_value(value, data)
+
+    set_value = muster.Value.set
+    monkeypatch.setattr(muster.Value, "set", set_unless_full)
+    with muster.Run(name, workers=1, launch=in_thread) as night:
+        for _ in range(10):
+            assert night.executor.submit(bytes, 1 << 20).result(60) == bytes(1 << 20)
 
 
 def test_an_argument_is_freed_when_the_last_call_that_has_it_ends(night):

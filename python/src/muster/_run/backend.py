@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import threading
 from concurrent.futures import Future
 from contextvars import ContextVar
 from functools import partial
@@ -64,17 +65,24 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
 
 
 class _BackendOfOneParallel(Backend):
-    def configure(self, n_jobs: int = 1, parallel: Any = None, **options: Any) -> Any:
-        self.parallel = parallel
-        self._access_by_size = partial(_access, options.get("max_nbytes"), options.get("mmap_mode"))
+    def __init__(self, run: _Offer, **options: Any) -> None:
+        super().__init__(run, **options)
         self._futures: set[Future[Any]] = set()
         #: A callback reads the input, which may wait for any other of the run's calls or callbacks.
         self._callbacks = Threads("muster-joblib")
+        self._held: list[str] = []
+        self._holding = threading.Lock()
+
+    def configure(self, n_jobs: int = 1, parallel: Any = None, **options: Any) -> Any:
+        self.parallel = parallel
+        self._access_by_size = partial(_access, options.get("max_nbytes"), options.get("mmap_mode"))
         return self.effective_n_jobs(n_jobs)
 
     def submit(self, func: Any, callback: Callable[[Future[Any]], object] | None = None) -> Future[Any]:
         try:
-            future = self._run.executor._submit(name_of(func.items[0][0]), (func, (), {}), self._access_by_size)
+            made = self._run.executor._pickle((func, (), {}), self._access_by_size)
+            self._hold_only(list(made.data))
+            future = self._run.executor._submit(name_of(func.items[0][0]), made)
         except Exception as error:  # Raised in a callback, it would reach nobody.
             future = Future()
             future.set_exception(error)
@@ -94,12 +102,22 @@ class _BackendOfOneParallel(Backend):
                 raise RuntimeError(f"the call raised {error!r}") from error
             raise
 
+    def stop_call(self) -> None:
+        self._hold_only([])
+
     def terminate(self) -> None:
         self.reset_batch_stats()
 
     def abort_everything(self, ensure_ready: bool = True) -> None:
         for future in list(self._futures):
             future.cancel()
+
+    def _hold_only(self, digests: list[str]) -> None:
+        """The next batch is likely to have the last one's arrays, and may be submitted only after that has ended."""
+        with self._holding:
+            self._run.executor._inputs.hold(digests)
+            earlier, self._held = self._held, digests
+        self._run.executor._release_soon(earlier)
 
 
 def _access(max_nbytes: int | None, mmap_mode: str | None, size: int) -> Access:

@@ -75,6 +75,8 @@ class Board:
         self.launches = client.map("run/launches")
         #: How many launched workers have come, however late.
         self.arrivals = client.counter("run/arrivals")
+        #: How often large data has been refused for lack of room.
+        self.refusals = client.counter("run/refusals")
 
     def calls(self, driver: int) -> Queue[Blocking]:
         return self._patient.queue(f"run/calls/{driver}")

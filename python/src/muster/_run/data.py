@@ -45,8 +45,10 @@ class Store:
                 storage.write(self.folder, name, data)
             else:
                 self._for_parts(name, len(data), lambda part, span: persistently(part.set, bytes(data[span])))
-        except Exception:
+        except Exception as error:
             self.delete(digest, len(data))
+            if getattr(error, "status", None) is Status.FULL:
+                persistently(self._board.refusals.add)
             raise
 
     def read(self, digest: str, size: int) -> memoryview:

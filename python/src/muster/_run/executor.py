@@ -8,6 +8,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import BrokenExecutor, Future
+from contextlib import suppress
 from functools import partial
 from typing import Any, Callable, TypeVar
 from weakref import WeakValueDictionary
@@ -80,7 +81,7 @@ class Executor(concurrent.futures.Executor):
         threading.Thread(target=self._collect, name="muster-results", daemon=True).start()
 
     def submit(self, function: Callable[..., T], /, *arguments: Any, **keywords: Any) -> Future[T]:
-        return self._submit(name_of(function), (function, arguments, keywords))
+        return self._submit(name_of(function), self._pickle((function, arguments, keywords)))
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         with self._lock:
@@ -94,11 +95,11 @@ class Executor(concurrent.futures.Executor):
                 self._lock.wait_for(lambda: not self._pending)
             self._callbacks.join()
 
-    def _submit(
-        self, function: str, value: object, access_by_size: Callable[[int], Access] | None = None
-    ) -> Future[Any]:
+    def _pickle(self, call: object, access_by_size: Callable[[int], Access] | None = None) -> Pickle:
         self._require_open()
-        made = CallPickler(self._classes, access_by_size).pickle(value)
+        return CallPickler(self._classes, access_by_size).pickle(call)
+
+    def _submit(self, function: str, made: Pickle) -> Future[Any]:
         self._imports.look()
         store, folders = self._inputs.store, current_folders()
         store.require_within_quota(made.data)
@@ -198,6 +199,14 @@ class Executor(concurrent.futures.Executor):
             held, future._held = future._held, []
         self._inputs.release(held)
         self._intake.leave(future._key)
+
+    def _release_soon(self, digests: list[str]) -> None:
+        def release() -> None:
+            with suppress(MusterError):  # The run is over, and its data goes with it.
+                self._inputs.release(digests)
+
+        if digests:
+            self._freeing.run(release)
 
     def _abandon(self, future: RemoteFuture[Any]) -> None:
         try:

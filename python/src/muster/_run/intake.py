@@ -9,7 +9,7 @@ import time
 from collections import Counter, OrderedDict
 from typing import Callable, NamedTuple
 
-from .board import Board, quota_of, usage_of
+from .board import Board, patiently, quota_of, usage_of
 from .data import Inputs
 from .threads import Threads
 
@@ -22,6 +22,8 @@ _SHARE_WHEN_STALLED = 15 / 16
 _STALLED_SECONDS = 10.0
 _LOOK_EVERY_SECONDS = 0.05
 _QUOTA_LIFE_SECONDS = 1.0
+_REFUSAL_LIFE_SECONDS = 60.0
+_LEAST_ROOM_IN_CLUSTER = 16 << 20
 
 
 class Load(NamedTuple):
@@ -48,6 +50,8 @@ class Intake:
         self._moved_at = time.monotonic()
         self._has_warned = False
         self._quota, self._quota_read_at = math.inf, -math.inf
+        self._clusters_room, self._refused_at = math.inf, -math.inf
+        self._refusals = patiently(board.refusals.add)  # A full cluster counts, but creates no counter.
         self._sender = Threads("muster-calls")
 
     def room(self) -> float:
@@ -56,10 +60,11 @@ class Intake:
             self._quota = quota_of(self._board.client)
             if math.isfinite(self._quota):
                 usage = usage_of(self._board.client)
-                self._others_bytes = usage - self._own_bytes - self._argument_bytes - self._kept_bytes()
+                self._others_bytes = usage - self._taken_bytes()
+            self._heed_refusals()
             self._quota_read_at = time.monotonic()
         shared = 0 if self._inputs.store.folder else self._inputs.stored_bytes - self._argument_bytes
-        return max(0, self._quota - max(0, shared, self._others_bytes))
+        return max(0, min(self._clusters_room, self._quota - max(0, shared, self._others_bytes)))
 
     def admit_at_once(self, key: str, load: Load) -> bool:
         room = self.room()
@@ -93,6 +98,18 @@ class Intake:
                     self._argument_bytes -= size
             self._moved_at = time.monotonic()
             self._changed.notify()
+
+    def _taken_bytes(self) -> int:
+        return self._own_bytes + self._argument_bytes + self._kept_bytes()
+
+    def _heed_refusals(self) -> None:
+        """Only a refusal shows how much room the cluster has: no more than the run has taken."""
+        if (refusals := patiently(self._board.refusals.get)) != self._refusals:
+            self._refusals, self._refused_at = refusals, time.monotonic()
+            if math.isinf(self._clusters_room):
+                self._clusters_room = max(_LEAST_ROOM_IN_CLUSTER, self._taken_bytes())
+        elif time.monotonic() > self._refused_at + _REFUSAL_LIFE_SECONDS:
+            self._clusters_room = math.inf
 
     def _send_first(self, fail: Callable[[Exception], object]) -> None:
         try:

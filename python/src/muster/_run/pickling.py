@@ -8,6 +8,7 @@ import mmap
 import pickle
 import sys
 import threading
+from abc import ABCMeta
 from collections import Counter
 from collections.abc import Sequence
 from contextvars import ContextVar
@@ -166,10 +167,15 @@ class CallPickler(SharedPickler):
 
     def _reduce_class(self, kind: type, by_value: tuple[Any, ...]) -> tuple[Any, ...]:
         make, (*arguments, _random_id, extra), *filling = by_value
-        if "__slots__" in vars(kind) and isinstance(arguments[-1], dict):
+        if _declares_slots(kind):
             # cloudpickle's copy would have no slots, so its instances would come back with another kind of state.
             arguments[-1]["__slots__"] = vars(kind)["__slots__"]
         return _define_class, (self._classes.name(kind), make, (*arguments, None, extra)), *filling
+
+
+def _declares_slots(kind: type) -> bool:
+    """Other metaclasses, like the one that makes a NamedTuple, may add slots themselves and refuse given ones."""
+    return "__slots__" in vars(kind) and type(kind) in (type, ABCMeta) and not issubclass(kind, tuple)
 
 
 def _is_array(value: object) -> bool:

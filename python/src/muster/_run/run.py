@@ -163,12 +163,7 @@ class Run:
 
     def _unshare(self, shared: Shared) -> None:
         """Frees a shared value once the calls that have been submitted with it have ended."""
-
-        def release() -> None:
-            with suppress(MusterError):  # The run is over, and its data goes with it.
-                self._inputs.release(shared.needs)
-
-        self.executor._freeing.run(release)
+        self.executor._release_soon(shared.needs)
 
     def _end_generation(self, drivers: Counter[Blocking]) -> bool:
         """Says whether no driver will use its results any more, as opposed to one having taken over."""
