@@ -11,6 +11,11 @@ final class OwnScore {
 
     private static final int STALLING_PERCENT = 20;
     private static final double FULL_WEIGHT_LAG_MILLIS = 12;
+    private static final int SMALL_LAG_MILLIS = 20;
+
+    /** So a small lag must last for nine periods, however its few timings fall. */
+    private static final double MOST_WEIGHT_OF_SMALL_LAG = 0.35;
+
     private static final long FIRST_HOLD_MILLIS = 5_000;
     private static final long LONGEST_HOLD_MILLIS = 600_000;
 
@@ -80,12 +85,14 @@ final class OwnScore {
 
     /**
      * In an overloaded cluster every node is somewhat late now and then, so that takes longer to count. So does a small lag,
-     * which must last before it has cost as much as a handover.
+     * which must last before it has cost as much as a handover. Lost packets have a small mean too, but make trips very late.
      */
     private double weightOf(Collection<Testimony> heard) {
         Score pooled = bare(heard);
         double size = Math.clamp(lagMillis / FULL_WEIGHT_LAG_MILLIS, 0, 1);
-        return size * size * (pooled.ofOthers().late() >= 10 && pooled.ofYou().veryLate() < 50 ? 0.5 : 1);
+        double weight = size * size * (pooled.ofOthers().late() >= 10 && pooled.ofYou().veryLate() < 50 ? 0.5 : 1);
+        boolean isSmall = lagMillis < SMALL_LAG_MILLIS && pooled.ofYou().veryLate() == 0;
+        return isSmall ? Math.min(weight, MOST_WEIGHT_OF_SMALL_LAG) : weight;
     }
 
     /** Lost packets make only a few trips late, so those count only as far as the node's own work does not explain them. */

@@ -37,6 +37,19 @@ class OwnScoreTest {
         assertThat(after(3, delayed, 0, 10_000)).isEqualTo(Aside.SLOW_NETWORK);
     }
 
+    @Test
+    void aSmallLagMustLastNinePeriods() {
+        Score jitter = new Score(new Lateness(60, 0, 12), new Lateness(0, 0, 0));
+        assertThat(after(8, jitter, 0)).isEqualTo(Aside.NO);
+        assertThat(after(1, jitter, 0)).isEqualTo(Aside.SLOW_NETWORK);
+    }
+
+    @Test
+    void lostPacketsWithTheSameMeanNeedOnlyThree() {
+        Score lossy = new Score(new Lateness(20, 15, 12), new Lateness(0, 0, 0));
+        assertThat(after(3, lossy, 0)).isEqualTo(Aside.SLOW_NETWORK);
+    }
+
     private Aside after(int periods, Score bare, long ownPace) {
         return after(periods, bare, ownPace, 1000);
     }
