@@ -11,6 +11,7 @@ import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -27,13 +28,27 @@ class OvergrownTotalTest extends CombiningStory {
 
     @Test
     void aTotalThatWouldFitNoPacketIsDroppedAndItsMembersRunAllTheSame() {
-        List<float[]> terms = List.of(spread(1), spread(2));
+        float[] twice = spread(1);
+        float[] once = spread(2);
+        assertSum(List.of(twice, once, twice), i -> 2 * twice[i] + once[i]);
+        assertThat(counted(MEMBERS_SENT_BACK)).isPositive();
+    }
+
+    @Test
+    void aTotalWhoseTermsFitAPacketTravelsAsThose() {
+        float[] first = spread(1);
+        float[] second = spread(2);
+        assertSum(List.of(first, second), i -> first[i] + second[i]);
+        assertThat(counted(MEMBERS_SENT_BACK)).isZero();
+    }
+
+    private void assertSum(List<float[]> terms, IntToDoubleFunction expected) {
         int[] largestPacket = {0};
         network.drop(packet -> {
             largestPacket[0] = Math.max(largestPacket[0], packet.bytes() == null ? 0 : packet.bytes().length);
             return false;
         });
-        List<SimulatedClient> workers = workers(2, this::clientOnlyOf, b);
+        List<SimulatedClient> workers = workers(terms.size(), this::clientOnlyOf, b);
         world.runFor(SECOND); // Less bulk is let in just after small calls.
         List<Answer> merges = together(() -> workers.stream()
                 .map(worker -> worker.follow(
@@ -42,11 +57,10 @@ class OvergrownTotalTest extends CombiningStory {
         world.runFor(MILLISECOND / 10); // They have only asked for room, which is granted now.
 
         assertAllSucceed(together(() -> merges));
-        assertThat(counted(MEMBERS_SENT_BACK)).isPositive();
         assertThat(largestPacket[0]).isLessThan(Pulls.MOST_ANSWER_BYTES);
         float[] total = (float[]) valueOf(workers.getFirst().muster().readAsync("map", "wide", "get", "k"));
         assertThat(IntStream.range(0, LENGTH)
-                        .filter(i -> total[i] != terms.get(0)[i] + terms.get(1)[i])
+                        .filter(i -> total[i] != expected.applyAsDouble(i))
                         .findFirst())
                 .isEmpty();
     }
