@@ -90,7 +90,8 @@ final class OwnScore {
     private double weightOf(Collection<Testimony> heard) {
         Score pooled = bare(heard);
         double size = Math.clamp(lagMillis / FULL_WEIGHT_LAG_MILLIS, 0, 1);
-        double weight = size * size * (pooled.ofOthers().late() >= 10 && pooled.ofYou().veryLate() < 50 ? 0.5 : 1);
+        double weight =
+                size * size * (pooled.ofOthers().late() >= 10 && pooled.ofYou().veryLate() < 50 ? 0.5 : 1);
         boolean isSmall = lagMillis < SMALL_LAG_MILLIS && pooled.ofYou().veryLate() == 0;
         return isSmall ? Math.min(weight, MOST_WEIGHT_OF_SMALL_LAG) : weight;
     }
