@@ -136,6 +136,33 @@ def test_a_rerun_on_other_cores_samples_the_same_rows(run, start):
     assert ends(fleet) == model
 
 
+def test_a_rerun_on_other_cores_adds_up_sparse_features_alike(client):
+    def train(rank, threads=2):
+        random = numpy.random.default_rng(rank)
+        table = random.normal(size=(20_000, 40)) * (random.random((20_000, 40)) < 0.25)
+        rows = lightgbm.Dataset(table, table[:, :3].sum(1), weight=0.999 ** numpy.arange(20_000))
+        params = {**QUIET, "objective": "regression", "num_leaves": 15, "num_threads": threads}
+        return digest(muster.lightgbm.train(client.with_deadline(60), "model", rank, 2, params, rows, 3))
+
+    assert set(in_threads(2, train)) == {train(1, threads=1)}
+
+
+def test_categorical_features_must_be_those_of_the_other_ranks_and_the_first_run(client):
+    def train(name, rank, categorical):
+        table = numpy.random.default_rng(rank).integers(0, 30, (600, 4))
+        rows = lightgbm.Dataset(table, table[:, 0] % 2, categorical_feature=categorical)
+        try:
+            return digest(muster.lightgbm.train(client.with_deadline(60), name, rank, 2, QUIET, rows, 1))
+        except muster.lightgbm.DivergedError as error:
+            return str(error)
+
+    in_threads(2, lambda rank: train("again", rank, "auto"))
+    assert "categorical_feature is [0] here" in train("again", 0, [0])
+    for outcome in in_threads(2, lambda rank: train("mixed", rank, ["auto", [0]][rank])):
+        assert "categorical_feature is" in outcome
+    assert len(set(in_threads(2, lambda rank: train("any order", rank, [[0, 1], [1, 0]][rank])))) == 1
+
+
 def test_a_rerun_with_other_rows_is_refused_even_before_the_first_tree(client):
     def dies(_):
         raise KeyboardInterrupt

@@ -22,7 +22,6 @@ _OWN_NETWORK = ("machines", "workers", "nodes", "machine_list_filename", "machin
 _THREADS = ("num_threads", "num_thread", "nthread", "nthreads", "n_jobs")
 #: May differ between ranks and between runs.
 _LOCAL = (*_THREADS, "verbosity", "verbose")
-_SAMPLING = ("data_sample_strategy", "boosting", "boosting_type", "boost")
 
 
 def for_ranks(params: Mapping[str, Any], ranks: int) -> dict[str, Any]:
@@ -64,9 +63,7 @@ def threads(params: Mapping[str, Any]) -> int:
 
 
 def with_threads(params: dict[str, Any], count: int) -> dict[str, Any]:
-    """GOSS samples within each thread's block of rows, and row-wise histograms are added up by those blocks."""
-    if params["force_col_wise"] and not any(_text(params.get(key)) == "goss" for key in _SAMPLING):
-        return params
+    """GOSS samples within each thread's block of rows, and row-wise and sparse histograms are added up by those."""
     return {**{key: value for key, value in params.items() if key not in _THREADS}, "num_threads": count}
 
 

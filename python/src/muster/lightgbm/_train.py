@@ -57,6 +57,8 @@ def train(
     terms = {**(train_set.params or {}), **params, "num_boost_round": num_boost_round}
     terms["LightGBM's version"] = lightgbm.__version__
     terms["the number of features"] = getattr(train_set.data, "shape", (None,))[-1]
+    if train_set.categorical_feature != "auto":  # LightGBM moves it into the parameters only as it makes the bins.
+        terms["the Dataset's categorical_feature"] = sorted(set(train_set.categorical_feature or ()), key=str)
     _agree(rounds, _settings.shared_part(terms))
     params = _as_in_first_run(rounds, params, train_set)
     booster = _train_on_own_thread(rounds, params, train_set, num_boost_round, options)
