@@ -79,7 +79,10 @@ public final class CsvFile {
 
     /** Throws {@link IllegalArgumentException}, naming the cause, if the file is not such a table. */
     public static Table read(Path file, String label, List<String> ignored, SimilarLabels similar) {
-        return read(file, label, ignored, csv -> similar.settle(csv.table.labels(), csv.lines));
+        return read(file, label, ignored, csv -> {
+            Labels.requireNoneMissing(csv.table.labels(), csv.lines);
+            similar.settle(csv.table.labels(), csv.lines);
+        });
     }
 
     /** As {@link #read}, for a table whose labels must be numbers. */
@@ -131,15 +134,26 @@ public final class CsvFile {
 
     private static CsvFile parse(String text, CSVFormat format, String label, List<String> ignored) throws IOException {
         try (CSVParser parser = CSVParser.parse(text, format)) {
-            Iterator<List<String>> rows = parser.stream()
-                    .map(CsvFile::cells)
-                    .dropWhile(cells -> !isHeader(cells, label))
+            Iterator<CSVRecord> rows = parser.stream()
+                    .dropWhile(record -> !isHeader(cells(record), label))
                     .iterator();
-            CsvFile csv = new CsvFile(rows.next(), label, ignored);
-            rows.forEachRemaining(cells -> csv.add(cells, parser.getCurrentLineNumber()));
+            CsvFile csv = new CsvFile(cells(rows.next()), label, ignored);
+            rows.forEachRemaining(record -> {
+                csv.requireOneRow(record, format.getDelimiterString(), parser.getCurrentLineNumber());
+                csv.add(cells(record), parser.getCurrentLineNumber());
+            });
             csv.requireAlignedRows();
             csv.convertFeatures();
             return csv;
+        }
+    }
+
+    /** Two stray quotes among the labels, such as ditto marks, make one cell of all that lies between them. */
+    private void requireOneRow(CSVRecord record, String separator, long lastLine) {
+        String label = labelColumn < record.size() ? record.get(labelColumn) : "";
+        long breaks = (label + separator).lines().count() - 1;
+        if (breaks > 0 && label.contains(separator)) {
+            throw new IllegalArgumentException("line " + (lastLine - breaks) + " has a quote that is not closed on it");
         }
     }
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -54,23 +53,23 @@ public final class Dataset {
                 _ -> 0);
     }
 
-    /** Targets are scaled and centred, so that their sums neither overflow nor drown their differences. */
+    /**
+     * Targets are scaled, so that their sums do not overflow, and measured from the point of their range that is nearest
+     * zero. Their mean would follow an outlier, and drown the others' differences.
+     */
     public static Dataset forRegression(Table table) {
         requireRows(table);
-        BigDecimal first = new BigDecimal(table.labels().getFirst());
-        double[] labels = table.labels().stream()
-                .mapToDouble(label -> new BigDecimal(label)
-                        .subtract(first, MathContext.DECIMAL128)
-                        .divide(BigDecimal.TWO, MathContext.DECIMAL128)
-                        .doubleValue())
+        List<BigDecimal> numbers = table.labels().stream().map(BigDecimal::new).toList();
+        BigDecimal origin = BigDecimal.ZERO.max(Collections.min(numbers)).min(Collections.max(numbers));
+        double[] labels = numbers.stream()
+                .mapToDouble(number ->
+                        number.subtract(origin, MathContext.DECIMAL128).doubleValue())
                 .toArray();
-        if (Arrays.stream(labels).allMatch(label -> label == labels[0])) {
+        double scale = Arrays.stream(labels).map(Math::abs).max().orElseThrow();
+        if (scale == 0) {
             throw new IllegalArgumentException("the label column has only one value");
         }
-        double scale = Arrays.stream(labels).map(Math::abs).max().orElseThrow();
-        double mean =
-                Arrays.stream(labels).map(label -> label / scale).average().orElseThrow();
-        return new Dataset(table, 1, _ -> 0, row -> labels[row] / scale - mean);
+        return new Dataset(table, 1, _ -> 0, row -> labels[row] / scale);
     }
 
     private static void requireRows(Table table) {
@@ -127,21 +126,13 @@ public final class Dataset {
         return (row + 1) % HELD_OUT_EVERY == 0;
     }
 
-    /** One bin for each value if there are few, and otherwise bins with about equal numbers of rows. */
     private static double[] edges(Table table, int feature) {
         double[] values = IntStream.range(0, table.rows().size())
                 .filter(row -> !isHeldOut(row))
                 .mapToDouble(row -> table.rows().get(row)[feature])
                 .sorted()
                 .toArray();
-        double[] distinct = Arrays.stream(values).distinct().limit(MAX_BINS + 1).toArray();
-        if (distinct.length <= MAX_BINS) {
-            return Arrays.copyOf(distinct, distinct.length - 1);
-        }
-        return LongStream.range(1, MAX_BINS)
-                .mapToDouble(bin -> values[(int) (bin * values.length / MAX_BINS)])
-                .distinct()
-                .toArray();
+        return BinEdges.of(values, MAX_BINS);
     }
 
     private byte[] binsOf(double[] values) {

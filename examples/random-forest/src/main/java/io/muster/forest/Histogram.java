@@ -58,56 +58,65 @@ final class Histogram {
     }
 
     Tree.Leaf whole() {
-        return leafOf(totals());
+        return leafOf(sumsFromEachBin(0)[0]);
     }
 
     /** The split of least impurity, the first of equals; or none if the rows agree in all these features. */
     Optional<Choice> best() {
-        double[] totals = totals();
         Choice best = null;
-        double bestPurity = 0;
+        double bestMerit = Double.NEGATIVE_INFINITY;
         for (int i = 0; i < features.length; i++) {
             double[] left = new double[sumsPerBin];
-            double[] right = totals.clone();
+            double[][] rights = sumsFromEachBin(i);
             for (int bin = 0, cell = starts[i]; cell < starts[i + 1]; bin++) {
                 for (int sum = 0; sum < sumsPerBin; sum++, cell++) {
                     left[sum] += cells[cell];
-                    right[sum] -= cells[cell];
                 }
-                double purity = purity(left) + purity(right);
-                if (purity > bestPurity) {
-                    bestPurity = purity;
-                    best = new Choice(features[i], bin, leafOf(left), leafOf(right));
+                double merit = merit(left, rights[bin + 1]);
+                if (merit > bestMerit) {
+                    bestMerit = merit;
+                    best = new Choice(features[i], bin, leafOf(left), leafOf(rights[bin + 1]));
                 }
             }
         }
         return Optional.ofNullable(best);
     }
 
-    /** A constant less one side's weighted Gini impurity, or its squared error. An empty side rules the split out. */
-    private double purity(double[] sums) {
-        double weight = 0;
-        double squares = 0;
+    /** Taking the left side from the whole instead would leave an outlier's rounding in the right. */
+    private double[][] sumsFromEachBin(int place) {
+        double[][] sums = new double[(starts[place + 1] - starts[place]) / sumsPerBin + 1][sumsPerBin];
+        for (int bin = sums.length - 2; bin >= 0; bin--) {
+            for (int sum = 0; sum < sumsPerBin; sum++) {
+                sums[bin][sum] = sums[bin + 1][sum] + cells[starts[place] + bin * sumsPerBin + sum];
+            }
+        }
+        return sums;
+    }
+
+    /** A constant less the sides' weighted Gini impurity, or their squared error. An empty side rules the split out. */
+    private double merit(double[] left, double[] right) {
+        double leftWeight = 0;
+        double rightWeight = 0;
+        double leftSquares = 0;
+        double rightSquares = 0;
         for (int label = 0; label < labels.length; label++) {
-            weight += sums[label];
-            squares += sums[label] * sums[label];
+            leftWeight += left[label];
+            rightWeight += right[label];
+            leftSquares += left[label] * left[label];
+            rightSquares += right[label] * right[label];
         }
-        if (regression) {
-            squares = targetSum(sums) * targetSum(sums);
+        if (leftWeight == 0 || rightWeight == 0) {
+            return Double.NEGATIVE_INFINITY;
         }
-        return weight == 0 ? Double.NEGATIVE_INFINITY : squares / weight;
+        if (!regression) {
+            return leftSquares / leftWeight + rightSquares / rightWeight;
+        }
+        double difference = targetSum(left) / leftWeight - targetSum(right) / rightWeight;
+        return leftWeight * rightWeight / (leftWeight + rightWeight) * difference * difference;
     }
 
     private double targetSum(double[] sums) {
         return regression ? sums[labels.length] : 0;
-    }
-
-    private double[] totals() {
-        double[] totals = new double[sumsPerBin];
-        for (int cell = 0; cell < starts[1]; cell++) {
-            totals[cell % sumsPerBin] += cells[cell];
-        }
-        return totals;
     }
 
     private Tree.Leaf leafOf(double[] sums) {

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -62,14 +64,13 @@ public record Recipe(Dataset data, int trees, int depth, long seed) {
     /** Counts one of {@code shards} shares of the rows into a histogram for each leaf that may be split. */
     Map<Integer, double[]> count(int number, Tree tree, int shard, int shards) {
         Map<Integer, Histogram> histograms = new HashMap<>();
+        Function<Integer, Histogram> empty = emptyHistograms(number, tree);
         List<Dataset.Row> rows = data.training();
         for (int index = shard; index < rows.size(); index += shards) {
             int weight = bootstrapWeight(number, index);
             int node = tree.route(rows.get(index));
             if (weight > 0 && tree.canSplit(node, data.isRegression())) {
-                histograms
-                        .computeIfAbsent(node, _ -> emptyHistogram(number, tree, node))
-                        .add(rows.get(index), weight);
+                histograms.computeIfAbsent(node, empty).add(rows.get(index), weight);
             }
         }
         return histograms.entrySet().stream()
@@ -80,8 +81,9 @@ public record Recipe(Dataset data, int trees, int depth, long seed) {
     /** Grows the tree by a level, from the sums of all shards' histograms. */
     Tree split(int number, Tree tree, Map<Integer, double[]> sums) {
         List<Tree.Node> nodes = new ArrayList<>(tree.nodes());
+        Function<Integer, Histogram> empty = emptyHistograms(number, tree);
         new TreeMap<>(sums).forEach((node, cells) -> {
-            Histogram histogram = emptyHistogram(number, tree, node);
+            Histogram histogram = empty.apply(node);
             histogram.addAll(cells);
             Tree.Leaf whole = histogram.whole();
             nodes.set(node, whole);
@@ -94,13 +96,24 @@ public record Recipe(Dataset data, int trees, int depth, long seed) {
         return new Tree(nodes, tree.nodes().size());
     }
 
-    private Histogram emptyHistogram(int number, Tree tree, int node) {
-        int[] features = random(number, ~node)
-                .ints(0, data.features())
+    /** A node draws among the features that may still vary in it, since it stays a leaf if none that it draws does. */
+    private Function<Integer, Histogram> emptyHistograms(int number, Tree tree) {
+        IntFunction<int[]> openFeatures = tree.openFeatures(data);
+        return node -> new Histogram(
+                data,
+                draw(openFeatures.apply(node), random(number, ~node)),
+                tree.leaf(node).labels());
+    }
+
+    private int[] draw(int[] features, SplittableRandom random) {
+        if (features.length == 0) {
+            return new int[] {0}; // Any feature's bins add up to the leaf's sums.
+        }
+        return random.ints(0, features.length)
                 .distinct()
-                .limit(Math.round(Math.sqrt(data.features())))
+                .limit(Math.min(features.length, Math.round(Math.sqrt(data.features()))))
+                .map(place -> features[place])
                 .toArray();
-        return new Histogram(data, features, tree.leaf(node).labels());
     }
 
     /** How often the tree's sample holds the row: Poisson with mean 1, which needs no look at other rows. */

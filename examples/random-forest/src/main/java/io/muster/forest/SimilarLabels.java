@@ -1,6 +1,5 @@
 package io.muster.forest;
 
-import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.util.Collections;
 import java.util.HashMap;
@@ -10,9 +9,9 @@ import java.util.Locale;
 import java.util.Map;
 
 /**
- * What to do with labels that differ only in letter case, accents, inner spaces, markup, the shape of quotes and dashes, or how
- * a number is written. Only the user can tell: {@code Yes} and {@code yes} are one class, but handwritten letters
- * {@code A} and {@code a} are two.
+ * What to do with labels that differ only in letter case, accents, inner spaces, markup, final punctuation, the shape
+ * of quotes and dashes, or how a number is written. Only the user can tell: {@code Yes} and {@code yes} are one class,
+ * but handwritten letters {@code A} and {@code a} are two.
  */
 public enum SimilarLabels {
     REFUSE,
@@ -50,11 +49,14 @@ public enum SimilarLabels {
                 .replaceAll("(?<=\\p{IsLatin})\\p{M}+| ", "")
                 .replaceAll("[\\p{Pd}\u2212]", "-")
                 .replaceAll("[\\p{Pi}\\p{Pf}\"]", "'");
-        try {
-            return new BigDecimal(folded).stripTrailingZeros().toString();
-        } catch (NumberFormatException | ArithmeticException notANumber) {
-            return folded;
+        int end = folded.length();
+        while (end > 0 && ".,;:!".indexOf(folded.charAt(end - 1)) >= 0) {
+            end--;
         }
+        String bare = end == 0 ? folded : folded.substring(0, end);
+        return Labels.numberIn(bare)
+                .map(number -> number.stripTrailingZeros().toString())
+                .orElse(bare);
     }
 
     private static IllegalArgumentException refusal(List<String> spellings, List<String> labels, List<Long> lines) {

@@ -5,6 +5,7 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,6 +41,31 @@ record Tree(List<Node> nodes, int firstOfLevel) {
             at = split.left + (row.bins()[split.feature] <= split.bin ? 0 : 1);
         }
         return at;
+    }
+
+    /** Gives for any node the features of which the splits above it have left more than one bin. */
+    IntFunction<int[]> openFeatures(Dataset data) {
+        int[] parents = new int[nodes.size()];
+        for (int node = 0; node < parents.length; node++) {
+            if (nodes.get(node) instanceof Split split) {
+                Arrays.fill(parents, split.left, split.left + 2, node);
+            }
+        }
+        return node -> {
+            int[] firsts = new int[data.features()];
+            int[] ends = IntStream.range(0, firsts.length).map(data::bins).toArray();
+            for (int at = node; at > 0; at = parents[at]) {
+                Split above = (Split) nodes.get(parents[at]);
+                if (at == above.left) {
+                    ends[above.feature] = Math.min(ends[above.feature], above.bin + 1);
+                } else {
+                    firsts[above.feature] = Math.max(firsts[above.feature], above.bin + 1);
+                }
+            }
+            return IntStream.range(0, firsts.length)
+                    .filter(feature -> ends[feature] - firsts[feature] > 1)
+                    .toArray();
+        };
     }
 
     Leaf leaf(int node) {

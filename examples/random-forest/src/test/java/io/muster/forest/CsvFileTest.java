@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +53,7 @@ class CsvFileTest {
         "yes,Yes",
         "yes,<b>yes</b>&nbsp;",
         "yes,**yes**",
+        "oak,oak.",
         "1,1.0",
         "0,-0",
         "10,1e1",
@@ -85,6 +87,23 @@ class CsvFileTest {
                 Dataset.forRegression(read("a,kind\n" + "1,1700000000000000001\n2,1700000000000000002\n".repeat(3)));
         assertThat(data.training().get(0).target())
                 .isLessThan(data.training().get(1).target());
+    }
+
+    /** Python's tests read these examples too. */
+    @ParameterizedTest
+    @CsvFileSource(resources = "/labels.tsv", delimiter = '\t')
+    void labelsAreMissingAlikeOrApartAsInPython(String verdict, String labels) throws IOException {
+        String text = "a,kind\n1," + labels.replace("|", "\n1,");
+        switch (verdict) {
+            case "missing" -> assertThatThrownBy(() -> read(text)).hasMessageContainingAll("line 4", "no label");
+            case "alike" -> assertThatThrownBy(() -> read(text)).hasMessageContaining("--similar-labels");
+            default -> assertThat(String.join("|", read(text).labels())).isEqualTo(labels);
+        }
+    }
+
+    @Test
+    void quotesThatSwallowRowsAreRefused() {
+        assertThatThrownBy(() -> read("a,kind\n1,x\n2,\"\n3,y\n4,\"\n")).hasMessageContaining("line 3 has a quote");
     }
 
     @Test
