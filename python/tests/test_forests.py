@@ -17,7 +17,7 @@ from sklearn.preprocessing import StandardScaler
 from sklearn.utils.estimator_checks import check_estimator
 
 import muster
-from muster._forest import grove, levels
+from muster._forest import grove, kernels, levels
 from muster.sklearn import RandomForestClassifier, RandomForestRegressor, _training, _trees
 
 each_growth = pytest.mark.parametrize("growth", ["trees", "levels"])
@@ -88,6 +88,59 @@ def test_the_driver_of_local_workers_grows_a_small_forest_itself_as_they_would(n
         monkeypatch.undo()
     assert counts[0] < counts[1] == counts[2]
     assert models[0] == models[1]
+
+
+def test_workers_grow_whole_trees_on_shared_rows_with_a_gap(night):
+    X, y = table(RandomForestClassifier, 20_000)
+    settings = {"n_estimators": 2, "max_depth": 3, "random_state": 0}
+    model = RandomForestClassifier(**settings, run=night).fit(X, y)
+    assert nodes_of(model) == nodes_of(RandomForestClassifier(**settings).fit(X, y))
+
+
+@each_kind
+@pytest.mark.parametrize("limit", [40_000, 3000], ids=["fewer trees", "part of a node"])
+def test_a_wide_tables_passes_keep_their_limit_and_give_the_same_model(night, kind, limit, monkeypatch):
+    X, y = table(kind, 600)
+    X = numpy.hstack([X[::-1], X])
+    forest = kind(14 if limit > 3000 else 2, max_depth=2, max_features=None, growth="levels", random_state=0)
+    expected, sizes, pass_here = nodes_of(forest.fit(X, y)), [], levels._pass_here
+
+    def measured(trees):
+        sizes.append(sum(sapling.count(0, trees.shard(0)).nbytes for sapling in trees.growing().values()))
+        return pass_here(trees)
+
+    monkeypatch.setattr(grove, "PASS_BYTES", limit)
+    monkeypatch.setattr(levels, "_pass_here", measured)
+    assert nodes_of(forest.fit(X, y)) == expected
+    assert max(sizes) <= limit
+    assert nodes_of(forest.set_params(run=night).fit(X, y)) == expected
+
+
+def test_a_failed_fit_leaves_the_earlier_model_whole(monkeypatch):
+    X = pandas.DataFrame({"height": numpy.arange(200.0)})
+    model = RandomForestClassifier(30, oob_score=True, random_state=0).fit(X, numpy.repeat(["oak", "elm"], 100))
+    later = X.rename(columns={"height": "girth"}), numpy.repeat(["elm", "ash"], 100)
+    with monkeypatch.context() as failing:
+        failing.setattr(_training.Training, "grow", lambda _: 1 / 0)
+        with pytest.raises(ZeroDivisionError):
+            model.fit(*later)
+    assert model.predict(X[::150]).tolist() == ["oak", "elm"]
+    assert not hasattr(model.set_params(oob_score=False).fit(*later), "oob_score_")
+
+
+@pytest.mark.parametrize("damage", ["an empty index", "empty code", "another type's code"])
+def test_a_kernel_whose_cache_is_damaged_is_compiled_again(tmp_path, monkeypatch, damage):
+    def twice(number):
+        return 2 * number
+
+    monkeypatch.setattr("numba.config.CACHE_DIR", str(tmp_path))
+    assert [kernels._compiled(twice)(number) for number in (2, 1.25)] == [4, 2.5]
+    (index,), (for_integers, for_floats) = tmp_path.rglob("*.nbi"), sorted(tmp_path.rglob("*.nbc"))
+    damaged = index if "index" in damage else for_floats
+    damaged.write_bytes(b"" if "empty" in damage else for_integers.read_bytes())
+    first, second = kernels._compiled(twice), kernels._compiled(twice)
+    assert first(1.25) == second(1.25) == 2.5
+    assert second.stats.cache_hits
 
 
 def test_levels_try_further_features_where_the_first_are_constant():

@@ -41,6 +41,17 @@ class Plan(NamedTuple):
         return client.map(f"{self.name}/{number}/decisions")
 
     @property
+    def nodes_per_pass(self) -> int:
+        """Of all its trees together."""
+        tried, _, channels = self.binning.shape
+        return max(1, min(self.features_per_pass // tried, _DECISION_BYTES // (16 * channels + 24)))
+
+    @property
+    def features_per_pass(self) -> int:
+        """Of all its nodes together."""
+        return max(1, self.pass_bytes // (math.prod(self.binning.shape[1:]) * self.binning.dtype.itemsize))
+
+    @property
     def stands(self) -> int:
         """Trees are dealt into stands, each with one map of totals and one task to split it."""
         return min(len(self.shards), len(self.recipe.seeds))
@@ -59,12 +70,9 @@ class Grove:
     def __init__(self, plan: Plan) -> None:
         self.plan = plan
         self.passes = 0
-        binning, seeds = plan.binning, plan.recipe.seeds
-        nodes = min(
-            plan.pass_bytes // (math.prod(binning.shape) * binning.dtype.itemsize),
-            _DECISION_BYTES // (16 * binning.shape[2] + 24),
-        )
-        self.saplings = [Sapling(plan.recipe, binning, seed, max(1, nodes // len(seeds))) for seed in seeds]
+        seeds = plan.recipe.seeds
+        nodes = plan.nodes_per_pass // len(seeds)
+        self.saplings = [Sapling(plan.recipe, plan.binning, seed, nodes, plan.features_per_pass) for seed in seeds]
         self._shards: dict[int, Binned] = {}
 
     def growing(self) -> dict[int, Sapling]:
@@ -145,7 +153,7 @@ def _run_while_there_is_time(tasks: Tasks[Blocking], body: Callable[[Task], None
 
 def load_kernels(recipe: Recipe, binning: Binning, rows: Rows) -> None:
     """Has a worker load or compile its loops while the driver prepares the shards."""
-    sapling = Sapling(recipe, binning, 0, 1)
+    sapling = Sapling(recipe, binning, 0, 1, 1)
     sapling.decide(sapling.count(0, binning.apply(rows, Lots.of(rows))))
 
 

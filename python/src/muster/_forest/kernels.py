@@ -6,6 +6,7 @@ from typing import Any, Callable, TypeVar, cast
 
 import numba
 import numpy
+from numba.core.caching import FunctionCache
 
 from .binning import FEATURE, GAP, GAPS_GO_LEFT, LAST_LEFT_BIN, LEFT_CHILD
 from .rows import Array
@@ -13,8 +14,22 @@ from .rows import Array
 F = TypeVar("F", bound=Callable[..., Any])
 
 
+class _Cache(FunctionCache):  # type: ignore[misc]
+    """Numba neither syncs nor locks its files, so a power cut can empty one, and two writers can mix theirs up."""
+
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        try:
+            loaded = super().load_overload(sig, target_context)
+        except Exception:  # Unpickling damaged bytes can raise anything.
+            self.flush()
+            return None
+        return loaded if loaded is not None and loaded.signature.args == tuple(sig) else None
+
+
 def _compiled(function: F) -> F:
-    return cast(F, numba.njit(nogil=True, cache=True)(function))
+    kernel = numba.njit(nogil=True)(function)
+    kernel._cache = _Cache(function)
+    return cast(F, kernel)
 
 
 @_compiled
@@ -49,24 +64,40 @@ def add_rows(
 
 
 @_compiled
-def _merit(left: Array, whole: Array, classes: int, least_draws: int) -> float:
+def _merit(left: Array, whole: Array, layout: tuple[int, int, float], least_draws: int) -> float:
     """The higher, the lower the children's impurity. It is negative if a child would be too small."""
+    classes, sum_digits, base = layout
     if least_draws > 1 and min(left[-1], whole[-1] - left[-1]) < least_draws:
         return -1.0
     left_weight = right_weight = left_squares = right_squares = 0.0
     for channel in range(max(classes, 1)):
         left_weight += left[channel]
         right_weight += whole[channel] - left[channel]
-        summed = channel if classes else 1
-        left_squares += float(left[summed]) ** 2
-        right_squares += float(whole[summed] - left[summed]) ** 2
-    return left_squares / left_weight + right_squares / right_weight if left_weight and right_weight else -1.0
+        left_squares += float(left[channel]) ** 2
+        right_squares += float(whole[channel] - left[channel]) ** 2
+    if not left_weight or not right_weight:
+        return -1.0
+    if classes:
+        return left_squares / left_weight + right_squares / right_weight
+    left_sum = right_sum = 0.0
+    for channel in range(sum_digits, 0, -1):
+        left_sum = left_sum / base + left[channel]
+        right_sum = right_sum / base + (whole[channel] - left[channel])
+    difference = left_sum / left_weight - right_sum / right_weight
+    return left_weight * right_weight / (left_weight + right_weight) * difference**2
 
 
 @_compiled
-def best_splits(histograms: Array, tried: Array, classes: int, has_gaps: bool, least_draws: int) -> Array:
-    """For each node, its split's first three columns, its left child's sums and its own."""
+def best_splits(
+    histograms: Array, tried: Array, earlier: Array, layout: tuple[int, int, float], has_gaps: bool, least_draws: int
+) -> Array:
+    """For each node, its split's first three columns, its left child's sums and its own.
+
+    `earlier` has the same for the features that the nodes tried in earlier passes, or no rows.
+    `layout` has the binning's classes, digits of a sum, and base.
+    """
     nodes, tries, bins, channels = histograms.shape
+    classes = layout[0]
     found = numpy.zeros((nodes, LEFT_CHILD + 2 * channels), numpy.int64)
     left = numpy.zeros(channels, numpy.int64)
     for node in range(nodes):
@@ -75,6 +106,10 @@ def best_splits(histograms: Array, tried: Array, classes: int, has_gaps: bool, l
         for own in range(bins):
             for channel in range(channels):
                 whole[channel] += histograms[node, 0, own, channel]
+        if len(earlier):
+            for column in range(LEFT_CHILD + channels):
+                found[node, column] = earlier[node, column]
+            best = _merit(found[node, LEFT_CHILD : LEFT_CHILD + channels], whole, layout, least_draws)
         for k in range(tries):
             sides = 2 if has_gaps and histograms[node, k, bins - 1].any() else 1
             for gaps_go_left in range(sides):
@@ -83,7 +118,7 @@ def best_splits(histograms: Array, tried: Array, classes: int, has_gaps: bool, l
                 for own in range(bins - has_gaps):
                     for channel in range(channels):
                         left[channel] += histograms[node, k, own, channel]
-                    merit = _merit(left, whole, classes, least_draws)
+                    merit = _merit(left, whole, layout, least_draws)
                     if merit > best:
                         best, balance = merit, 0
                         for channel in range(channels):

@@ -63,8 +63,9 @@ class Levels:
         run, seeds = self._crew.run, self._recipe.seeds
         whole = Plan("", self._recipe, self._binning, shards, grove.PASS_BYTES)
         job = None if run is None else _Job(run, whole)
-        for first in range(0, len(seeds), _TREES_TOGETHER):
-            recipe = self._recipe._replace(seeds=seeds[first : first + _TREES_TOGETHER])
+        together = min(_TREES_TOGETHER, whole.nodes_per_pass)
+        for first in range(0, len(seeds), together):
+            recipe = self._recipe._replace(seeds=seeds[first : first + together])
             trees = Grove(
                 whole._replace(name=f"{job and job.name}/{first}", recipe=recipe, job=job.fingerprint if job else "")
             )

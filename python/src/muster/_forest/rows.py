@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 Array = NDArray[Any]
 
 #: A heavy row is drawn as several lighter ones, so that a whole weight means the same as repeating the row.
-_MOST_COPIES = 16
+MOST_COPIES = 16
 #: The most often that one copy is drawn.
 MOST_DRAWS = 8
 
@@ -37,7 +37,7 @@ class Lots(NamedTuple):
     def of(rows: Rows, salt: int = 0) -> Lots:
         count = len(rows.targets)
         weights = numpy.ones(count) if rows.weights is None else rows.weights
-        copies = numpy.minimum(numpy.ceil(weights), _MOST_COPIES).astype(numpy.uint8)
+        copies = numpy.minimum(numpy.ceil(weights), MOST_COPIES).astype(numpy.uint8)
         factors = scramble(numpy.arange(1, rows.features.shape[1] + 1, dtype=numpy.uint64))
         hashes = numpy.einsum("ij,j->i", rows.features.view(numpy.uint32), factors)
         hashes = scramble(scramble(hashes + numpy.uint64(salt)) + rows.targets.astype(float).view(numpy.uint64))

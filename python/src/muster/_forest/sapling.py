@@ -10,11 +10,17 @@ from .rows import Array, scramble
 
 
 class Sapling:
-    def __init__(self, recipe: Recipe, binning: Binning, seed: int, nodes_per_pass: int) -> None:
+    def __init__(
+        self, recipe: Recipe, binning: Binning, seed: int, nodes_per_pass: int, features_per_pass: int
+    ) -> None:
         self.seed = seed
         self._recipe = recipe
         self._binning = binning
         self._nodes_per_pass = nodes_per_pass
+        self._features_per_pass = features_per_pass
+        #: A node that is too wide for a pass takes several alone: how many features it has been through, and the best.
+        self._features_done = 0
+        self._best_so_far: Array = numpy.zeros((0, 0), numpy.int64)
         self.splits = numpy.full((1, 4), -1, numpy.int32)
         self.sums = numpy.zeros((1, binning.shape[2]), numpy.int64)
         self.depth = 0
@@ -38,11 +44,12 @@ class Sapling:
         nodes = self._open[: self._nodes_per_pass, 0]
         places = numpy.full(len(self.splits), -1, numpy.int32)
         places[nodes] = numpy.arange(len(nodes))
-        out = numpy.zeros((len(nodes), *self._binning.shape), self._binning.dtype)
+        tried = self._features_to_try()
+        out = numpy.zeros((*tried.shape, *self._binning.shape[1:]), self._binning.dtype)
         rows_of_shard = shard.bins, shard.channels, shard.amounts
         for array in rows_of_shard:
             array.flags.writeable = False  # Some arrive so, and each mixture would be compiled by itself.
-        kernels.add_rows(rows_of_shard, self._drawn[number], self.splits, places, self._features_to_try(), out)
+        kernels.add_rows(rows_of_shard, self._drawn[number], self.splits, places, tried, out)
         return out
 
     def forget(self, shard_number: int) -> None:
@@ -51,12 +58,21 @@ class Sapling:
     def decide(self, totals: Array) -> Array:
         from . import kernels
 
-        recipe = self._recipe
-        return kernels.best_splits(
-            totals, self._features_to_try(), recipe.classes, self._binning.has_gaps, recipe.min_samples_leaf
-        )
+        binning, least_draws = self._binning, self._recipe.min_samples_leaf
+        layout = binning.classes, binning.sum_digits, binning.base
+        tried = self._features_to_try()
+        return kernels.best_splits(totals, tried, self._best_so_far, layout, binning.has_gaps, least_draws)
 
     def apply(self, decisions: Array) -> None:
+        self._tried = None
+        self._features_done += self._features_per_pass
+        if self._features_done < self._recipe.max_features:
+            self._best_so_far = decisions.copy()
+        else:
+            self._features_done, self._best_so_far = 0, self._best_so_far[:0]
+            self._split(decisions)
+
+    def _split(self, decisions: Array) -> None:
         current, waiting = numpy.split(self._open, [len(decisions)])
         left, whole = numpy.split(decisions[:, LEFT_CHILD:], 2, axis=1)
         self.sums[current[:, 0]] = whole
@@ -72,7 +88,6 @@ class Sapling:
         # As in scikit-learn, a node whose features were all constant tries further ones.
         again = current[~is_split] + [0, 0, self._recipe.max_features]
         self._open = numpy.vstack([waiting, self._splittable(born), self._splittable(again)])
-        self._tried = None
 
     def _splittable(self, leaves: Array) -> Array:
         nodes, depths, tried = leaves.T
@@ -89,6 +104,7 @@ class Sapling:
             features = len(self._binning.edges)
             starts = scramble((nodes + (self.seed << 32)).astype(numpy.uint64))
             orders = scramble(starts[:, None] + numpy.arange(features, dtype=numpy.uint64)).argsort(axis=1)
-            ranks = (tried[:, None] + numpy.arange(self._recipe.max_features)) % features
+            in_pass = numpy.arange(self._features_done, self._recipe.max_features)[: self._features_per_pass]
+            ranks = (tried[:, None] + in_pass) % features
             self._tried = numpy.take_along_axis(orders, ranks, axis=1).astype(numpy.uint32)
         return self._tried

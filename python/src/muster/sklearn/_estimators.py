@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import math
 import os
 import warnings
@@ -15,7 +16,7 @@ from sklearn.utils import check_random_state, check_scalar
 from sklearn.utils.multiclass import check_classification_targets
 from sklearn.utils.validation import _check_sample_weight, check_is_fitted, validate_data
 
-from .._forest.binning import Summary
+from .._forest.binning import LARGEST_TARGET, Summary
 from .._forest.crew import Crew
 from .._forest.recipe import Recipe
 from .._forest.rows import Array, Rows
@@ -23,6 +24,7 @@ from .._run.run import Run
 from ._training import Training
 
 _OWN_PARAMETERS = ("growth", "max_bins", "run")
+_OUT_OF_BAG = ("oob_score_", "oob_prediction_", "oob_decision_function_")
 
 
 class _Forest(BaseEstimator):  # type: ignore[misc]
@@ -66,14 +68,11 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
     def fit(self, X: Any, y: Any, sample_weight: Any = None) -> Any:
         """`X` may also be a list of Parquet or CSV files' fsspec URLs. `y` and `sample_weight` then name columns."""
         self._check_parameters()
-        crew = Crew(self.run)
-        summary, data = (self._survey if isinstance(y, str) else self._validate)(X, y, sample_weight)
-        if not summary.total_weight:
-            raise ValueError("all sample weights are zero")
-        training = Training(crew, self._recipe(summary.row_count), self.growth, summary, data)
-        self.estimators_, self.growth_ = training.grow(), training.growth
-        if self.oob_score:
-            self._score_out_of_bag(*training.out_of_bag(self.estimators_))
+        fitted = copy.copy(self)  # The earlier model stays whole until the new one is.
+        for name in _OUT_OF_BAG:
+            fitted.__dict__.pop(name, None)
+        fitted._fit(X, y, sample_weight)
+        self.__dict__ = fitted.__dict__
         return self
 
     def predict(self, X: Any) -> Any:
@@ -112,6 +111,17 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         if self.oob_score and not self.bootstrap:
             raise ValueError("an out-of-bag score needs bootstrap=True")
 
+    def _fit(self, X: Any, y: Any, sample_weight: Any) -> None:
+        summary, data = (self._survey if isinstance(y, str) else self._validate)(X, y, sample_weight)
+        if not summary.total_weight:
+            raise ValueError("all sample weights are zero")
+        if abs(largest := max(summary.lowest_target, summary.highest_target, key=abs)) > LARGEST_TARGET:
+            raise ValueError(f"the target {largest:g} is too large for squared errors: the limit is {LARGEST_TARGET:g}")
+        training = Training(Crew(self.run), self._recipe(summary.row_count), self.growth, summary, data)
+        self.estimators_, self.growth_ = training.grow(), training.growth
+        if self.oob_score:
+            self._score_out_of_bag(*training.out_of_bag(self.estimators_))
+
     def _validate(self, X: Any, y: Any, sample_weight: Any) -> tuple[Summary, Any]:
         X, y = validate_data(self, X, y, dtype=numpy.float32, order="C", ensure_all_finite="allow-nan")
         if is_classifier(self):
@@ -126,7 +136,8 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         return Summary.of(rows), rows
 
     def _survey(self, urls: Any, label: str, weight: Any) -> tuple[Summary, Any]:
-        from .._forest.files import Columns, Files
+        from .._forest.columns import Columns
+        from .._forest.files import Files
 
         urls = [urls] if isinstance(urls, (str, os.PathLike)) else urls
         if not isinstance(urls, (list, tuple)) or not urls or not isinstance(weight, (str, type(None))):
@@ -135,7 +146,6 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         self.feature_names_in_, self.n_features_in_ = numpy.array(files.features, object), len(files.features)
         if files.classes is not None:
             self.classes_, self.n_classes_ = files.classes, len(files.classes)
-            check_classification_targets(self.classes_[files.summary.sample.targets])
         return files.summary, files.shards
 
     def _recipe(self, rows: int) -> Recipe:
@@ -161,7 +171,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
     def _score_out_of_bag(self, predictions: Array, targets: Array) -> None:
         known = ~numpy.isnan(predictions[:, 0])
         if not known.all():
-            warnings.warn(f"every tree drew {(~known).sum()} of the rows, which the score leaves out", stacklevel=3)
+            warnings.warn(f"every tree drew {(~known).sum()} of the rows, which the score leaves out", stacklevel=4)
         if is_classifier(self):
             self.oob_decision_function_, guesses, score = predictions, predictions.argmax(1), metrics.accuracy_score
         else:

@@ -20,11 +20,13 @@ if TYPE_CHECKING:
 
 def grow_whole(job: tuple[Recipe, Rows, Lots], seeds: Sequence[int]) -> list[Any]:
     recipe, rows, lots = job
+    # scikit-learn's search for missing values refuses a read-only array, which a worker's shared one is.
+    features = numpy.require(rows.features, requirements="W")
     trees = []
     for seed in seeds:
         draws = lots.draws(seed) if recipe.bootstrap else lots.copies
         weights = (draws if draws.any() else lots.copies) * lots.weight_of_a_copy(rows.weights)
-        trees.append(_unfitted(recipe, seed).fit(rows.features, rows.targets, weights))
+        trees.append(_unfitted(recipe, seed).fit(features, rows.targets, weights))
     return trees
 
 

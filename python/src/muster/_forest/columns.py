@@ -1,0 +1,97 @@
+"""A shard's table as features, targets and weights."""
+
+from __future__ import annotations
+
+from collections import Counter
+from decimal import Decimal
+from typing import Any, NamedTuple
+
+import numpy
+import pyarrow
+import pyarrow.compute
+
+from .labels import Labels
+from .rows import Array, Rows
+from .tables import UNDECLARED
+
+
+class Columns(NamedTuple):
+    label: str
+    weight: str | None
+    has_classes: bool
+    #: None for all the others.
+    features: tuple[str, ...] | None = None
+    #: Those that the names of the shards' folders give.
+    partitions: tuple[str, ...] = ()
+
+    @property
+    def special(self) -> tuple[str, ...]:
+        return (self.label,) if self.weight is None else (self.label, self.weight)
+
+
+def rows_of(table: Any, columns: Columns) -> tuple[tuple[str, ...], Labels | None, Rows]:
+    names, special = table.column_names, columns.special
+    counts = Counter(names)
+    features = columns.features or tuple(name for name in names if name not in special)
+    for name in (*special, *features):
+        if counts[name] != 1:
+            raise ValueError(f"it must have one column {name!r}, but its columns are {names}")
+    if surplus := set(names) - {*special, *features}:
+        raise ValueError(f"it has the columns {sorted(surplus)}, which the first shard lacks")
+    if not table.num_rows or not features:
+        raise ValueError(f"it has no {'rows' if features else 'features'}")
+    cells = numpy.stack([_numbers(table, name, numpy.float32, may_lack=True) for name in features], axis=1)
+    weights = None if columns.weight is None else _numbers(table, columns.weight, numpy.float64)
+    if weights is not None:
+        _refuse_any(weights < 0, str(columns.weight), "is negative")
+    if not columns.has_classes:
+        return features, None, Rows(cells, _numbers(table, columns.label, numpy.float64), weights)
+    labels, targets = _labels(table, columns.label)
+    return features, labels, Rows(cells, targets, weights)
+
+
+def _labels(table: Any, name: str) -> tuple[Labels, Array]:
+    """The distinct labels, and which of them each row has."""
+    column, kinds = table[name], pyarrow.types
+    if kinds.is_dictionary(column.type):
+        column = column.cast(column.type.value_type)
+    _refuse_any(column.is_null(nan_is_null=True).to_numpy(), name, "is missing")
+    is_plain = (kinds.is_boolean, kinds.is_integer, kinds.is_floating, kinds.is_date, kinds.is_timestamp)
+    if any(is_kind(column.type) for is_kind in is_plain):
+        values = column.to_numpy()
+        _refuse_any(numpy.isinf(values), name, "is infinite")
+        distinct, first_rows, targets = numpy.unique(values, return_index=True, return_inverse=True)
+        texts = [
+            str(Decimal(float(value)) if values.dtype.kind == "f" and value % 1 == 0 else value) for value in distinct
+        ]
+        return Labels(texts, first_rows.tolist(), values.dtype), targets
+    try:
+        cells = column.cast(pyarrow.large_string())
+    except pyarrow.ArrowException as error:
+        raise ValueError(f"column {name!r} must hold numbers or text: {error}") from None
+    dtype: Any = numpy.dtype(object if kinds.is_decimal(column.type) else str)
+    if table.field(name).metadata == UNDECLARED:
+        cells, dtype = pyarrow.compute.utf8_trim_whitespace(cells), None
+    _refuse_any(pyarrow.compute.equal(cells, "").to_numpy(), name, "is missing")
+    encoded = cells.combine_chunks().dictionary_encode()
+    targets = encoded.indices.to_numpy()
+    return Labels(encoded.dictionary.to_pylist(), numpy.unique(targets, return_index=True)[1].tolist(), dtype), targets
+
+
+def _numbers(table: Any, name: str, kind: type, may_lack: bool = False) -> Array:
+    column = table[name]
+    if pyarrow.types.is_string(column.type):  # So that the error is about the bad cell, and not an empty one.
+        column = pyarrow.compute.if_else(pyarrow.compute.equal(column, ""), None, column)
+    try:
+        with numpy.errstate(over="ignore"):
+            numbers: Array = column.cast(pyarrow.float64(), safe=False).to_numpy().astype(kind)
+    except pyarrow.ArrowException as error:
+        raise ValueError(f"column {name!r} must hold numbers: {error}") from None
+    _refuse_any(numpy.isinf(numbers), name, "is infinite or too large")
+    _refuse_any(numpy.isnan(numbers) & (not may_lack), name, "is missing")
+    return numbers
+
+
+def _refuse_any(is_bad: Array, column: str, what: str) -> None:
+    if is_bad.any():
+        raise ValueError(f"column {column!r} {what} in row {is_bad.argmax() + 1}")

@@ -1,0 +1,118 @@
+"""A shard's URL, and the whole table that is there."""
+
+from __future__ import annotations
+
+import io
+import re
+import zipfile
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any
+from urllib.parse import unquote, urlsplit
+
+import fsspec
+import pyarrow
+import pyarrow.compute
+import pyarrow.csv
+import pyarrow.parquet
+
+from .labels import number_in
+
+#: The metadata of a column of text that may stand for numbers.
+UNDECLARED = {b"muster": b"undeclared"}
+#: pandas writes its index under such a name, or none. It would give away the labels of sorted rows.
+_INDEX = re.compile(r"(__index_level_[0-9]+__)?")
+_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+
+
+def partitions_among(urls: Sequence[str], special: Sequence[str]) -> tuple[tuple[str, ...], list[str]]:
+    """The columns that Hive's folders, such as `year=2024`, add to the shards, and those that cannot be features.
+
+    A folder that all shards share tells no rows apart, and may lie above the table.
+    """
+    folders = list(map(_partitions_of, urls))
+    added, unusable = [], []
+    for name in dict.fromkeys(name for own in folders for name in own):
+        values = {own.get(name) for own in folders}
+        are_numbers = all(value is not None and (not value or number_in(value) is not None) for value in values)
+        if name in special or (len(values) > 1 and are_numbers):
+            added.append(name)
+        elif len(values) > 1:
+            unusable.append(name)
+    return tuple(added), unusable
+
+
+def read_table(url: str, special: Sequence[str], text: str | None, partitions: Sequence[str]) -> Any:
+    """The special columns are kept even if they are an index. The one named `text` gets no type by guessing."""
+    name = _path_in(url).lower()
+    with _opened(url, fsspec.utils.infer_compression(name)) as file:
+        if name.endswith((".parquet", ".parq", ".pq")):
+            table = pyarrow.parquet.read_table(file, partitioning=None)
+        else:
+            table = _read_csv(file, special[0], text)
+    index = (table.schema.pandas_metadata or {}).get("index_columns", [])
+    names = enumerate(table.column_names)
+    table = table.select([k for k, name in names if name in special or not (name in index or _INDEX.fullmatch(name))])
+    for name, value in _partitions_of(url).items():
+        if name in partitions and name not in table.column_names:
+            number = None if name == text else number_in(value)
+            cells = pyarrow.repeat(value if number is None else float(number), table.num_rows)
+            table = table.append_column(pyarrow.field(name, cells.type, metadata=UNDECLARED), cells)
+    return table
+
+
+def _path_in(url: str) -> str:
+    """Of the file itself, in a chain such as `simplecache::zip://0.csv::https://lab/all.zip?version=2`."""
+    link = next((link for link in url.split("::") if link.partition("://")[2]), url)
+    return unquote(urlsplit(link).path) if link.startswith(("http://", "https://")) else link.split("://", 1)[-1]
+
+
+def _partitions_of(url: str) -> dict[str, str]:
+    folders = (folder.partition("=") for folder in _path_in(url).split("/")[:-1])
+    return {
+        unquote(name): "" if value == _NULL_PARTITION else unquote(value)
+        for name, _, value in folders
+        if name and value
+    }
+
+
+@contextmanager
+def _opened(url: str, compression: str | None) -> Iterator[Any]:
+    system, path = fsspec.url_to_fs(url)
+    system.invalidate_cache()  # It may remember the length that the file had at an earlier fit.
+    with system.open(path, "rb") as file:
+        if compression != "zip":
+            yield fsspec.compression.compr[compression](file, mode="rb")
+            return
+        with zipfile.ZipFile(file) as archive:  # fsspec would take its first entry, whatever else it holds.
+            names = [name for name in archive.namelist() if not name.endswith("/") and not name.startswith("__MACOSX/")]
+            if len(names) != 1:
+                raise ValueError(f"it holds {len(names)} files, such as {names[:3]}: list each as zip://NAME::URL")
+            with archive.open(names[0]) as member:
+                yield member
+
+
+def _read_csv(file: Any, label: str, text: str | None) -> Any:
+    file = io.BufferedReader(file, 1 << 16)
+    header = re.split("[\r\n]", file.peek().decode("utf-8-sig", "replace").lstrip("\r\n"), maxsplit=1)[0]
+    separator = max(",;\t", key=lambda each: (label in header.replace('"', "").split(each), header.count(each)))
+    block_bytes = max(1 << 20, len(header) << 10)  # A block must hold a row, however wide the table.
+    try:
+        table = pyarrow.csv.read_csv(
+            file,
+            read_options=pyarrow.csv.ReadOptions(block_size=block_bytes),
+            # If it expects no line breaks in cells, PyArrow silently drops the rest of a block after an open quote.
+            parse_options=pyarrow.csv.ParseOptions(delimiter=separator, newlines_in_values=True),
+            convert_options=pyarrow.csv.ConvertOptions(column_types={} if text is None else {text: pyarrow.string()}),
+        )
+    except pyarrow.ArrowInvalid as error:
+        if "straddl" in str(error):
+            raise ValueError(f"it has a quote that is not closed, or a row of over {block_bytes:,} bytes") from None
+        raise
+    for name, column in zip(table.column_names, table.columns):
+        if column.type in (pyarrow.string(), pyarrow.binary()):
+            holds_rows = pyarrow.compute.match_substring_regex(column, f"[\r\n].*{separator}|{separator}.*[\r\n]")
+            if (row := pyarrow.compute.index(holds_rows, True).as_py()) >= 0:
+                raise ValueError(f"column {name!r} has a quote in row {row + 1} that is not closed on its line")
+    fields = [field.with_metadata(UNDECLARED) for field in table.schema]
+    return pyarrow.table(table.columns, schema=pyarrow.schema(fields))

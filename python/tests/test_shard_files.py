@@ -1,0 +1,126 @@
+"""A shard is read whole from where its URL says, or refused."""
+
+import io
+import sys
+import zipfile
+
+import fsspec
+import numpy
+import pandas
+import pyarrow.parquet
+import pytest
+
+from muster._forest import files
+from muster._forest.binning import joined
+from muster._forest.crew import Crew
+from muster.sklearn import RandomForestClassifier
+
+TABLE = pandas.DataFrame({"x": range(6), "label": [0, 0, 1, 1, 2, 2]})
+CSV = TABLE.to_csv(index=False)
+
+
+def fit(*urls):
+    return RandomForestClassifier(1, bootstrap=False, max_features=None, random_state=0).fit(list(urls), "label")
+
+
+def assert_has_learnt(model, table=TABLE):
+    assert model.estimators_[0].tree_.n_node_samples[0] == len(table)
+    assert model.predict(table.drop(columns="label")).tolist() == table.label.tolist()
+
+
+@pytest.mark.parametrize("rows", [6, 300_000, 700_000])
+@pytest.mark.parametrize("end", ["\n", "\r\n", "\r"])
+@pytest.mark.parametrize(
+    "lines",
+    [["x,label", "1,oak", '2,"oak'], ["x,label", "1,oak", '2,"', '3,"'], ["x,label,", "1,oak,", '2,oak,"']],
+    ids=["open", "closed by a later one", "in a column with no name"],
+)
+def test_a_quote_that_swallows_rows_is_refused(tmp_path, lines, end, rows):
+    (tmp_path / "0.csv").write_bytes(end.join(lines + lines[1:2] * rows).encode())
+    with pytest.raises(ValueError, match=r"0\.csv: .*quote"):
+        fit(tmp_path / "0.csv")
+
+
+def test_the_separator_is_not_taken_from_within_names(tmp_path):
+    table = TABLE.rename(columns={"x": "width, cm, dry"})
+    table.to_csv(tmp_path / "0.csv", sep=";", index=False)
+    assert_has_learnt(fit(tmp_path / "0.csv"), table)
+
+
+def test_a_wide_tables_row_may_pass_a_mebibyte(tmp_path):
+    table = pandas.DataFrame(numpy.eye(3, 3000)).add_prefix("gene").assign(label=range(3))
+    table.to_csv(tmp_path / "0.csv", float_format="%.800f")
+    assert_has_learnt(fit(tmp_path / "0.csv"), table)
+
+
+def zipped(path, members):
+    with zipfile.ZipFile(path, "w") as archive:
+        for name, text in members.items():
+            archive.writestr(name, text)
+    return path
+
+
+def test_an_archive_of_several_files_is_refused_and_its_files_can_be_listed(tmp_path):
+    path = zipped(tmp_path / "all.zip", {"a.csv": TABLE[:3].to_csv(), "b.parquet": TABLE[3:].to_parquet()})
+    with pytest.raises(ValueError, match=r"all\.zip: it holds 2 files.*zip://NAME::URL"):
+        fit(path)
+    assert_has_learnt(fit(f"zip://a.csv::{path}", f"zip://b.parquet::{path}"))
+
+
+def test_an_archives_folders_are_no_files(tmp_path):
+    assert_has_learnt(fit(zipped(tmp_path / "a.zip", {"a/": "", "a/0.csv": CSV, "__MACOSX/a/._0.csv": "?"})))
+
+
+def test_a_url_keeps_its_host(monkeypatch):
+    class Hosts(fsspec.AbstractFileSystem):
+        """Like HDFS, it has a default host."""
+
+        protocol = "hosts"
+
+        @classmethod
+        def _strip_protocol(cls, path):
+            return fsspec.utils.infer_storage_options(path)["path"]
+
+        @staticmethod
+        def _get_kwargs_from_urls(path):
+            return {"host": fsspec.utils.infer_storage_options(path).get("host")}
+
+        def _open(self, path, **_):
+            return io.BytesIO(CSV.encode() if self.storage_options["host"] == "lab" else b"x,label\n0,7\n")
+
+    monkeypatch.setitem(sys.modules["fsspec.registry"]._registry, "hosts", Hosts)
+    assert_has_learnt(fit("hosts://lab/0.csv"))
+
+
+@pytest.mark.parametrize("url", ["a.zip", "zip://0.csv::a.zip"])
+def test_a_relative_path_means_the_drivers_folder(tmp_path, monkeypatch, url):
+    monkeypatch.chdir(zipped(tmp_path / "a.zip", {"0.csv": CSV}).parent)
+    (shard,) = files.Files(Crew(None), [url], files.Columns("label", None, True)).shards
+    monkeypatch.chdir("/")
+    assert shard.rows().targets.tolist() == TABLE.label.tolist()
+
+
+@pytest.mark.parametrize(
+    "rewrite",
+    [lambda table: table.select(["x", "label"]), lambda table: table.replace_schema_metadata()],
+    ids=["without the column", "without the metadata"],
+)
+def test_what_is_left_of_a_pandas_index_is_no_feature(tmp_path, rewrite):
+    pyarrow.parquet.write_table(rewrite(pyarrow.Table.from_pandas(TABLE, preserve_index=True)), tmp_path / "0.pq")
+    assert_has_learnt(fit(tmp_path / "0.pq"))
+
+
+@pytest.mark.parametrize("partitions", [["year"], ["year", "label"]])
+def test_partitions_that_tell_shards_apart_are_columns(tmp_path, partitions):
+    table = pandas.DataFrame({"x": 0, "year": [2023, 2024, None], "label": ["ash", "red/oak", "elm"]})
+    table.to_parquet(tmp_path / "run=7", partition_cols=partitions)
+    read = files.Files(Crew(None), sorted(map(str, tmp_path.rglob("*.parquet"))), files.Columns("label", None, True))
+    rows = joined([shard.rows() for shard in read.shards])
+    assert (read.features, read.classes[rows.targets].tolist()) == (("x", "year"), table.label.tolist())
+    numpy.testing.assert_array_equal(rows.features, table[["x", "year"]])
+
+
+def test_partitions_that_cannot_be_features_are_named(tmp_path):
+    TABLE.assign(day=["2024-01-01", "2024-01-02"] * 3).to_parquet(tmp_path, partition_cols=["day"])
+    with pytest.warns(UserWarning, match=r"\['day'\] are left out"):
+        assert_has_learnt(fit(*tmp_path.rglob("*.parquet")))
