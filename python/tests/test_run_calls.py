@@ -208,14 +208,22 @@ def test_calls_leave_room_for_the_programs_own_objects(name, monkeypatch):
         assert [future.result() for future in futures] == [100_000] * 40
 
 
-def test_results_that_fit_only_one_at_a_time_all_arrive(name):
-    def large():
-        muster.worker.client().barrier("all", 3).wait()
-        return bytes(5 << 20)
+def test_a_writer_holds_no_room_while_it_waits_for_more(name, monkeypatch):
+    def refuse_last_part_once(value, data):
+        if value.name.endswith("/2") and len(data) not in refused:
+            refused[len(data)] = night.client.value(value.name[:-1] + "0")
+            raise muster.DidNotHappenError(muster.Status.FULL, "a node is short of memory")
+        set_value(value, data)
 
-    with muster.Run(name, workers=3) as night:
-        night.client.namespaces.set_quota(night.namespace, 6 << 20)
-        assert [len(future.result()) for future in [night.executor.submit(large) for _ in range(3)]] == [5 << 20] * 3
+    def note_first_part(*_):
+        was_held.append([*refused.values()][-1].get() is not None)
+
+    refused, was_held, set_value = {}, [], muster.Value.set
+    monkeypatch.setattr(muster.Value, "set", refuse_last_part_once)
+    monkeypatch.setattr(board, "_wait_for_room", note_first_part)
+    with muster.Run(name, workers=1, launch=in_thread) as night:
+        assert night.executor.submit(bytes, bytes(5 << 20)).result() == bytes(5 << 20)
+    assert was_held == [False, False]
 
 
 def test_kept_results_make_way_in_a_cluster_that_is_full(name, monkeypatch):

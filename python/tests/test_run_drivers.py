@@ -1,7 +1,9 @@
 """Which results a run's later drivers get, and which code and which run a call belongs to."""
 
 import contextlib
+import importlib
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -147,6 +149,49 @@ def test_a_result_is_reused_unless_a_module_that_its_worker_imported_has_changed
     assert program(EDITED) == "True 125 2"
     (tmp_path / "pricing.py").write_text("def price(net): return net")
     assert program(EDITED) == "True 100 3"
+
+
+VERSIONED = """
+import importlib
+sys.path.append(sys.argv[1])
+with muster.Run(NAME, workers=1) as run:
+    print(run.executor.submit(lambda: importlib.import_module("fast").VERSION).result())
+    os.kill(os.getpid(), 9)
+"""
+
+
+def test_a_result_is_not_reused_after_a_compiled_package_is_installed_again(program, tmp_path):
+    package = tmp_path / "site-packages/fast"
+    package.mkdir(parents=True)
+    shutil.copy(importlib.import_module("pandas._libs.byteswap").__file__, package)
+    for version in "12":
+        (package / "__init__.py").write_text(f"from . import byteswap\nVERSION = {version}")
+        assert program(VERSIONED, package.parent) == version
+
+
+@pytest.mark.xfail(strict=True, reason="a driver cannot see that a module which only its workers have has changed")
+def test_a_result_is_not_reused_after_a_module_that_only_workers_have_has_changed(program, tmp_path):
+    text = VERSIONED.replace("sys.path.append(sys.argv[1])", "folder = sys.argv[1]")
+    text = text.replace("lambda:", "lambda: sys.path.append(folder) or")
+    (tmp_path / "elsewhere").mkdir()
+    seen = []
+    for version in "12":
+        (tmp_path / "elsewhere/fast.py").write_text(f"VERSION = {version}")
+        seen.append(program(text, tmp_path / "elsewhere"))
+    assert seen == ["1", "2"]
+
+
+def test_a_restart_redoes_nothing_though_only_its_workers_import_large_packages(program):
+    text = """
+def call():
+    import pandas, sklearn.ensemble
+    return muster.worker.client().counter("made").add()
+
+with muster.Run(NAME, workers=1) as run:
+    print(run.executor.submit(call).result())
+    os.kill(os.getpid(), 9)
+"""
+    assert [program(text), program(text)] == ["1", "1"]
 
 
 def test_a_worker_that_has_other_code_than_the_driver_gives_no_result(program, tmp_path):

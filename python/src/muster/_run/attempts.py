@@ -40,7 +40,7 @@ class Attempts:
         self._first_folders = self._folders = current_folders()
         self._classes = Classes()
         self._cache = Cache()
-        self._imports = Imports()
+        self._imports = Imports(with_installed=True)
         self._stored_code = ""
         self._inputs = Store(board, None, driver)
 

@@ -15,8 +15,9 @@ from typing import Any
 
 from .pickling import digest_of
 
-#: The digests of modules' files, by the modules' names.
-Manifest = dict[str, str]
+#: By module: the digest of its file and, if it is in an installed package with compiled parts, where that is
+#: installed. Such packages differ between platforms, so only a copy in the same place can be compared.
+Manifest = dict[str, tuple[str, str]]
 
 #: For a file that changed about when it was imported.
 _UNKNOWN = "unknown"
@@ -27,9 +28,10 @@ _seen: dict[str, tuple[ModuleSpec, str | None]] = {}
 
 
 class Imports:
-    """Leaves out Python's own modules, and installed packages with compiled parts, which differ between platforms."""
+    """Leaves out Python's own modules."""
 
-    def __init__(self) -> None:
+    def __init__(self, with_installed: bool) -> None:
+        self._with_installed = with_installed
         self._count = 0
         self._manifest: Manifest = {}
         self._packed: bytes | None = None
@@ -41,8 +43,11 @@ class Imports:
         names = list(sys.modules)
         specs = [spec for spec in map(_spec_if_imported, names) if spec and not _is_standard(spec)]
         compiled = {_package(each) for each in specs if isinstance(each.loader, ExtensionFileLoader)}
-        counted = [spec for spec in specs if not (_is_installed(spec) and _package(spec) in compiled)]
-        self._manifest = {spec.name: digest for spec in counted if (digest := _as_imported(spec, imported_since))}
+        self._manifest = {
+            spec.name: (digest, _installation(spec) if _package(spec) in compiled else "")
+            for spec in specs
+            if (self._with_installed or not _installation(spec)) and (digest := _as_imported(spec, imported_since))
+        }
         self._count, self._packed = len(names), None
 
     def packed(self) -> bytes:
@@ -56,19 +61,23 @@ class WorkersCode:
 
     def __init__(self, packed: bytes) -> None:
         self._manifest: Manifest = json.loads(zlib.decompress(packed))
+        #: Those that are not yet known to be installed, since each result is checked against them.
+        self._own = {name: digest for name, (digest, installation) in self._manifest.items() if not installation}
         self._is_on_disk: bool | None = None
 
     def is_on_disk(self) -> bool:
         """Whether a new worker would import the same. A module that only workers have cannot be judged."""
         if self._is_on_disk is None:
-            self._is_on_disk = all(_on_disk(_find(name)) in (None, used) for name, used in self._manifest.items())
+            self._is_on_disk = not any(_has_changed(_find(name), *used) for name, used in self._manifest.items())
         return self._is_on_disk
 
     def require_drivers(self) -> None:
         """A platform may have its own versions of installed packages, so only the program's own modules count."""
-        for name, used in self._manifest.items():
+        for name, used in self._own.copy().items():
             spec = _spec_if_imported(name)
-            if spec and not _is_installed(spec) and len({used, _as_imported(spec)} - {None, _UNKNOWN}) > 1:
+            if spec and _installation(spec):
+                self._own.pop(name, None)
+            elif spec and len({used, _as_imported(spec)} - {None, _UNKNOWN}) > 1:
                 raise ImportError(
                     f"the call's worker has another version of the module {name} than the driver has imported: "
                     "give both the same, and start them again",
@@ -105,6 +114,10 @@ def _find(name: str) -> ModuleSpec | None:
     return PathFinder.find_spec(inner[-1], folders)
 
 
+def _has_changed(spec: ModuleSpec | None, digest: str, installation: str) -> bool:
+    return spec is not None and installation in ("", _installation(spec)) and _on_disk(spec) not in (None, digest)
+
+
 def _as_imported(spec: ModuleSpec, imported_since: float = math.inf) -> str | None:
     seen, digest = _seen.get(spec.name, (None, None))
     if seen is not spec:
@@ -127,9 +140,11 @@ def _package(spec: ModuleSpec) -> str:
     return spec.name.partition(".")[0]
 
 
-def _is_installed(spec: ModuleSpec) -> bool:
-    return "/site-packages/" in str(spec.origin) or "/dist-packages/" in str(spec.origin)
+def _installation(spec: ModuleSpec) -> str:
+    """The folder of installed packages that has the module, if one does."""
+    folder, mark, _ = str(spec.origin).rpartition("-packages/")
+    return folder + mark if folder.endswith(("/site", "/dist")) else ""
 
 
 def _is_standard(spec: ModuleSpec) -> bool:
-    return str(spec.origin).startswith(_STANDARD_LIBRARY) and not _is_installed(spec)
+    return str(spec.origin).startswith(_STANDARD_LIBRARY) and not _installation(spec)

@@ -63,7 +63,7 @@ class Executor(concurrent.futures.Executor):
         self._driver = driver
         self._states = board.states(driver)
         self._classes = Classes()
-        self._imports = Imports()
+        self._imports = Imports(with_installed=False)
         self._first_folders = current_folders()
         self._intake = Intake(board, inputs, self._is_taken, lambda: self._results.kept_bytes)
         self._results: Results = Results(board, driver, self._classes, self._intake.room)
