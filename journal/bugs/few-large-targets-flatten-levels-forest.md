@@ -9,7 +9,7 @@
 **Fix.** Sums and squares each take as many 64-bit digits as keep a deviation of 2^-26, which is scikit-learn's own limit, even for the lightest row.
 A fixed two digits would fail again at a placeholder such as 3.4e38. Targets are measured from the point of their range that is nearest zero, the
 square is that of the rounded target, and a split's merit comes from the difference of its sides' means. No row's weight rounds to zero. The error is
-now 0.85 with 32 bins, and trees have 62,377 nodes against scikit-learn's 63,229. A target above 1e140 is refused, since floats cannot hold its square
+now 0.86 with 32 bins, and trees have 62,377 nodes against scikit-learn's 63,229. A target above 1e140 is refused, since floats cannot hold its square
 beside that of the finest deviation.
 
 **Cost.** A regression's histograms have four channels where they had three, and six if the targets reach a million. Eight trees on 500,000 rows of 20

@@ -8,7 +8,7 @@
 **Cause.** Quantiles that fell on a common value were dropped as duplicates, and no edge was put below that value.
 
 **Fix.** The fullest bin that has several values is cut in two until all bins are used, and zero starts with its own. The recalls are now 1.00 and
-0.97. Each feature's extremes join the sample, so a flag that the sample misses still gets an edge.
+0.98. Each feature's extremes join the sample, so a flag that the sample misses still gets an edge.
 
 The first attempt cut each bin in halves, which left some twice as full as others. On a fast sine its R² was 0.79, against LightGBM's 0.87. A bin with
 three bins' share of the rows is now cut at a third, which gives 0.85.
