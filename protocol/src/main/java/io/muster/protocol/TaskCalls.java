@@ -4,6 +4,7 @@ package io.muster.protocol;
 public final class TaskCalls {
     public static final String TYPE = "tasks";
     public static final int MAX_WRITES = 1 << 16;
+    public static final String TOO_MANY_WRITES = "a task makes " + MAX_WRITES + " writes at most";
 
     /** Tasks in one claim. */
     public static final int MAX_BATCH = 1000;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.muster.objects.core.Partial;
 import io.muster.protocol.ByteWriter;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A running total of calls with one target, counted in the node's {@link PileMemory}. Any thread may use it. */
@@ -48,8 +49,13 @@ public final class Pile {
 
     /** Adds another pile and empties it, or returns false. No two piles may take over each other at once. */
     public boolean takeOver(Pile other) {
+        return takeOver(other, _ -> true);
+    }
+
+    /** The same, if the other's total passes the test. */
+    public boolean takeOver(Pile other, Predicate<Partial> mayAdd) {
         synchronized (other) {
-            if (other.total != null && !add(other.total)) {
+            if (other.total != null && !(mayAdd.test(other.total) && add(other.total))) {
                 return false;
             }
             other.total = null;

@@ -87,7 +87,7 @@ record AttemptWrite(
             ByteReader in = arguments.expect("WRITES", Values.LIST);
             int count = writes.size() + in.count();
             if (count > TaskCalls.MAX_WRITES) {
-                throw new Refusal(Status.TOO_LARGE, "a task makes " + TaskCalls.MAX_WRITES + " writes at most");
+                throw new Refusal(Status.TOO_LARGE, TaskCalls.TOO_MANY_WRITES);
             }
             while (writes.size() < count) {
                 int length = arguments.expect("each of WRITES", Values.BYTES).count();
@@ -114,6 +114,10 @@ record AttemptWrite(
             }
         }
         return writes;
+    }
+
+    boolean sumsManyKeys() {
+        return partial != null && partial.isSum() && !partial.hasOneLayout();
     }
 
     boolean isOfMap() {

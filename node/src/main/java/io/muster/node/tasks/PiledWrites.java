@@ -36,6 +36,7 @@ final class PiledWrites {
 
     private static final int BYTES_PER_ENTRY = 128;
     private static final int STRETCH_BYTES = 4 << 20;
+    private static final int MOST_ADDED_IN_TURN = 16;
 
     private final Map<Stop, Run> runs = new ConcurrentHashMap<>();
     private final Set<String> mapsWithMerges = ConcurrentHashMap.newKeySet();
@@ -106,6 +107,33 @@ final class PiledWrites {
 
     /** Keeps none of the writes' bytes. */
     void add(List<AttemptWrite> writes) {
+        if (writes.size() <= MOST_ADDED_IN_TURN) {
+            addInTurn(writes);
+            return;
+        }
+        Map<Boolean, List<AttemptWrite>> byKind =
+                writes.stream().collect(Collectors.partitioningBy(AttemptWrite::sumsManyKeys));
+        addInTurn(byKind.getOrDefault(false, List.of()));
+        byKind.getOrDefault(true, List.of()).stream()
+                .collect(Collectors.groupingBy(
+                        write -> List.of(write.step(), write.object()), LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .forEach(this::addByHalves);
+    }
+
+    /** Each addition to such a total walks all its keys, so only totals of like size are added. */
+    private void addByHalves(List<AttemptWrite> sums) {
+        if (sums.size() <= MOST_ADDED_IN_TURN) {
+            addInTurn(sums);
+            return;
+        }
+        PiledWrites both = new PiledWrites(memory, nodeBytes);
+        both.addByHalves(sums.subList(0, sums.size() / 2));
+        both.addByHalves(sums.subList(sums.size() / 2, sums.size()));
+        takeOver(both);
+    }
+
+    private void addInTurn(List<AttemptWrite> writes) {
         long gained = 0;
         for (AttemptWrite write : writes) {
             gained += runAt(new Stop(write.step(), write.slot())).add(write);
@@ -119,6 +147,7 @@ final class PiledWrites {
     /** Adds the sums of another, which nobody else is using, and frees that. */
     void takeOver(PiledWrites other) {
         other.runs.forEach((stop, run) -> count(runAt(stop).takeOver(run.entries)));
+        mapsWithMerges.addAll(other.mapsWithMerges);
         other.runs.clear();
         other.free();
     }
@@ -252,8 +281,10 @@ final class PiledWrites {
             for (Entry other : others) {
                 Pile open = totals.get(other.target);
                 long before = open == null ? 0 : open.bytes();
-                boolean added =
-                        open != null && other.total != null && isShortEnough(open) && open.takeOver(other.total);
+                boolean added = open != null
+                        && other.total != null
+                        && isShortEnough(open)
+                        && open.takeOver(other.total, more -> mayAdd(open, more));
                 gained += open != null && added ? open.bytes() - before : append(other);
             }
             return gained;

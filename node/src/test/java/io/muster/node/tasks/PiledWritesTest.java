@@ -9,11 +9,15 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Operation;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.Values;
+import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PiledWritesTest {
     private final Random random = new Random(1);
@@ -40,5 +44,35 @@ class PiledWritesTest {
         PiledWrites writes = new PiledWrites(new PileMemory(1 << 20), new AtomicLong());
         writes.add(AttemptWrite.readAll(List.of(new Arguments("finish", new ByteReader(attempt.toArray()))), 4 << 20));
         assertThat(writes.bytes()).isLessThan(2L * attempt.size());
+    }
+
+    /** Adding to a total copies its keys, so bytes stand in for time. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void eightTimesTheMergesOfManyKeysCostAboutEightTimesAsMuch(int length) {
+        assertThat(bytesToAdd(4000, length)).isLessThan(16 * bytesToAdd(500, length));
+    }
+
+    private static long bytesToAdd(int merges, int length) {
+        ByteWriter attempt = new ByteWriter();
+        Values.write(
+                attempt,
+                IntStream.range(0, merges)
+                        .mapToObj(line -> {
+                            ByteWriter out = Operation.begin(new ByteWriter(), "map", "m", "merge-all");
+                            Values.write(out, Map.of("the", new long[length], "word" + line, new long[length]));
+                            return out.toArray();
+                        })
+                        .toList());
+        var read = AttemptWrite.readAll(List.of(new Arguments("finish", new ByteReader(attempt.toArray()))), 4 << 20);
+        AtomicLong held = new AtomicLong();
+        PiledWrites writes = new PiledWrites(new PileMemory(1 << 30), held);
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        writes.add(read);
+        long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+        writes.free();
+        assertThat(held).hasValue(0);
+        return allocated;
     }
 }
