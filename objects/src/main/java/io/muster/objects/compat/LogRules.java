@@ -369,6 +369,11 @@ public enum LogRules {
 
     // Since version 6.
 
+    /** Before, an overfull node refused to renew or release a lease on tasks, whose lapse then counted as a failure. */
+    public boolean keepsTaskLeasesWhenOverfull() {
+        return isSince(6);
+    }
+
     /** Before, a set knew its workers' job by 32 bits of its digest. */
     public boolean knowsWholeJobs() {
         return isSince(6);

@@ -7,6 +7,7 @@ import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.ObjectType.Effect;
 import io.muster.objects.leases.Lessor;
+import io.muster.objects.tasks.TaskSet;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.BuiltInMethods;
@@ -218,6 +219,12 @@ public final class Dispatcher {
                 && method.name().equals("release")
                 && host.rules().releasesOnFullNodes()) {
             return semaphore.wouldRelease(argumentsOf(call)) ? Purpose.UNCHECKED : Purpose.FREEING;
+        }
+        if (found != null
+                && found.live instanceof TaskSet
+                && (method.name().equals("renew") || method.name().equals("release"))
+                && host.rules().keepsTaskLeasesWhenOverfull()) {
+            return Purpose.FREEING;
         }
         boolean claimsForDelete = method.deletes() && host.rules().keepsRoomForClaimsOfDeletes();
         if (method.alwaysHasRoom() && (method.effect() == Effect.GROWS || claimsForDelete)) {

@@ -415,7 +415,10 @@ final class RoomAccount {
 
     /** Its object has changed since it was staged, as when a key has been removed. It waits rather than fail. */
     private void requireExcess(long bytes) {
-        if (bytes > 0 && bytes > Math.min(room.forStagedWrites().forData(), room.ceiling() - clocks.charged)) {
+        if (bytes > 0 && bytes > room.forStagedWrites().forData()) {
+            throw putOff(0); // No grant would help, and asking for one would keep all others from theirs.
+        }
+        if (bytes > 0 && bytes > room.ceiling() - clocks.charged) {
             throw putOff(bytes);
         }
     }

@@ -215,4 +215,29 @@ class StagingTest extends StagingStory {
         assertThat(apply(ticket)).asString().contains("N must be an integer");
         assertThat(replica.counter(NAME)).isEqualTo(1L);
     }
+
+    @Test
+    void aWriteThatCannotFitAsksForNoRoomUntilItCan() {
+        Object ticket = stage(write("map", "merge", "k", scattered(1_000_000, 100, 1)));
+        replica.call(Caller.generated(1, 1).call("map", NAME, "set", "k", new double[1_000_000]));
+        replica.state.allow(new Room(0, 1 << 20, 2 << 20, false));
+        assertThat(apply(ticket)).isEqualTo(Status.LATER);
+        assertThat(replica.state.view().charges().putOff()).isZero();
+
+        replica.state.allow(new Room(0, 1 << 30, 1 << 30, false));
+        assertThat(apply(ticket)).isEqualTo(Status.LATER);
+        assertThat(replica.state.view().charges().putOff()).isPositive();
+    }
+
+    @Test
+    void anOverfullNodeRenewsAndReleasesALeaseOnTasks() {
+        callSet(replica, 1, "grant", 3, 7, true, 1, "ada", 1000, 1, false, null);
+        replica.state.allow(
+                new Room(0, -40 << 20, -30 << 20, false).withCapacity(100 << 20).withExcess(30 << 20));
+        replica.full = true;
+        assertThat(replica.call(Caller.generated(1, 1).call("tasks", "level", "renew", 7, new long[] {0})))
+                .isEqualTo(true);
+        assertThat(replica.call(Caller.generated(1, 2).call("tasks", "level", "release", 7)))
+                .isNull();
+    }
 }

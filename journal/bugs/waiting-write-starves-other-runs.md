@@ -1,0 +1,13 @@
+# A task's write that could not fit starved other runs
+
+**Found by** the independent test of memory, as `room/waiting-write-starves-other-runs`.
+
+**How it showed.** A committed merge had come to need more room than the nodes had, and waited. From then on, another namespace's calls that needed a few MiB never ended, on half-empty nodes.
+
+**Cause.** Each try of that write counted its bytes as wanted. Nodes grant room in order of group, so its group got all that there was, and could not use it.
+
+**Fix.** A write asks for room only if a grant could satisfy it. What is wanted is not replicated, so no entry changes its meaning.
+
+The write itself still waits until there is room, as the manual says. Its task is committed and may be partly written, and a set is never aborted for lack of room.
+
+**Tests.** `StagingTest.aWriteThatCannotFitAsksForNoRoomUntilItCan`.
