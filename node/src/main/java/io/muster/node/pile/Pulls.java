@@ -69,7 +69,9 @@ public final class Pulls {
         /** The receipts for one slot of a wave, once the node has gathered and staged it. */
         WAVE_GATHERING,
         /** Nothing, once a home has noted the eras and entries in which its wave was applied. */
-        WAVE_SOURCES
+        WAVE_SOURCES,
+        /** Whether a batch of tasks that is short of room is the first of those that wait to be staged. */
+        ROOM_QUEUE
     }
 
     /** Serves one kind of request. It may get a request again whose answer was lost. */

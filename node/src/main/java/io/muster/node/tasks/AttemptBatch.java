@@ -38,6 +38,11 @@ final class AttemptBatch {
 
     private final IntSet tasks = new IntOpenHashSet();
     private final AttemptBatcher batcher;
+
+    /** Whether it is staged while the other batches that are short of room wait. */
+    private boolean isSole;
+
+    private Runnable onEnd = () -> {};
     private boolean written;
 
     /** The set's answer to the claims that were made while the writes were being applied. */
@@ -64,16 +69,53 @@ final class AttemptBatch {
             return;
         }
         long id = Math.max(1, port.random() & Long.MAX_VALUE);
+        isSole = batcher.shortage.isShort();
+        if (!isSole) {
+            leaseAndStage(port, threads, id, () -> {});
+            return;
+        }
+        BatchLease place = batcher.placeInRoomQueue(port, id);
+        Runnable leaveQueue = () -> {
+            place.end();
+            batcher.shortage.leaveLine();
+        };
+        batcher.shortage.lineUp(
+                () -> port.execute(() -> place.take(() -> leaseAndStage(port, threads, id, leaveQueue))));
+    }
+
+    /** The lease keeps the set from giving up a slow batch. A quick one ends before it is asked for. A refusal is left for its other calls to meet. */
+    private void leaseAndStage(BatcherPort port, Adders threads, long id, Runnable roomFreed) {
+        BatchLease lease = new BatchLease(port, batcher::nanos, (request, granted) -> {
+            String method = request == BatchLease.Request.END ? "end-staging" : "lease-staging";
+            batcher.set.ask(port, batcher.set.operation(method, id), this::moveOn, _ -> granted.accept(true));
+        });
+        Runnable stage = () -> stage(port, threads, id, lease, roomFreed);
+        if (batcher.stagesSlowly) {
+            lease.take(stage);
+        } else {
+            lease.keepRenewing();
+            stage.run();
+        }
+    }
+
+    private void release(BatchLease lease) {
+        lease.end();
+        batcher.stagesSlowly = lease.wasRenewed();
+    }
+
+    private void stage(BatcherPort port, Adders threads, long id, BatchLease lease, Runnable roomFreed) {
         Stager stager = new Stager(port, batcher.set, id, members.getFirst().worker, this::moveOn);
         stager.stageAll(writes, threads, () -> {
             byte[] failure = stager.failure();
             if (failure == null) {
                 batcher.onStaged();
-                commit(port, id, stager.receipts());
+                onEnd = roomFreed;
+                commit(port, id, stager.receipts(), lease);
                 return;
             }
+            release(lease);
             // Only this node knows of the batch, so nobody will ask for its commit.
-            new StagedBatch(port, batcher.set, id, stager.receipts(), () -> {}).discard();
+            new StagedBatch(port, batcher.set, id, stager.receipts(), () -> {}).discard(roomFreed);
             if (stager.mismatch().isEmpty()) {
                 onRefusal(port, failure);
             } else {
@@ -114,7 +156,7 @@ final class AttemptBatch {
 
     /** The worker that is told so is alone in its batch. An earlier copy of its call may have won, and taken the room. */
     private void foundNoRoom(BatcherPort port, byte[] refusal) {
-        if (batcher.mayFindRoom(members.size())) {
+        if (batcher.mayFindRoom(members.size(), isSole)) {
             members.forEach(member -> batcher.expectAgain(member, false));
             WorkerCall.answer(members, WorkerCall.NO_ROOM_YET);
             end(port, List.of(), BatchEnding.BEATEN);
@@ -134,12 +176,13 @@ final class AttemptBatch {
         return members.stream().mapToLong(member -> member.task).distinct().toArray();
     }
 
-    private void commit(BatcherPort port, long id, long[] receipts) {
+    private void commit(BatcherPort port, long id, long[] receipts, BatchLease lease) {
         StagedBatch staged = new StagedBatch(port, batcher.set, id, receipts, this::moveOn);
         var decide = batcher.set.operation("decide", batcher.count, id, tasksOf(members), receipts, batcher.id);
         staged.commit(
                 decide,
                 result -> {
+                    release(lease);
                     long unclaimed = (Long) decisionIn(result).get(1);
                     if (receipts.length == 0) {
                         end(port, members, BatchEnding.WON);
@@ -150,6 +193,7 @@ final class AttemptBatch {
                     }
                 },
                 result -> {
+                    release(lease);
                     if (SetAddress.isOk(result)) {
                         List<?> decision = decisionIn(result);
                         refused(port, (long[]) decision.get(2), (long[]) decision.get(3));
@@ -214,6 +258,7 @@ final class AttemptBatch {
 
     private void end(BatcherPort port, List<WorkerCall> done, BatchEnding ending) {
         writes.free();
+        onEnd.run();
         batcher.onCommitEnded(port, done, ending);
     }
 

@@ -31,16 +31,11 @@ final class AttemptBatcher {
     /** How often a batch that waits for the one before it looks again. */
     private static final long RETRY_NANOS = 250_000;
 
-    /** How long a node must have staged nothing, and seen no task done, before it believes that room is not just held by other batches. */
-    private static final long ROOM_PATIENCE_NANOS = 2_000_000_000;
-
-    /** The same while the set's writes are being made. It has an end, since those may be waiting for room themselves. */
-    private static final long WRITING_PATIENCE_NANOS = 15_000_000_000L;
-
     final SetAddress set;
     final int count;
     final CountAndJob countAndJob;
     final long id;
+    final RoomShortage shortage;
 
     private final AttemptBatchers node;
     private final Claims claims;
@@ -65,10 +60,9 @@ final class AttemptBatcher {
     private long usedAt;
 
     private int mostMembers = MOST_MEMBERS;
-    private boolean shortOfRoom;
-    private long shortSince;
-    private long doneSeen;
-    private boolean isWriting;
+
+    /** Whether the last batch took so long that the next should tell the set before it begins. */
+    volatile boolean stagesSlowly;
 
     AttemptBatcher(AttemptBatchers node, SetAddress set, CountAndJob countAndJob, long id) {
         this.id = id;
@@ -76,6 +70,7 @@ final class AttemptBatcher {
         this.set = set;
         this.countAndJob = countAndJob;
         count = countAndJob.count();
+        shortage = new RoomShortage(node::nanos);
         claims = new Claims(this, node);
         usedAt = avoidsWavesUntil = node.nanos();
     }
@@ -168,7 +163,7 @@ final class AttemptBatcher {
     }
 
     synchronized boolean usesWaves() {
-        return node.nanos() - avoidsWavesUntil >= 0 && !shortOfRoom && !node.waves.isLeaving();
+        return node.nanos() - avoidsWavesUntil >= 0 && !shortage.isShort() && !node.waves.isLeaving();
     }
 
     /** For an attempt that is reserved before it is added to anything. */
@@ -186,7 +181,7 @@ final class AttemptBatcher {
 
     /** A wave's sums could not be staged. Batches of this node's own shrink until they fit, or their workers are told why not. */
     synchronized void sendBackOutsideWaves(List<WorkerCall> members) {
-        avoidsWavesUntil = node.nanos() + WRITING_PATIENCE_NANOS;
+        avoidsWavesUntil = node.nanos() + RoomShortage.WRITING_PATIENCE_NANOS;
         members.forEach(member -> expectAgain(member, false));
         WorkerCall.answer(members, WorkerCall.NO_ROOM_YET);
     }
@@ -219,7 +214,7 @@ final class AttemptBatcher {
     }
 
     synchronized void onStaged() {
-        shortOfRoom = false;
+        shortage.end();
         mostMembers = Math.min(MOST_MEMBERS, 2 * mostMembers);
     }
 
@@ -237,7 +232,7 @@ final class AttemptBatcher {
                     && SetAddress.valueOf(result) instanceof Map<?, ?> status
                     && Long.valueOf(count).equals(status.get("count"))
                     && status.get("done") instanceof Long done) {
-                noteProgress(done, !Long.valueOf(0).equals(status.get("writing")));
+                shortage.noteProgress(done, !Long.valueOf(0).equals(status.get("writing")));
                 then.accept(done == count || status.containsKey("aborted") ? Phase.ENDED : Phase.UNDER_WAY);
             } else {
                 then.accept(Phase.NOT_BEGUN);
@@ -245,22 +240,18 @@ final class AttemptBatcher {
         });
     }
 
-    private synchronized void noteProgress(long done, boolean writing) {
-        isWriting = writing;
-        shortOfRoom &= done == doneSeen;
-        doneSeen = done;
-    }
-
     /** A batch has found no room. Returns whether its members should come again, in smaller batches and after others. */
-    synchronized boolean mayFindRoom(int members) {
+    synchronized boolean mayFindRoom(int members, boolean wasSole) {
         mostMembers = Math.max(1, members / 4);
-        return shortageMayPass() || members > 1;
+        return shortage.mayPassForBatch(wasSole && members == 1);
     }
 
-    synchronized boolean shortageMayPass() {
-        shortSince = shortOfRoom ? shortSince : node.nanos();
-        shortOfRoom = true;
-        return node.nanos() - shortSince < (isWriting ? WRITING_PATIENCE_NANOS : ROOM_PATIENCE_NANOS);
+    BatchLease placeInRoomQueue(BatcherPort port, long batch) {
+        return new BatchLease(port, node::nanos, node.roomQueue.placeOf(batch, port));
+    }
+
+    long nanos() {
+        return node.nanos();
     }
 
     synchronized boolean hasUnclaimed() {
@@ -322,6 +313,6 @@ final class AttemptBatcher {
                 && open.isEmpty()
                 && (desk == null || desk.isClosed())
                 && claims.isEmpty()
-                && (usedAt - time < 0 || !(claims.expectsAttempts() || shortOfRoom));
+                && (usedAt - time < 0 || !(claims.expectsAttempts() || shortage.isShort()));
     }
 }

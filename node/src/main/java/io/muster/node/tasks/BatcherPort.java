@@ -1,6 +1,7 @@
 package io.muster.node.tasks;
 
 import io.muster.protocol.ByteWriter;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -14,6 +15,22 @@ public interface BatcherPort {
 
     /** Runs the alarm in each turn for as long as it returns how many nanoseconds are left, and not a negative number. */
     void poll(LongSupplier alarm);
+
+    /** Runs the action after a pause, unless it is called off by then. */
+    default void after(long nanos, LongSupplier nanoClock, BooleanSupplier calledOff, Runnable action) {
+        long end = nanoClock.getAsLong() + nanos;
+        poll(() -> {
+            long left = end - nanoClock.getAsLong();
+            if (left <= 0) {
+                execute(() -> {
+                    if (!calledOff.getAsBoolean()) {
+                        action.run();
+                    }
+                });
+            }
+            return left <= 0 || calledOff.getAsBoolean() ? -1 : left;
+        });
+    }
 
     /** Answers a client's call at the end of the turn, unless that has ended. */
     void answer(long tag, byte[] result);

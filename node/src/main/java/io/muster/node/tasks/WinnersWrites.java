@@ -37,7 +37,8 @@ final class WinnersWrites {
             } else if (!(SetAddress.valueOf(result) instanceof long[] unwritten) || !awaitsAnyOf(unwritten)) {
                 then.run();
             } else if (!beaten.stream().allMatch(worker -> worker.gone.getAsBoolean())) {
-                pause(() -> await(then));
+                port.after(pauseNanos, nanoClock, () -> false, () -> await(then));
+                pauseNanos = Math.min(LONGEST_PAUSE_NANOS, 2 * pauseNanos);
             }
         });
     }
@@ -45,18 +46,5 @@ final class WinnersWrites {
     private boolean awaitsAnyOf(long[] unwritten) {
         awaited = awaited == null ? new LongOpenHashSet(unwritten) : awaited;
         return Arrays.stream(unwritten).anyMatch(awaited::contains);
-    }
-
-    private void pause(Runnable then) {
-        long end = nanoClock.getAsLong() + pauseNanos;
-        pauseNanos = Math.min(LONGEST_PAUSE_NANOS, 2 * pauseNanos);
-        port.poll(() -> {
-            long left = end - nanoClock.getAsLong();
-            if (left > 0) {
-                return left;
-            }
-            port.execute(then);
-            return -1;
-        });
     }
 }

@@ -43,6 +43,8 @@ public final class WorkerCalls {
             "settle",
             "is-won",
             "unwritten",
+            "lease-staging",
+            "end-staging",
             "join",
             "commit",
             "reserve",
@@ -108,7 +110,16 @@ public final class WorkerCalls {
                 case "hold" ->
                     hold(batchers.batcherOf(set, countAndJob, port), caller, arguments, required(inlet, arguments));
                 case "part" -> part(set, caller, arguments, in, required(inlet, arguments));
-                default -> finish(batchers.batcherOf(set, countAndJob, port), caller, arguments, in, slots, inlet);
+                default -> {
+                    try {
+                        finish(batchers.batcherOf(set, countAndJob, port), caller, arguments, in, slots, inlet);
+                    } catch (Refusal e) {
+                        if (!TaskCalls.TOO_MANY_WRITES.equals(e.getMessage())) {
+                            throw e;
+                        }
+                        abortAsTooLarge(set, caller, caller.task, TaskCalls.TOO_MANY_WRITES);
+                    }
+                }
             }
             if (caller.finalRead != null) {
                 slots.add(Slots.ofName(caller.finalRead.map()));
@@ -151,13 +162,7 @@ public final class WorkerCalls {
             if (Arrays.equals(isOpen, CommonResults.of(false))) {
                 batcher.afterWinnersWrites(port, List.of(caller), () -> port.answer(caller.tag, isOpen));
             } else if (objection != null) {
-                String reason = tooLarge(task) + objection;
-                ask(
-                        batcher.set,
-                        caller,
-                        task,
-                        batcher.set.operation("abort", reason),
-                        _ -> port.answer(caller.tag, Status.TOO_LARGE.result(reason)));
+                abortAsTooLarge(batcher.set, caller, task, objection);
             } else {
                 lineUp(batcher, caller, sizes, inlet);
             }
@@ -185,7 +190,7 @@ public final class WorkerCalls {
         batcher.checkProgress(port, () -> port.moveOn(caller.tag), phase -> {
             if (phase == AttemptBatcher.Phase.ENDED) {
                 tellEnding(batcher.set, caller);
-            } else if (batcher.shortageMayPass()) {
+            } else if (batcher.shortage.mayPass()) {
                 port.answer(caller.tag, WorkerCall.NO_ROOM_YET);
             } else {
                 port.answer(
@@ -206,6 +211,16 @@ public final class WorkerCalls {
                 port.answer(caller.tag, WorkerCall.NO_ROOM_YET); // The set has been reopened.
             }
         });
+    }
+
+    private void abortAsTooLarge(SetAddress set, WorkerCall caller, int task, String objection) {
+        String reason = tooLarge(task) + objection;
+        ask(
+                set,
+                caller,
+                task,
+                set.operation("abort", reason),
+                _ -> port.answer(caller.tag, Status.TOO_LARGE.result(reason)));
     }
 
     private static String tooLarge(int task) {

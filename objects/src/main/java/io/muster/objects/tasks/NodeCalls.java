@@ -29,6 +29,7 @@ import java.util.stream.LongStream;
  *   <li>{@code settle BATCH WORKER}: whether the batch's staged writes may yet be applied. If not, they never will.
  *   <li>{@code is-won TASK}: whether an attempt at it has been committed. A full node answers too.
  *   <li>{@code unwritten}, which reads: null if all are done, or the batches that are committed and not yet applied.
+ *   <li>{@code lease-staging BATCH} and {@code end-staging BATCH}: null. In between, {@code settle} keeps the batch.
  * </ul>
  */
 record NodeCalls(SetState set) implements TiedBatches.Judge {
@@ -213,6 +214,17 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
         return set.isDone() ? CommonResults.NULL : Values.result(set.commits.pendingBatches());
     }
 
+    void changeStagingLease(Arguments arguments, Invocation call) {
+        long batch = arguments.integer("BATCH");
+        arguments.end();
+        if (set.schedule != null && call.method().equals("lease-staging")) {
+            set.staging.renew(batch, call.now());
+        } else {
+            set.staging.end(batch);
+        }
+        call.complete(CommonResults.NULL);
+    }
+
     boolean settle(Arguments arguments, LogRules rules, long now) {
         long batch = arguments.integer("BATCH");
         long worker = arguments.integer("WORKER");
@@ -225,6 +237,7 @@ record NodeCalls(SetState set) implements TiedBatches.Judge {
         }
         if (set.commits.isPending(batch)
                 || (set.waves != null && set.waves.isGathering(batch))
+                || (worker != TaskCalls.CONTESTED && set.staging.isHeld(batch, now) && !set.commits.wasGivenUp(batch))
                 || mayBeStaging(worker, batch, rules)) {
             return true;
         }

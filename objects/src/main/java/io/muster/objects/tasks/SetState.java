@@ -40,6 +40,7 @@ final class SetState {
     private static final int JOB_DIGEST = 42;
 
     final Commits commits = new Commits();
+    final StagingLeases staging = new StagingLeases();
     final Precedence precedence = new Precedence();
     final TiedBatches tied = new TiedBatches();
     final Waiters observers = new Waiters();
@@ -227,6 +228,7 @@ final class SetState {
         watchers = new Watchers();
         commits.forgetGivenUp();
         precedence.clear();
+        staging.clear();
         tied.takeAll();
         observers.clear();
         context.wakeAll(result);
@@ -290,6 +292,7 @@ final class SetState {
         tied.shiftTimes(millis);
         watchers.shiftTimes();
         precedence.clear();
+        staging.clear();
         if (schedule != null) {
             schedule.shiftTimes(millis);
         }
@@ -307,6 +310,7 @@ final class SetState {
                 records.add(CUT_OFF, cutOff.stream().mapToLong(task -> task).toArray()));
         watchers.save(records);
         precedence.save(records);
+        staging.save(records);
         tied.save(records.add(TOOK, tookMillis == 0 ? new long[0] : new long[] {tookMillis}));
         if (job != 0 || haltMessage != null) {
             records.add(REPAIR, new ByteWriter().varint(job).text(haltMessage == null ? "" : haltMessage));
@@ -341,6 +345,7 @@ final class SetState {
                 case Commits.PENDING -> commits.restorePending(part);
                 case Commits.GIVEN_UP -> commits.giveUp(part.varint());
                 case Commits.KEPT -> commits.keepFor(part.varint(), part.natural());
+                case StagingLeases.TAG -> staging.restore(part);
                 case Precedence.TAG -> precedence.restore(part);
                 case TiedBatches.TAG -> tied.restore(part);
                 case Watchers.PROGRESS -> watchers.restoreProgress(part);
@@ -397,6 +402,7 @@ final class SetState {
                 + 2L * jobDigest.length()
                 + commits.bytes()
                 + precedence.bytes()
+                + staging.bytes()
                 + tied.bytes()
                 + (waves == null ? 0 : waves.bytes())
                 + watchers.bytes()

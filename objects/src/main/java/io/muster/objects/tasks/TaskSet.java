@@ -37,6 +37,8 @@ public final class TaskSet implements LiveObject {
                     entry("applied", SHRINKS),
                     entry("settle", SHRINKS),
                     entry("is-won", SHRINKS),
+                    entry("lease-staging", SHRINKS),
+                    entry("end-staging", SHRINKS),
                     entry("reserve", UPDATES),
                     entry("attend", SHRINKS),
                     entry("await-rivals", UPDATES),
@@ -112,6 +114,7 @@ public final class TaskSet implements LiveObject {
             case "settle" ->
                 call.complete(CommonResults.of(new NodeCalls(set).settle(arguments, call.rules(), call.now())));
             case "is-won" -> call.complete(CommonResults.of(new NodeCalls(set).isWon(arguments)));
+            case "lease-staging", "end-staging" -> new NodeCalls(set).changeStagingLease(arguments, call);
             case "reserve" -> new WaveCalls(set).reserve(arguments, call);
             case "attend" -> new WaveCalls(set).attend(arguments, call);
             case "await-rivals" -> new WaveCalls(set).awaitRivals(arguments, call);

@@ -1,5 +1,6 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,8 +26,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** On unequal heaps and nearly full nodes, a finished set equals one run of each task, and no set is aborted. */
@@ -244,5 +247,38 @@ class StagedRoomStoriesTest extends TaskStory {
     void attemptsThatFitOneByOneButNotAllAtOnceAreNotRefused() {
         limit(b, 6 << 20);
         assertAllSucceed(runFleet(24, task -> task.value(ON_B).set(new byte[600_000])));
+    }
+
+    /** Each takes over half the room while it is staged, in many pieces, and next to none afterwards. */
+    @ParameterizedTest
+    @CsvSource({"false, 1", "false, 9", "true, 1"})
+    void batchesThatEachStageAPartTakeTurns(boolean underQuota, int sets) {
+        limit(b, underQuota ? 200 << 20 : 6 << 20);
+        Namespace run =
+                valueOf(clientOf(a).muster().namespaces().createAsync("run", null, underQuota ? 5 << 20 : 1 << 30));
+        List<SimulatedClient> fleet = IntStream.range(0, 9)
+                .mapToObj(worker -> cluster.connect(
+                        "worker",
+                        cluster.builder()
+                                .addresses(cluster.machineOf(worker % 3).address())
+                                .pinned()
+                                .namespace(run),
+                        null))
+                .toList();
+        network.delay(_ -> 40 * MILLISECOND);
+        List<Answer> runs = fleet.stream()
+                .map(worker -> work(
+                        worker,
+                        worker.muster()
+                                .tasks(SET + fleet.indexOf(worker) % sets, 9 / sets)
+                                .withoutDuplicates(),
+                        task -> IntStream.range(0, 5000)
+                                .forEach(write ->
+                                        task.counter("c" + write % 2500).add(1))))
+                .toList();
+
+        within(200 * SECOND, () -> runs.stream().allMatch(Answer::isGiven));
+        assertAllSucceed(runs);
+        assertThat(valueOf(fleet.getFirst().muster().counter("c0").getAsync())).isEqualTo(18);
     }
 }
