@@ -17,4 +17,4 @@ and new stored state. A read needs neither.
 
 **Cost.** A beaten worker makes one more round trip, and may wait for other tasks' batches that were committed before it lost, and up to 50 ms more.
 
-**Tests.** `BeatenWorkerStoriesTest`, all six of whose runs failed before.
+**Tests.** `BeatenWorkerStoriesTest`, all six of whose runs failed before. In the simulator's runs of tasks, each worker that does not overlap now reads its last task's sums as it begins the next.

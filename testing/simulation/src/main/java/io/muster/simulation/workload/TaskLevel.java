@@ -136,6 +136,20 @@ final class TaskLevel {
                 });
     }
 
+    /** A worker that does not overlap has just finished the task, and begun another. */
+    void checkWritten(int task, SimulatedClient worker) {
+        for (String key : KEYS) {
+            worker.follow(worker.muster().readAsync("map", name + "/stats", "get", key))
+                    .then(seen -> {
+                        boolean isWritten =
+                                seen.isOk() && seen.value() instanceof Vector marks && marks.elements()[2 * task] == 1;
+                        require(
+                                isWritten || !seen.isOk(),
+                                "let " + worker + " go on before task " + task + " was written");
+                    });
+        }
+    }
+
     /** Checks how the level ended for this client, and then goes on. */
     void check(ModelResult ending, SimulatedClient client, Runnable next) {
         require(ending.isOk(), client + " ended with " + ending);

@@ -110,9 +110,17 @@ public final class TaskRun implements Workload {
                 .inBatchesOf(dice.oneOf(1, 1, 3))
                 .inPartsOf(dice.oneOf(8 << 20, 8 << 20, 100, 4000))
                 .heldBy(worker.toString());
-        tasks = dice.chance(0.3) ? tasks.overlapping() : tasks;
+        boolean overlaps = dice.chance(0.3);
+        tasks = overlaps ? tasks.overlapping() : tasks;
+        List<Integer> begun = new ArrayList<>();
         boolean[] left = {false};
-        CompletableFuture<?> run = tasks.runAsync(task -> attempt(worker, level, task, left))
+        CompletableFuture<?> run = tasks.runAsync(task -> {
+                    if (!overlaps && !begun.isEmpty()) {
+                        level.checkWritten(begun.getLast(), worker);
+                    }
+                    begun.add(task.index());
+                    return attempt(worker, level, task, left);
+                })
                 .exceptionallyCompose(failure -> failure instanceof TaskLevel.WorkFailed
                         ? CompletableFuture.completedFuture(null)
                         : CompletableFuture.failedFuture(failure));
