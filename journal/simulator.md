@@ -309,8 +309,8 @@ The profile was flat, with 13% in the audit's snapshots and 5% in the collector,
 | 900034278, 900052747 | **Open.** The same with both partners, so the groups stop, and `status` only says that they are electing. `RefusedByBothPartnersTest` has the way out. |
 | 901011377 | **Open.** A folder was started twice, and one copy was let in. The simulator then rolled back another node's disk. Partners that knew of the other copy went on to refuse the first, which left two doubtful folders in one group. |
 | 900073377, 901010970, 901012582, 901038398, 901038533, 901052352, 902000213, 902034142 | The check's, mended. A checkpoint has a generated id, and ends `EXPIRED` if it outlasts the time for which records are kept. Results are not promised for ever, and a checkpoint may be repeated. The check now allows that only for a checkpoint that is old enough. Six of the last campaign's seven look the same. |
-| 900024680, 901007651, 902031642 | **Open:** tasks crawl under leases of 30 or 200 ms, behind a log with a queue of 2 to 4.3 KB and syncs of 7 to 10 ms. There were 11,000 to 24,000 renewals beside 200 to 420 staged pieces. A late renewal is repeated on a new connection, and those are paced only after one has failed. |
-| 900050737, 901016554, and probably 820000996 at 6fd5df41 | **Open:** the same leases, with a queue of 0.5 KB and syncs of 18 ms. Staging takes over 2 s, so a group asks the set about the batch. Only the worker's lease keeps it, and that has lapsed, so the set gives up a batch that a live node is still staging. In both seeds, that was so for every batch that a running set gave up. |
+| 900024680, 901007651, 902031642 | [Mended](bugs/late-renewals-fill-a-slow-log.md): tasks crawl under leases of 30 or 200 ms, behind a log with a queue of 2 to 4.3 KB and syncs of 7 to 10 ms. There were 11,000 to 24,000 renewals beside 200 to 420 staged pieces. A late renewal is repeated on a new connection, and those are paced only after one has failed. |
+| 900050737, 901016554, and probably 820000996 at 6fd5df41 | [Mended](bugs/slow-batch-is-given-up.md): the same leases, with a queue of 0.5 KB and syncs of 18 ms. Staging takes over 2 s, so a group asks the set about the batch. Only the worker's lease keeps it, and that has lapsed, so the set gives up a batch that a live node is still staging. In both seeds, that was so for every batch that a running set gave up. |
 | 902054332 | The check's, mended. Entry 327 seemed to be relied on while on one disk. The second was a copy of a folder, made after the entry was logged. The audit now credits such a copy while a trusted replica there has the entry. |
 | 900034165 | A group split while its third voter was paused, and both other disks were harmed. After `trust-disk`, the third was refilled with the parent alone. Salvage then had no copy of the child, not even an old one, and `status` had not named it. Two lost disks are outside the promises. |
 | 900078093, 901019634, 902042285 | Fixed. We had suspected the check, wrongly. A sole voter's folder was damaged and later rolled back, and no current one was left. `status` only said to start the current one, and now also names salvage. |

@@ -1,6 +1,7 @@
 import os
 import time
 from concurrent.futures import BrokenExecutor, ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 from conftest import command, eventually, fails_with, python
@@ -92,6 +93,39 @@ def test_a_body_that_stopped_early_does_not_count_in_the_reopened_set(client):
         tasks.run(body)
     tasks.run(add)
     assert client.counter("sum").get() == 3
+
+
+def test_a_body_hears_of_an_abort_though_its_lease_has_ended(client):
+    tasks = client.tasks("level", 3, lease=0.3)
+
+    def body(task):
+        def win_it(other):
+            if other.index == task.index:
+                other.leave()
+
+        tasks.run(win_it)
+        time.sleep(1)
+        tasks.delete()
+        for _ in range(400):
+            task.check()
+            time.sleep(0.05)
+        pytest.fail("check() did not raise")
+
+    with fails_with(DidNotHappenError, Status.DELETED):
+        tasks.run(body)
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_too_many_writes_abort_the_set(client, goes_on):
+    def body(task):
+        with suppress(*[DidNotHappenError] * goes_on):
+            for _ in range(65_537):
+                add(task)
+
+    with fails_with(DidNotHappenError, Status.TOO_LARGE):
+        client.tasks("level", 1).run(body)
+    assert "task 0 is too large" in client.tasks("level", 1).status()["aborted"]
+    assert client.counter("sum").get() == 0
 
 
 def test_cancelling_a_run_reaches_a_running_call_and_a_waiter(run, monkeypatch):

@@ -7,7 +7,6 @@ from collections.abc import Generator, Mapping
 
 from ._engine.effect import may_wait
 from ._engine.request import Request
-from ._errors import DidNotHappenError, Status
 from ._handle import given
 from ._objects import Merge
 from ._task_worker import MAX_WRITES, operation
@@ -31,6 +30,7 @@ class Owner(Protocol):
     blocking: bool
 
     def check(self) -> None: ...
+    def refuse_as_too_large(self, reason: str) -> Exception: ...
     def enter(self, task: Task) -> None: ...
     def end(self, task: Task, error: BaseException | None) -> Generator[Request[Any], Any, None]: ...
     def lost_write(self, reason: str) -> None: ...
@@ -108,7 +108,9 @@ class Task:
         if may_wait(type, method):  # The cluster itself refuses a wait in a deployed type.
             raise ValueError(f"a task's writes cannot wait, as {method} may: call it through the client")
         if len(self._writes) >= MAX_WRITES:
-            raise DidNotHappenError(Status.TOO_LARGE, f"a task makes {MAX_WRITES} writes at most: use merge_all")
+            self._require_open(name)
+            why = f"a task makes {MAX_WRITES} writes at most: use merge_all"
+            raise self._loop.refuse_as_too_large(f"task {self.index} is too large: {why}")
         added = operation(type, name, method, arguments)  # At once, since the body may go on to change its arrays.
         self._require_open(name)
         self._writes.append(added)

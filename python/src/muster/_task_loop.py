@@ -62,6 +62,9 @@ class Loop:
     def check(self) -> None:
         self.worker.check()
 
+    def refuse_as_too_large(self, reason: str) -> Exception:
+        return self.worker.refuse_as_too_large(reason)
+
     def enter(self, task: Task) -> None:
         self._require_own_process()
         with self._lock:

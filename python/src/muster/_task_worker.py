@@ -62,6 +62,7 @@ class Worker:
         self._terms = terms
         self._count_and_job = (terms.count_of_tasks, *(() if terms.job is None else (digest_of(b"\3", terms.job),)))
         self._renewal: Request[Any] | None = None
+        self._too_large: MusterError | None = None
         self._options = options._replace(step=None, sequence=0)
         self._number = int.from_bytes(os.urandom(8), "little", signed=True)
         #: Whether its last attempt succeeded.
@@ -120,10 +121,17 @@ class Worker:
         """Gives back all its tasks. There is no error if the worker was only interrupted."""
         ending, self._ending, self._held, self._proven = self._ending, (), (), False
         with suppress(MusterError):  # The lease then lapses, and the body's own error matters more.
-            if error is None or self._cancellation() is not None:
+            if self._too_large is not None:
+                yield self._request("change", "abort", self._too_large.message)
+            elif error is None or self._cancellation() is not None:
                 yield self._about_lease("release")
             else:
                 yield self._about_lease("fail", *ending, *_described(error))
+
+    def refuse_as_too_large(self, reason: str) -> MusterError:
+        """The attempt can no longer finish, even if its body goes on, and giving it back aborts the set."""
+        self._too_large, self.has_failed = DidNotHappenError(Status.TOO_LARGE, reason), True
+        return self._too_large
 
     def check(self) -> None:
         """Raises if a renewal has found that no attempt can count any more."""
@@ -133,7 +141,7 @@ class Worker:
 
     def _cancellation(self) -> MusterError | None:
         error = self._renewal and self._renewal.error
-        return error if isinstance(error, MusterError) and error.status in _CANCELLING else None
+        return error if isinstance(error, MusterError) and error.status in _CANCELLING else self._too_large
 
     def release(self) -> Request[Any] | None:
         """Gives back the tasks that it has not begun to end."""
@@ -153,7 +161,8 @@ class Worker:
     def renewal(self) -> Request[Any] | None:
         """Any thread may ask. A worker that waits in `finish` learns only this way that its lease has ended."""
         grant, held = self._grants, self._ending + self._held
-        if not held or grant == self._ended_grant or self._cancellation() is not None:
+        # A body hears that its set has ended only from renewals, so they go on for it even without a lease.
+        if not held or (grant == self._ended_grant and self._ending) or self._cancellation() is not None:
             return None
 
         def renewed(still_held: bool) -> None:

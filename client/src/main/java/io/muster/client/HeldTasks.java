@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class HeldTasks {
     private static final int RENEWALS_PER_LEASE = 3;
 
-    /** A busy group puts old calls off for longer than new ones, so a stream of new connections would crowd those out. */
-    private static final Duration REDIAL_SPACING = Duration.ofSeconds(1);
+    /** Renewals of a shorter lease that come late are kept this far apart, or they would crowd the tasks' own calls out of a slow log. */
+    private static final Duration LATE_SPACING = Duration.ofSeconds(1);
 
     private static final Set<Status> CANCELLING =
             Set.of(Status.ABORTED, Status.DELETED, Status.NO_NAMESPACE, Status.DROPPED);
@@ -32,11 +32,16 @@ final class HeldTasks {
     private boolean leaseEnded;
     private boolean released;
 
+    /** A body hears that its set has ended only from renewals, so they go on for it even without a lease. */
+    private boolean isInBody;
+
     /** One at a time on each connection, or a slow cluster would get renewals faster than it answers them. */
     private boolean renewing;
 
     private boolean renewingApart;
     private long beatsBeforeRedial;
+    private long beatsUnanswered;
+    private long beatsToRest;
     private volatile @Nullable MusterException cancellation;
 
     record Failure(String error, byte[] traceback) {}
@@ -66,6 +71,13 @@ final class HeldTasks {
         return found == null ? null : new DidNotHappenException(found.status(), String.valueOf(found.getMessage()));
     }
 
+    /** The attempt can no longer finish, even if its body goes on, and giving it back aborts the set. */
+    MusterException refuseAsTooLarge(String reason) {
+        MusterException refusal = new DidNotHappenException(Status.TOO_LARGE, reason);
+        cancellation = refusal;
+        return refusal;
+    }
+
     void requireWanted() {
         MusterException found = cancellation();
         if (found != null) {
@@ -81,8 +93,13 @@ final class HeldTasks {
         return size() == 0;
     }
 
-    synchronized int firstTask() {
+    synchronized int beginFirst() {
+        isInBody = true;
         return (int) tasks[first];
+    }
+
+    synchronized void endBody() {
+        isInBody = false;
     }
 
     /** If the lease has ended, the others have been set free, so it drops them too. */
@@ -110,9 +127,14 @@ final class HeldTasks {
                 return CompletableFuture.completedFuture(0L);
             }
             Caller brief = caller.withDeadline(lease); // After that, it has lapsed anyway.
-            release = failure == null || cancellation != null
-                    ? request(brief, "release", worker)
-                    : request(brief, "fail", worker, firstTask(), failure.error, failure.traceback);
+            MusterException found = cancellation;
+            if (found != null && found.status() == Status.TOO_LARGE) {
+                release = request(caller, "abort", String.valueOf(found.getMessage()));
+            } else if (failure == null || found != null) {
+                release = request(brief, "release", worker);
+            } else {
+                release = request(brief, "fail", worker, tasks[first], failure.error, failure.traceback);
+            }
             first = tasks.length;
         }
         caller.engine().submitPaced(release);
@@ -126,7 +148,11 @@ final class HeldTasks {
         boolean apart;
         synchronized (this) {
             boolean mayDial = beatsBeforeRedial-- <= 0 && !renewingApart;
-            if (isEmpty() || leaseEnded || (renewing && !mayDial)) {
+            beatsUnanswered = renewing ? beatsUnanswered + 1 : 0;
+            if (beatsToRest-- > 0) {
+                return;
+            }
+            if (isEmpty() || (leaseEnded && (!isInBody || cancellation != null)) || (renewing && !mayDial)) {
                 return;
             }
             apart = renewing;
@@ -145,14 +171,17 @@ final class HeldTasks {
             if (failure instanceof MusterException refusal && CANCELLING.contains(refusal.status())) {
                 cancellation = refusal;
             }
-            renewed(grant, apart, failure != null, Boolean.FALSE.equals(held) || cancellation != null);
+            renewed(grant, apart, Boolean.FALSE.equals(held) || cancellation != null);
         });
     }
 
     /** A worker that waits in {@code finish} learns only this way that its lease has ended. */
-    private synchronized void renewed(int grant, boolean apart, boolean failed, boolean ended) {
-        if (apart && failed) {
-            beatsBeforeRedial = REDIAL_SPACING.minus(lease).dividedBy(lease.dividedBy(RENEWALS_PER_LEASE));
+    private synchronized void renewed(int grant, boolean apart, boolean ended) {
+        long pause = LATE_SPACING.minus(lease).dividedBy(lease.dividedBy(RENEWALS_PER_LEASE));
+        if (apart) {
+            beatsBeforeRedial = pause;
+        } else if (beatsUnanswered >= RENEWALS_PER_LEASE) {
+            beatsToRest = pause;
         }
         renewing &= apart;
         renewingApart &= !apart;

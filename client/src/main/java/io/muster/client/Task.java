@@ -5,7 +5,6 @@ import io.muster.client.engine.Operations;
 import io.muster.client.engine.TaskWrite;
 import io.muster.protocol.BuiltInMethods;
 import io.muster.protocol.Operation;
-import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Task {
     private final int index;
     private final Consumer<String> onLostWrite;
-    private final Runnable check;
+    private final HeldTasks held;
     private final boolean borrows;
     private List<TaskWrite> writes = new ArrayList<>(2);
     private State state = State.OPEN;
@@ -32,8 +31,8 @@ public final class Task {
         FAILED
     }
 
-    Task(int index, boolean borrows, Consumer<String> onLostWrite, Runnable check) {
-        this.check = check;
+    Task(int index, boolean borrows, Consumer<String> onLostWrite, HeldTasks held) {
+        this.held = held;
         this.borrows = borrows;
         this.index = index;
         this.onLostWrite = onLostWrite;
@@ -46,7 +45,7 @@ public final class Task {
 
     /** Throws once the lease's renewal has found the set aborted or deleted, or its namespace dropped. It makes no call. */
     public void check() {
-        check.run();
+        held.requireWanted();
     }
 
     /** Makes this the worker's last task: once it has finished, the worker leaves without waiting for the others. */
@@ -103,8 +102,7 @@ public final class Task {
     private synchronized State add(TaskWrite write) {
         if (state == State.OPEN) {
             if (writes.size() == TaskCalls.MAX_WRITES) {
-                throw new DidNotHappenException(
-                        Status.TOO_LARGE, "a task makes " + TaskCalls.MAX_WRITES + " writes at most: use mergeAll");
+                throw held.refuseAsTooLarge(this + " is too large: " + TaskCalls.TOO_MANY_WRITES + ": use mergeAll");
             }
             writes.add(write);
         }

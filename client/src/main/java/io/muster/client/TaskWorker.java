@@ -271,7 +271,7 @@ final class TaskWorker {
         if (held.isEmpty()) {
             return send(loopCall("claim", withClaim())).thenCompose(this::claimed);
         }
-        current = new Task(held.firstTask(), caller.lends(), this::onLostWrite, held::requireWanted);
+        current = new Task(held.beginFirst(), caller.lends(), this::onLostWrite, held);
         return completedFuture(current);
     }
 
@@ -297,6 +297,7 @@ final class TaskWorker {
     }
 
     private CompletableFuture<@Nullable Task> finish(Task task) {
+        held.endBody();
         MusterException cancellation = held.cancellation();
         if (cancellation != null) {
             task.giveUp(); // Its work may have stopped early, and the set may have been reopened since.

@@ -23,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TasksTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
@@ -203,11 +205,11 @@ class TasksTest {
 
     @Test
     void aSlowClusterHasOneRenewalAtATimeOnEachOfTwoConnections() {
-        ada.tasks("t", 3).withLease(Duration.ofMillis(300)).runAsync(task -> new CompletableFuture<>());
+        ada.tasks("t", 3).withLease(Duration.ofMillis(1200)).runAsync(task -> new CompletableFuture<>());
         Received claim = cluster.next();
         claim.answer(new long[] {2});
         for (int round = 0; round < 2; round++) {
-            cluster.run(400);
+            cluster.run(1600);
             List<Received> renewals = sent(2);
             assertThat(renewals).allMatch(renew -> renew.call().operation().startsWith("tasks t renew"));
             assertThat(renewals.get(0).connection()).isSameAs(claim.connection());
@@ -223,6 +225,24 @@ class TasksTest {
         int before = cluster.connections.size();
         cluster.run(1500);
         assertThat(cluster.connections).hasSize(before + 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 50})
+    void aShortLeaseInASlowClusterIsNotRenewedAsFastAsItCanBe(int answerMillis) {
+        ada.tasks("t", 3).withLease(Duration.ofMillis(30)).runAsync(task -> new CompletableFuture<>());
+        Received claim = cluster.next();
+        claim.answer(new long[] {2});
+        List<Received> renewals = new ArrayList<>();
+        for (int millis = 0; millis < 2000; millis += answerMillis) {
+            cluster.run(answerMillis);
+            List<Received> due = cluster.takeAll();
+            due.forEach(renew -> renew.answer(true));
+            renewals.addAll(due);
+        }
+        assertThat(renewals)
+                .filteredOn(renew -> answerMillis > 30 || !renew.connection().equals(claim.connection()))
+                .hasSizeBetween(1, 6);
     }
 
     @Test
@@ -285,7 +305,13 @@ class TasksTest {
 
     @Test
     void aWaitIsRefusedButNotAnOwnTypesMethodOfTheSameName() {
-        Task task = new Task(0, false, problem -> {}, () -> {});
+        CompletableFuture<Task> begun = new CompletableFuture<>();
+        ada.tasks("t", 3).runAsync(given -> {
+            begun.complete(given);
+            return new CompletableFuture<>();
+        });
+        cluster.next().answer(new long[] {2});
+        Task task = assertThat(begun).isDone().actual().join();
         assertThatThrownBy(() -> task.call("queue", "q", "take")).hasMessageContaining("cannot wait");
         task.call("basket", "b", "take");
         assertThat(task.finish()).hasSize(1);
