@@ -224,7 +224,7 @@ public final class Node {
         pulls.serve(Pulls.Service.CALL, (_, address, answer) -> relays.serveCall(new ByteReader(address), answer));
         relays.add(pileSender);
         replyBatcher.answerPilesThrough(pileReceiver);
-        WaveExchange waves = new WaveExchange(pulls, adders);
+        WaveExchange waves = new WaveExchange(pulls, adders, clock::nanos);
         taskBatchers = new AttemptBatchers(clock::nanos, pileMemory, waves);
         cutOff = new CutOff(id, groups, peers, this::map, this::outliers, settings.timing());
         readiness = new Readiness(id, this::map, clock, groups, condition, peers, cutOff, relays, waves);

@@ -247,7 +247,7 @@ final class AttemptBatcher {
     }
 
     BatchLease placeInRoomQueue(BatcherPort port, long batch) {
-        return new BatchLease(port, node::nanos, node.roomQueue.placeOf(batch, port));
+        return new BatchLease(port, node::nanos, node.waves.roomQueue.placeOf(batch, port));
     }
 
     long nanos() {

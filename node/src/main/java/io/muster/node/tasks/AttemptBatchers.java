@@ -27,7 +27,6 @@ public final class AttemptBatchers {
     public final TaskSources sources = new TaskSources();
 
     final WaveExchange waves;
-    final RoomQueue roomQueue;
 
     private final PileMemory memory;
     private final Map<Key, AttemptBatcher> batchers = new ConcurrentHashMap<>();
@@ -42,7 +41,6 @@ public final class AttemptBatchers {
         this.nanoClock = nanoClock;
         this.memory = memory;
         this.waves = waves;
-        roomQueue = new RoomQueue(waves.pulls, nanoClock);
         maxBytes = memory.limitBytes() / 4 * 3;
     }
 

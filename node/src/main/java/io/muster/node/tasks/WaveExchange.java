@@ -11,12 +11,14 @@ import io.muster.protocol.eras.EraRange;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives other nodes the sums that this home holds for waves: a list of their parts to a driver, and each part to its gatherer. Thread-safe. */
 public final class WaveExchange {
     final Pulls pulls;
     final Adders adders;
+    final RoomQueue roomQueue;
 
     private final Map<Long, Holder> byDesk = new ConcurrentHashMap<>();
     private volatile boolean leaving;
@@ -33,7 +35,8 @@ public final class WaveExchange {
         TaskSources sources();
     }
 
-    public WaveExchange(Pulls pulls, Adders adders) {
+    public WaveExchange(Pulls pulls, Adders adders, LongSupplier nanoClock) {
+        roomQueue = new RoomQueue(pulls, nanoClock);
         this.pulls = pulls;
         this.adders = adders;
         pulls.serve(
