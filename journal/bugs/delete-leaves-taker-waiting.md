@@ -16,3 +16,6 @@ grant was lost on its way gets the same answer. Older entries are kept apart by 
 **Tests.** `GroupLeasesTest.aRequestThatLostItsGrantToADeleteEndsThoughTheQueueIsMadeAgain`, and the two stories of a delete in `LeaseStoriesTest`.
 
 **Python's client** has the same fix, shown by `test_a_delete_just_after_the_grant_ends_the_wait` in `python/tests/test_leases.py`.
+
+**The simulator's model** let a take end with `DELETED` only if it had found the queue empty. Seed 89 had one that began at a queue of ten items, just before a delete. The model now
+allows that only for a take that asked again while an item was free. A delete must still fall within the take.

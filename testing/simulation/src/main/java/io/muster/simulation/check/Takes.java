@@ -91,9 +91,14 @@ final class Takes {
                 || (call.ended(Status.WAIT_LIMIT) && call.request().hasWaitLimit())) {
             return List.of(step(call, "find-none", straysDuring(narrowed(call))));
         } else if (call.ended(Status.DELETED) && call.request().isWait()) {
-            return List.of(step(call, "park", straysDuring(call)));
+            return List.of(step(call, "park", straysDuring(call), hasAskedAgain(call) ? 1 : 0));
         }
         throw new Violation("no take may end like this: " + call);
+    }
+
+    /** Only a further request, or a copy of the first, can learn that a delete took the take's grant. */
+    private boolean hasAskedAgain(Exchange take) {
+        return receivesOf(take).size() > 1 || mostRepeats.applyAsLong(take) > 0;
     }
 
     private List<Exchange> attemptsAt(Exchange take) {

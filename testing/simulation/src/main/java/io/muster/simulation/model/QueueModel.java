@@ -65,7 +65,11 @@ record QueueModel(
     private @Nullable QueueModel step(ModelRequest request) {
         return switch (request.method()) {
             case "stray" -> new QueueModel(items, strays + request.number(0), inHand, servedUpTo, waiters);
-            case "find-none", "park" -> passOver(items.size(), request.number(0));
+            case "find-none" -> passOver(items.size(), request.number(0));
+            case "park" -> {
+                boolean holdsGrant = request.number(1) == 1 && items.stream().anyMatch(Item::mayBeFree);
+                yield holdsGrant ? this : passOver(items.size(), request.number(0));
+            }
             case "see" -> {
                 int place = firstFree(request.argument(0)::equals);
                 yield place < 0 ? null : passOver(place, request.number(1));
