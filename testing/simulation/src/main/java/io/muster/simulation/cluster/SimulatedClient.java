@@ -219,7 +219,7 @@ public final class SimulatedClient {
             return limit(view, request).awaitAsync(request.type(), request.name(), request.method(), arguments);
         }
         return request.isRead() && !named
-                ? view.readAsync(request.type(), request.name(), request.method(), arguments)
+                ? view.unrecorded().readAsync(request.type(), request.name(), request.method(), arguments)
                 : view.callAsync(request.type(), request.name(), request.method(), arguments);
     }
 
