@@ -15,9 +15,16 @@ record Copy(
         int group,
         int end,
         Recency recency,
-        List<Integer> voters) {
+        List<Integer> voters,
+        long digest,
+        List<String> keysInDoubt) {
     boolean covers(int slot) {
         return group <= slot && slot < end;
+    }
+
+    /** Whether the same entries have given the two different states. */
+    boolean contradicts(Copy other) {
+        return group == other.group && recency.equals(other.recency) && digest != other.digest;
     }
 
     /** Loads the copy again, and keeps only these of its slots. */

@@ -109,7 +109,7 @@ public final class Salvage {
                 reconciliation.noteNamespacesOf(state);
             }
             sink.accept(state);
-            List<String> keysInDoubt = state.view().keysInDoubt();
+            List<String> keysInDoubt = keysInDoubtOf(best);
             keysInDoubt.forEach(
                     key -> remarks.add("Release 0.5.0 may have dropped a min or max of zeros: " + key + "."));
             ranges.add(judge(start, end, best, Reconciliation.restsOnGuess(state) || !keysInDoubt.isEmpty()));
@@ -198,7 +198,8 @@ public final class Salvage {
         if (best == null) {
             return new Range(start, end, Verdict.NO_COPY, planned);
         }
-        if (outvoted.stream().anyMatch(copy -> copy.group() < end && start < copy.end())) {
+        if (outvoted.stream().anyMatch(copy -> copy.group() < end && start < copy.end())
+                || haveDiffered(best.group())) {
             return new Range(start, end, Verdict.DISPUTED, List.of());
         }
         Predicate<Integer> isSound = node -> holdsOfAll(node, folder -> folder.hasAllOf(best.group()));
@@ -219,6 +220,22 @@ public final class Salvage {
         absent.addAll(planned);
         absent.removeIf(isSound);
         return new Range(start, end, whole ? Verdict.WHOLE : Verdict.PERHAPS_OLD, List.copyOf(absent));
+    }
+
+    /** Each copy replays from a snapshot of its own, and so may know of other keys. */
+    private List<String> keysInDoubtOf(@Nullable Copy best) {
+        return copies.stream()
+                .filter(copy -> best != null && copy.group() == best.group())
+                .flatMap(copy -> copy.keysInDoubt().stream())
+                .distinct()
+                .toList();
+    }
+
+    private boolean haveDiffered(int group) {
+        List<Copy> sound = copies.stream()
+                .filter(copy -> copy.group() == group && copy.folder().hasAllOf(group))
+                .toList();
+        return sound.stream().anyMatch(copy -> sound.stream().anyMatch(copy::contradicts));
     }
 
     /** Of several folders of one node, any that is not known to be old may be the one that it last ran on. */

@@ -95,6 +95,14 @@ final class SurveyedFolder {
         }
     }
 
+    private static long digestOf(GroupState state) {
+        GroupState.Snapshot snapshot = state.freeze();
+        while (snapshot.nextChunk() != null) {
+            // The digest is known only after the last chunk.
+        }
+        return snapshot.digest();
+    }
+
     /** Returns what could not be loaded. */
     private List<String> findCopies(
             StoredReplicas source, BiConsumer<Copy, GroupState> onState, Consumer<Copy> onCopy) {
@@ -108,7 +116,15 @@ final class SurveyedFolder {
                 for (StoredReplicas.Loaded replica : family) {
                     GroupState state = replica.state();
                     Copy copy = new Copy(
-                            this, source, root, state.start(), state.end(), replica.recency(), replica.voters());
+                            this,
+                            source,
+                            root,
+                            state.start(),
+                            state.end(),
+                            replica.recency(),
+                            replica.voters(),
+                            digestOf(state),
+                            state.view().keysInDoubt());
                     onCopy.accept(copy);
                     onState.accept(copy, state);
                 }

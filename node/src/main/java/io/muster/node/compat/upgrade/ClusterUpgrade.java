@@ -162,7 +162,7 @@ public final class ClusterUpgrade {
     }
 
     private void reportKeysInDoubt() {
-        if (owesKeysInDoubt && !standing.isUndecided()) {
+        if (owesKeysInDoubt) {
             owesKeysInDoubt = false;
             keysInDoubt = KeysInDoubt.report(
                     findings.keysInDoubt(), String.valueOf(map.get().addressOf(self)));
@@ -170,7 +170,9 @@ public final class ClusterUpgrade {
     }
 
     public UpgradeStatus status() {
-        reportKeysInDoubt();
+        if (!standing.isUndecided()) {
+            reportKeysInDoubt();
+        }
         String stage = standing.refusal() != null ? UpgradeStatus.REFUSED + standing.refusal() : summary;
         return new UpgradeStatus(standing.trial.isOn() ? "the upgrade " + stage : "", standing.notice(), keysInDoubt);
     }
@@ -183,6 +185,9 @@ public final class ClusterUpgrade {
     private void answer(int asker, Poll poll) {
         rollCall.onPollFrom(asker, clock.now());
         summary = poll.summary();
+        if (findings.obstacle().isEmpty()) {
+            reportKeysInDoubt(); // A node that dies in its commit would never get to it.
+        }
         HalfDoneWorkers workers = poll.decisive() ? findings.workersInShareOf(self) : new HalfDoneWorkers();
         new Report(
                         poll.askedAt(),

@@ -1,5 +1,6 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.oldlogs.OldEntries.operation;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +23,8 @@ class DroppedMergeStoriesTest extends TrialStory {
     void anUpgradeOfEqualReplicasIsCommitted() {
         cluster.members().forEach(machine -> stopAndAppend(machine, zerosAfter("merge")));
         upgradeAll();
+        assertThat(world.runUntil(() -> !warnings().isEmpty(), MINUTE)).isTrue();
+        assertThat(cluster.members()).as("named before any commit").allMatch(TrialStory::isEarlierReleases);
         untilCommitted();
 
         assertThat(warnings()).singleElement().asString().contains(NAMED);

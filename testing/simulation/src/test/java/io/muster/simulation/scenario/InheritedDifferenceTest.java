@@ -5,6 +5,7 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.replica.GroupReplica;
+import io.muster.node.salvage.SalvageFindings.Verdict;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -33,6 +34,19 @@ class InheritedDifferenceTest extends TrialStory {
         goBack(cluster.members());
         untilHealthy();
         assertReturns(send(GET), 107);
+    }
+
+    @Test
+    void aSalvageOfSuchFoldersGivesNoAllClear() {
+        applyPrivately(a, "counter", TAG + "trees", "add", 7);
+        add(100);
+        world.runFor(SECOND / 2);
+
+        Salvaged salvaged = new Salvaged(cluster.members().stream()
+                .map(machine -> machine.drive().disk().copy())
+                .toList());
+
+        assertThat(salvaged.verdictOn(ADD.name())).isEqualTo(Verdict.DISPUTED);
     }
 
     @Test
