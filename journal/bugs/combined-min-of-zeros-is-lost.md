@@ -29,7 +29,9 @@ values, and so does `salvage`.
 | Replay, keep every write that may have been acknowledged, and name the keys. | Chosen. If replicas then differ, the upgrade is refused as before, and now names the keys to set under 0.5.0. |
 
 **What remains.** If a key was put before the last snapshot, and a `compare-and-set` on its old value rightly failed after a merge of zeros, the
-replay lets it succeed. The log is the same in both histories. The key is named with both values, and a retry on the merged value still wins.
+replay lets it succeed. The log is the same in both histories. The key is named with both values.
+A first version let the later one win where a `compare-and-set` succeeds in each history. An independent test saw that undo two acknowledged writes
+among 1,600 keys, so such an upgrade is now refused.
 Where every replica's snapshot covers the merge, nothing shows which key it was.
 
 **Tests.** `FormsTest` compares every type and operation with a plain model, under combining and reloads. `DroppedMergesTest`,

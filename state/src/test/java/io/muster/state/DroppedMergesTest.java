@@ -46,14 +46,18 @@ class DroppedMergesTest {
     }
 
     @Test
-    void theRetryOfOneThatMayHaveFailedIsKeptToo() {
+    void aKeyIsContestedOnceOneHasSucceededInEachHistory() {
         call("put", pair(50));
         group.reload();
         mergeZeros();
         call("compare-and-set", pair(50), pair(51));
+        assertThat(group.state.view().hasContestedKey()).isFalse();
 
         assertThat(call("compare-and-set", pair(0), pair(1))).isEqualTo(true);
         assertThat(keysInDoubt()).singleElement().asString().endsWith("holds [1, 1], may have held [51, 51]");
+        assertThat(group.state.view().hasContestedKey()).isTrue();
+        call("set", pair(51));
+        assertThat(group.state.view().hasContestedKey()).isFalse();
     }
 
     @Test

@@ -42,10 +42,11 @@ public final class DroppedMerges {
      *
      * @param rival what the release may have held instead
      * @param due what it would hold if every merge had been made
+     * @param sidesWritten in how many of the two histories a compare-and-set has succeeded
      */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Doubt(byte @Nullable [] rival, byte @Nullable [] due) {
-        static final Doubt NONE = new Doubt(null, null);
+    private record Doubt(byte @Nullable [] rival, byte @Nullable [] due, int sidesWritten) {
+        static final Doubt NONE = new Doubt(null, null, 0);
     }
 
     public DroppedMerges copy() {
@@ -73,6 +74,11 @@ public final class DroppedMerges {
                         + clause(", may have held ", each.getValue().rival)
                         + clause(", and with every merge would hold ", each.getValue().due))
                 .toList();
+    }
+
+    /** Whether either value of some key would undo a write that may have been acknowledged. */
+    public boolean isContested(LiveMap map) {
+        return doubtsOf(map).values().stream().anyMatch(doubt -> doubt.sidesWritten == 2);
     }
 
     public void apply(LiveMap map, Invocation call) {
@@ -136,7 +142,10 @@ public final class DroppedMerges {
     private Doubt afterZeros(Doubt doubt, Object old, Addend zeros) {
         byte[] before = StoredValues.result(old);
         boolean isLoaded = old instanceof byte[] && !written.contains(old);
-        return new Doubt(isLoaded ? before : doubt.rival, merged(doubt.due == null ? before : doubt.due, zeros));
+        return new Doubt(
+                isLoaded ? before : doubt.rival,
+                merged(doubt.due == null ? before : doubt.due, zeros),
+                doubt.sidesWritten);
     }
 
     private void compareAndSet(LiveMap map, Invocation call, Key key, byte[] expected) {
@@ -145,11 +154,12 @@ public final class DroppedMerges {
         if (doubt.rival != null && Canonical.areEqual(doubt.rival, expected)) {
             byte[] held = StoredValues.result(old);
             map.replace(key, old, Arrays.equals(doubt.rival, CommonResults.NULL) ? null : StoredValues.of(doubt.rival));
-            doubt = new Doubt(held, doubt.due == null ? held : doubt.due);
+            doubt = new Doubt(held, doubt.due == null ? held : doubt.due, doubt.sidesWritten == 0 ? 0 : 2);
             note(map, key, doubt);
         }
-        if (changes(map, call, key) && doubt.due != null && Canonical.areEqual(doubt.due, expected)) {
-            doubt = new Doubt(doubt.rival, null);
+        if (changes(map, call, key)) {
+            boolean wasDue = doubt.due != null && Canonical.areEqual(doubt.due, expected);
+            doubt = new Doubt(doubt.rival, wasDue ? null : doubt.due, Math.max(1, doubt.sidesWritten));
         }
         note(map, key, doubt);
     }
@@ -185,9 +195,9 @@ public final class DroppedMerges {
     }
 
     private static Doubt change(Doubt doubt, UnaryOperator<byte[]> change) {
+        byte[] rival = doubt.rival == null ? null : change.apply(doubt.rival);
         return new Doubt(
-                doubt.rival == null ? null : change.apply(doubt.rival),
-                doubt.due == null ? null : change.apply(doubt.due));
+                rival, doubt.due == null ? null : change.apply(doubt.due), rival == null ? 0 : doubt.sidesWritten);
     }
 
     private static byte[] merged(byte[] value, Addend addend) {

@@ -49,6 +49,9 @@ public interface StateView {
     /** A phrase for each key that release 0.5.0's log has left in doubt. If there are any, it visits every object. */
     List<String> keysInDoubt();
 
+    /** Whether either value of one of those would undo a write that may have been acknowledged. */
+    boolean hasContestedKey();
+
     /** An estimate of the heap held, in constant time. */
     long bytes();
 

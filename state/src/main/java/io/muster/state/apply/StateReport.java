@@ -128,6 +128,11 @@ record StateReport(
     }
 
     @Override
+    public boolean hasContestedKey() {
+        return DroppedMergeSurvey.findsContest(namespaces);
+    }
+
+    @Override
     public long bytes() {
         return namespaces.bytes() + gate.fragmentBytes();
     }

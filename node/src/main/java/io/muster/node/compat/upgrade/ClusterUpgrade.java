@@ -133,11 +133,15 @@ public final class ClusterUpgrade {
     public void refuseIfUnsound() {
         String fault = standing.isUndecided() ? findings.fault() : null;
         if (fault != null) {
-            standing.refuse(
-                    ("%1$s. No folder has been changed, so release %2$s still starts on them. Restore a backup that it"
-                                    + " took into a new cluster of this release, or use `muster salvage` if you can get none")
-                            .formatted(fault, standing.trial.earlierRelease()));
+            refuse(fault);
         }
+    }
+
+    private void refuse(String fault) {
+        standing.refuse(
+                ("%1$s. No folder has been changed, so release %2$s still starts on them. Restore a backup that it"
+                                + " took into a new cluster of this release, or use `muster salvage` if you can get none")
+                        .formatted(fault, standing.trial.earlierRelease()));
     }
 
     public void tick(long now) {
@@ -185,8 +189,13 @@ public final class ClusterUpgrade {
     private void answer(int asker, Poll poll) {
         rollCall.onPollFrom(asker, clock.now());
         summary = poll.summary();
-        if (findings.obstacle().isEmpty()) {
+        if (owesKeysInDoubt && findings.obstacle().isEmpty()) {
             reportKeysInDoubt(); // A node that dies in its commit would never get to it.
+            if (findings.hasContestedKey()) {
+                refuse(
+                        "the log does not say which of two compare-and-sets release 0.5.0 made after a min or max of zeros");
+                return;
+            }
         }
         HalfDoneWorkers workers = poll.decisive() ? findings.workersInShareOf(self) : new HalfDoneWorkers();
         new Report(

@@ -44,6 +44,12 @@ public record TrialFindings(Replicas groups) {
                 .toList();
     }
 
+    /** A later entry may settle a contest, so this counts only once there is no {@link #obstacle}. */
+    public boolean hasContestedKey() {
+        return groups.all().stream()
+                .anyMatch(group -> group.hasState() && group.state().view().hasContestedKey());
+    }
+
     /** Each group is in the share of its first voter. */
     public HalfDoneWorkers workersInShareOf(int node) {
         HalfDoneWorkers workers = new HalfDoneWorkers();
