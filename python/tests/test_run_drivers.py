@@ -16,7 +16,8 @@ import cloudpickle
 import joblib
 import numpy
 import pytest
-from conftest import eventually
+from conftest import eventually, python
+from proxy import Proxy
 
 import muster
 import muster.worker
@@ -395,3 +396,16 @@ def test_the_results_of_drivers_that_keep_failing_do_not_pile_up(name, monkeypat
         with failing(name, launch=in_thread) as night:
             assert night.client.map("run/data").size() == min(number, 2)
             night.executor.submit(bytes, night.share(bytes(400_000 + number))).result()
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="a worker waits for its cluster without limit")
+def test_a_worker_whose_cluster_has_gone_leaves_at_its_time_limit(name, cluster):
+    with muster.Run(name, workers=0) as night, contextlib.ExitStack() as ending:
+        future = night.executor.submit(int)
+        with Proxy(cluster.nodes[0]) as proxy:
+            event = {**night.event, "cluster": proxy.address, "nodes": "only-given", "seconds": 8, "idle": 600}
+            worker = ending.enter_context(python("-c", f"import muster.worker; muster.worker.handler({event})"))
+            ending.callback(worker.kill)
+            ending.callback(future.cancel)
+            future.result(60)
+        worker.wait(12)
