@@ -126,6 +126,11 @@ final class TrialDisk implements Disk {
     }
 
     @Override
+    public int blockBytes() {
+        return folder.blockBytes();
+    }
+
+    @Override
     public long createdAt() {
         return folder.createdAt();
     }

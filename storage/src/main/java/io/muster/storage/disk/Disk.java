@@ -40,6 +40,11 @@ public interface Disk {
 
     long freeBytes() throws IOException;
 
+    /** A power loss may spoil the whole of any block of this size that is being written to. */
+    default int blockBytes() {
+        return 1;
+    }
+
     /** When the file system created the folder's first file. A copy of it has another time, though a copy of the disk has not. */
     default long createdAt() {
         return 0;

@@ -234,6 +234,11 @@ public final class FileDisk implements Disk, Closeable {
         return Files.exists(file) && !Files.getAttribute(file, "unix:nlink").equals(1);
     }
 
+    @Override
+    public int blockBytes() {
+        return DirectAppender.BLOCK_BYTES;
+    }
+
     /** The store asks this regularly even when idle, so it is also when all the files are looked at. */
     @Override
     public long freeBytes() throws IOException {

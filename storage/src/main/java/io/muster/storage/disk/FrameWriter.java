@@ -44,6 +44,11 @@ public final class FrameWriter implements Closeable {
         return new FilePosition(salt, position);
     }
 
+    /** Where the frames would end after this one. */
+    public long endAfter(Payload frame) {
+        return position + HEADER_BYTES + frame.length();
+    }
+
     public void write(Payload frame) throws IOException {
         write(frame, 0);
     }
@@ -58,7 +63,7 @@ public final class FrameWriter implements Closeable {
         ByteWriter header =
                 new ByteWriter(HEADER_BYTES).i64(salt).i32(frame.length()).i32((int) checksum.getValue());
         header.i32(Framing.headerChecksum(header.array(), 0, salt, position));
-        long end = position + HEADER_BYTES + frame.length();
+        long end = endAfter(frame);
         Payload zeros = Payload.of(ZEROS, 0, end > fileBytes ? growthBytes : 0);
         file.write(position, Payload.join(header.takePayload(), frame, zeros));
         fileBytes = Math.max(fileBytes, end + zeros.length());

@@ -27,6 +27,7 @@ public sealed interface Change {
     static Change decode(ByteReader in) {
         int tag = in.u8();
         return switch (tag) {
+            case Padding.TAG -> Padding.skip(in);
             case Append.TAG -> new Append(in.i32(), in.i64(), in.i64(), Payload.of(in.blob()));
             case Save.TAG -> new Save(in.i32(), in.blob());
             case Adopt.TAG -> new Adopt(in.i32(), FilePosition.decode(in), in.i64(), in.bool());
@@ -101,6 +102,27 @@ public sealed interface Change {
         @Override
         public void encode(ByteWriter out) {
             shelf.encode(out.u8(TAG));
+        }
+    }
+
+    /** Zeros, of which the first is the tag, up to the end of the frame. */
+    record Padding(int bytes) implements Change {
+        static final int TAG = 0;
+
+        private static Padding skip(ByteReader in) {
+            int rest = in.remaining();
+            in.skip(rest);
+            return new Padding(1 + rest);
+        }
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.raw(new byte[bytes]);
+        }
+
+        @Override
+        public long size() {
+            return bytes;
         }
     }
 

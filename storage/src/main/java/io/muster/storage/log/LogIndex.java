@@ -36,7 +36,7 @@ final class LogIndex {
 
     void apply(Change change) {
         changeBytes += change.size();
-        damaged &= change instanceof Change.Trim;
+        damaged &= change instanceof Change.Trim || change instanceof Change.Padding;
         switch (change) {
             case Change.Append append -> {
                 narrowShelf(append.group(), 0, append.index() - 1);
@@ -69,6 +69,7 @@ final class LogIndex {
                 groups.remove(shelf.group());
             }
             case Change.Trim trim -> trimTo(trim.firstSegment());
+            case Change.Padding _ -> {}
         }
     }
 

@@ -24,6 +24,10 @@ final class LogRecovery {
     private final Set<String> needed = new HashSet<>();
     private final boolean provenCurrent;
     private final boolean behindMark;
+
+    /** Then the last frame was synced, and writing it again would only put it at risk. */
+    private final boolean endsAtMark;
+
     private final long markedLineage;
 
     /** Reads the folder and changes nothing. */
@@ -44,6 +48,7 @@ final class LogRecovery {
                 && Set.copyOf(files).containsAll(needed);
         markedLineage = mark == null ? 0 : mark.lineage();
         behindMark = mark != null && state.isBehind(mark);
+        endsAtMark = mark != null && mark.synced().equals(state.end());
     }
 
     /** The last run's lineage if the folder provably holds all that it synced, or else the fresh one. */
@@ -86,7 +91,9 @@ final class LogRecovery {
         }
         if (scan.newestSegment() > 0) {
             var newest = disk.open(FileNames.segment(scan.newestSegment()));
-            persistLastFrame(newest);
+            if (!endsAtMark) {
+                persistLastFrame(newest);
+            }
             if (scan.endsInEarlierFormat()) {
                 newest.close(); // A seal would tell its own release that the next segment is missing.
             } else {

@@ -206,7 +206,10 @@ public final class LogStore implements Store {
         }
     }
 
-    private void onSynced(Progress progress) {
+    private void onSynced(Progress progress, int paddingBytes) {
+        if (progress.writes() > writtenAtRoll) {
+            logIndex.apply(new Change.Padding(paddingBytes));
+        }
         if (progress.writes() > synced.writes()) {
             synced = progress;
         }

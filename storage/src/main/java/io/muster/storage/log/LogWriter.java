@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Group commit: all the flushes that arrive during one sync become one frame, with one write and one sync. The calling
@@ -30,14 +30,17 @@ final class LogWriter {
 
     private final Segments segments;
     private final WriterThreads workers;
-    private final Consumer<Progress> onSynced;
+
+    /** Is also told how much padding the frame got. */
+    private final ObjIntConsumer<Progress> onSynced;
+
     private final Queue<Job> jobs = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean busy = new AtomicBoolean();
     private final AtomicBoolean looking = new AtomicBoolean();
 
     private long bytesSinceLook;
 
-    LogWriter(Segments segments, WriterThreads workers, Consumer<Progress> onSynced) {
+    LogWriter(Segments segments, WriterThreads workers, ObjIntConsumer<Progress> onSynced) {
         this.segments = segments;
         this.workers = workers;
         this.onSynced = onSynced;
@@ -94,12 +97,12 @@ final class LogWriter {
             }
         }
         bytesSinceLook += Math.max(bytes, BYTES_PER_LOOK / FRAMES_PER_LOOK);
-        segments.write(Payload.join(frame));
+        int paddingBytes = segments.write(Payload.join(frame));
         // A task of its own, so that a simulator can cut the power between the write and the sync.
-        workers.onLogWriter(() -> syncFrame(flushes));
+        workers.onLogWriter(() -> syncFrame(flushes, paddingBytes));
     }
 
-    private void syncFrame(List<Flush> flushes) throws IOException {
+    private void syncFrame(List<Flush> flushes, int paddingBytes) throws IOException {
         segments.sync();
         for (Flush flush : flushes) {
             for (Change change : flush.changes()) {
@@ -108,7 +111,7 @@ final class LogWriter {
             flush.obsoleteFiles().forEach(segments::deleteInBackground);
         }
         Progress progress = flushes.getLast().progress();
-        workers.onCaller(() -> onSynced.accept(progress));
+        workers.onCaller(() -> onSynced.accept(progress, paddingBytes));
         if (bytesSinceLook >= BYTES_PER_LOOK) {
             bytesSinceLook = 0;
             segments.lookAtFreeSpace();

@@ -38,7 +38,7 @@ final class Replay {
                 entries.dropThrough(adopt.group(), adopt.keepLater() ? adopt.index() : Long.MAX_VALUE);
             case Change.Erase erase -> entries.erase(erase.group());
             case Change.Shelve shelve -> entries.erase(shelve.shelf().group());
-            case Change.Save _, Change.Trim _ -> {}
+            case Change.Save _, Change.Trim _, Change.Padding _ -> {}
         }
     }
 

@@ -84,6 +84,9 @@ final class Segments {
         FileOrigin origin = FileOrigin.begin(disk, checkpoint.segment(), scratch, timesCopied);
         new SegmentHead(lineage, syncedEnd, checkpoint, origin, shelves).encode(head);
         next.write(head.takePayload());
+        if (next.end().offset() % disk.blockBytes() != 0) {
+            next.write(filled(next, new Change.Padding(1).encoded())); // An empty frame would be a seal.
+        }
         next.sync();
         disk.rename(scratch, FileNames.segment(checkpoint.segment()));
         disk.syncDirectory();
@@ -100,11 +103,20 @@ final class Segments {
         retireBefore(checkpoint.firstSegment());
     }
 
-    void write(Payload frame) throws IOException {
+    /** Returns how many bytes of padding it added. */
+    int write(Payload frame) throws IOException {
         long growthBytes = frame.length() < SMALL_FRAME_BYTES
                 ? Math.min(FrameWriter.MAX_GROWTH_BYTES, settings.segmentBytes() / 4)
                 : 0;
-        requireNonNull(current).write(frame, (int) growthBytes);
+        Payload filled = filled(requireNonNull(current), frame);
+        current.write(filled, (int) growthBytes);
+        return filled.length() - frame.length();
+    }
+
+    /** Pads a frame to the end of its last block, which a power loss could otherwise spoil while the next is written. */
+    private Payload filled(FrameWriter file, Payload frame) {
+        int gap = Math.floorMod(-file.endAfter(frame), disk.blockBytes());
+        return gap == 0 ? frame : Payload.join(frame, new Change.Padding(gap).encoded());
     }
 
     void sync() throws IOException {

@@ -1,0 +1,72 @@
+package io.muster.storage;
+
+import static io.muster.storage.Machine.entries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.storage.Store.Contents;
+import io.muster.storage.memory.MemoryDisk;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A drive that, at a power cut, spoils the whole of a block that it was writing to. */
+class SpoiledBlocksTest {
+    private static final int BLOCK_BYTES = 128;
+    private static final int SEGMENT_BYTES = 2000;
+
+    @Test
+    void aPowerCutAtAnyStepKeepsAllThatWasSynced() {
+        for (int seed = 0; seed < 1000; seed++) {
+            Machine machine = started(seed);
+            machine.disk.haltAfter(seed % 100);
+            var workload = new Workload(machine, new Model()).run(200);
+
+            Contents contents = machine.reboot();
+
+            assertThat(Model.of(contents)).isIn(workload.allowedStates());
+            assertThat(contents.damaged()).isFalse();
+        }
+    }
+
+    @Test
+    void soDoesOneDuringTheStartAfterACrash() {
+        cutThePowerDuringAStartAfter(MemoryDisk::crashProcess);
+    }
+
+    @Test
+    @ExpectedToFail("with no mark to show that the last frame was synced, a start writes it again in place")
+    void andOneDuringTheStartAfterAReboot() {
+        cutThePowerDuringAStartAfter(MemoryDisk::losePower);
+    }
+
+    @Test
+    void paddingCountsTowardsTheSizesOfTheLogAndItsSegments() {
+        Machine machine = started(1);
+        for (int index = 1; index <= 100; index++) {
+            machine.commit(0, index, "x");
+        }
+
+        assertThat(machine.files("log-")).hasSizeGreaterThanOrEqualTo(100 * BLOCK_BYTES / SEGMENT_BYTES);
+        assertThat(machine.store.logBytes()).isGreaterThan(80 * BLOCK_BYTES);
+        machine.reboot();
+        assertThat(machine.store.logBytes()).isGreaterThan(80 * BLOCK_BYTES);
+    }
+
+    private static void cutThePowerDuringAStartAfter(Consumer<MemoryDisk> fault) {
+        for (int seed = 0; seed < 200; seed++) {
+            Machine machine = started(seed);
+            machine.commit(0, 1, "kept");
+            fault.accept(machine.disk);
+            CrashTest.startHalfway(machine);
+
+            assertThat(entries(machine.reboot(), 0)).containsExactly("kept");
+        }
+    }
+
+    private static Machine started(long seed) {
+        var machine = new Machine(seed, SEGMENT_BYTES);
+        machine.disk.spoilWholeBlocksOf(BLOCK_BYTES);
+        machine.start();
+        return machine;
+    }
+}
