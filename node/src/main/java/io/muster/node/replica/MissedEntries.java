@@ -1,6 +1,7 @@
 package io.muster.node.replica;
 
 import io.muster.node.entry.Commands;
+import io.muster.node.entry.ListGrowth;
 import io.muster.replication.Entry;
 import io.muster.replication.LogPosition;
 import io.muster.replication.RaftMessage;
@@ -56,12 +57,24 @@ final class MissedEntries {
             this.lastIndex = lastIndex;
             takenAt = unappliedAt = now;
         }
+
+        boolean isOverAt(long now) {
+            if (group.appliedIndex() < Math.min(lastIndex, group.replica.log().lastIndex())) {
+                unappliedAt = now;
+            }
+            return group.retired || now - unappliedAt >= COUNTED_MILLIS || now - takenAt >= LONGEST_COUNTED_MILLIS;
+        }
     }
 
     private final NodeView view;
     private final Store store;
     private final NodeBudget budget;
     private final List<Taken> taken = new ArrayList<>();
+
+    /** What the lists of each message may add, which the length of a log does not show. */
+    private final List<Taken> takenLists = new ArrayList<>();
+
+    private long takenListBytes;
 
     /** By group, when uncommitted entries were first refused. */
     private final Int2LongMap refusedSince = new Int2LongOpenHashMap();
@@ -102,15 +115,10 @@ final class MissedEntries {
     }
 
     void tick(long now) {
-        for (Taken each : taken) {
-            if (each.group.appliedIndex()
-                    < Math.min(each.lastIndex, each.group.replica.log().lastIndex())) {
-                each.unappliedAt = now;
-            }
+        taken.removeIf(each -> each.isOverAt(now));
+        if (takenLists.removeIf(each -> each.isOverAt(now))) {
+            takenListBytes = takenLists.stream().mapToLong(each -> each.bytes).sum();
         }
-        taken.removeIf(each -> each.group.retired
-                || now - each.unappliedAt >= COUNTED_MILLIS
-                || now - each.takenAt >= LONGEST_COUNTED_MILLIS);
     }
 
     /** Each group's window is small, but a node has many. */
@@ -135,23 +143,36 @@ final class MissedEntries {
             return Verdict.WAIT;
         }
         long now = view.now();
+        long listBytes = growth.addsData ? growthByLists(entries) : 0;
+        long most = growth.most() + listBytes;
         long bearable = Math.min(budget.memory().bearableBytes(), bearableOnDisk(growth, committed));
-        long others = 0;
+        long others = takenListBytes;
         for (Taken each : taken) {
             others += each.group == group ? 0 : each.bytes;
         }
-        if (growth.most() + others <= bearable) {
+        if (most + others <= bearable) {
             endRefusal(group, previous);
         } else if (committed) {
-            return growth.most() > bearable && group.unappliedBytes() == 0 ? Verdict.ASK_FOR_SNAPSHOT : Verdict.WAIT;
+            return most > bearable && group.unappliedBytes() == 0 ? Verdict.ASK_FOR_SNAPSHOT : Verdict.WAIT;
         } else if (now - refusedSince.computeIfAbsent(group.id, _ -> now) < NEEDED_AFTER_MILLIS) {
             return Verdict.WAIT;
         }
         if (group.replica.holds(previous)) {
             taken.removeIf(each -> each.group == group);
             taken.add(new Taken(group, growth.most(), previous.index() + entries.size(), now));
+            if (listBytes > 0) {
+                takenLists.add(new Taken(group, listBytes, previous.index() + entries.size(), now));
+                takenListBytes += listBytes;
+            }
         }
         return Verdict.TAKE;
+    }
+
+    private static long growthByLists(List<Entry> entries) {
+        return entries.stream()
+                .filter(entry -> entry.kind() == Commands.CALLS)
+                .mapToLong(entry -> ListGrowth.of(Commands.Calls.read(entry)))
+                .sum();
     }
 
     /** Entries that were made for a low disk add no data, and so take only half their growth. Long deletes could still fill it. */
@@ -192,7 +213,7 @@ final class MissedEntries {
             return new Growth(bytes, Math.max(0, ceiling - group.offer.promisedCeiling()), addsData);
         }
 
-        /** Calls add up to twice their own size, and beyond that what their ceilings allow. */
+        /** Whole calls add up to twice their own size, and beyond that what their ceilings allow. */
         long most() {
             return 2 * bytes + beyondOffer;
         }

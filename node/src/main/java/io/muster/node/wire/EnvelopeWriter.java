@@ -15,7 +15,7 @@ public final class EnvelopeWriter {
     private static final int MOST_SHARED_BYTES = 256;
 
     /** A list is read whole before its first member runs, so it should fit in the processor's cache. */
-    private static final int MOST_ROWS = 511;
+    static final int MOST_ROWS = 511;
 
     private final ByteWriter out;
     private @Nullable MemberRows rows;

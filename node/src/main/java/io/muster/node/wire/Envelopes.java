@@ -217,11 +217,11 @@ public final class Envelopes {
                         && (LittleEndian.getInt(in.array(), in.position()) & ~LENGTH_MASK) != 0);
     }
 
-    /** If this call begins a list, passes over its rows without reading them. */
-    public void skipRows() {
-        if (beginsRows()) {
-            in.skip(in.i32() & LENGTH_MASK);
-        }
+    /** If this call begins a list, passes over its rows without reading them. Returns how many there were at most. */
+    public int skipRows() {
+        int bytes = beginsRows() ? in.i32() & LENGTH_MASK : 0;
+        in.skip(bytes);
+        return Math.min(EnvelopeWriter.MOST_ROWS, bytes / MemberRows.LEAST_ROW_BYTES);
     }
 
     /** May pass over some of the next members, which differ from this one only in their names. */

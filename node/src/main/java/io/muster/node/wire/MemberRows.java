@@ -17,6 +17,9 @@ final class MemberRows {
     /** Groups judge a call's growth by its bytes in the log, so a longer header is written whole. */
     static final int MOST_HEADER_BYTES = 160;
 
+    /** For a member that is no repeat of the one before. */
+    static final int LEAST_ROW_BYTES = 2;
+
     /** A varint follows. */
     private static final int NEW_ORIGIN = 1;
 

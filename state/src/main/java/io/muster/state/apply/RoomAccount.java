@@ -1,5 +1,7 @@
 package io.muster.state.apply;
 
+import static io.muster.state.core.Room.PREPAID_PER_BYTE;
+
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.CallHeader;
@@ -21,12 +23,6 @@ import io.muster.state.records.ResultPool;
  * Every replica must decide alike, so nothing here may depend on a node's heap or caches.
  */
 final class RoomAccount {
-
-    /** What a call may add for each of its own bytes without being charged. */
-    private static final int PREPAID_PER_BYTE = 2;
-
-    /** And beside that, enough for a record and a map's entry. */
-    private static final int PREPAID_PER_CALL = 128;
 
     /** Enough for a new client and a short result. */
     private static final int SLIGHT_RECORD_BYTES = 1 << 10;
@@ -132,7 +128,7 @@ final class RoomAccount {
         isStoppedByQuota = overQuota && call.kind() > CallHeader.GENERATED && rules().hasTurns();
         farAboveFloor = !named && call.sequence() - call.floor() >= MOST_REFUSALS_WHEN_OVERFULL;
         waiting = false;
-        prepaid = PREPAID_PER_CALL + PREPAID_PER_BYTE * (long) (call.end() - call.operationOffset());
+        prepaid = Room.prepaidFor(call.end() - call.operationOffset());
         data = reserved = expected = freed = refusedBytes = 0;
         records = recordBytes;
     }

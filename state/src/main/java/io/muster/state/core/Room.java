@@ -24,6 +24,12 @@ public record Room(
     /** Each replica holds a long call's pieces, the whole call, its checked value and what is stored of that. */
     public static final int PER_BYTE_OF_LONG_CALL = 4;
 
+    /** What a call may add for each of its own bytes without being charged. */
+    public static final int PREPAID_PER_BYTE = 2;
+
+    /** And beside that, enough for a record and a map's entry. */
+    private static final int PREPAID_PER_CALL = 128;
+
     private static final long NO_LIMIT = 1L << 61;
     private static final int DISK_LOW = 1;
     private static final int HAS_CAPACITY = 2;
@@ -38,6 +44,11 @@ public record Room(
 
     public Room(long ceiling, long forData, long forRecords, boolean diskLow) {
         this(ceiling, forData, forRecords, diskLow, NO_LIMIT, 0, LogRules.CURRENT);
+    }
+
+    /** What a call may add without being charged. */
+    public static long prepaidFor(long operationBytes) {
+        return PREPAID_PER_CALL + PREPAID_PER_BYTE * operationBytes;
     }
 
     public Room withCapacity(long bytes) {

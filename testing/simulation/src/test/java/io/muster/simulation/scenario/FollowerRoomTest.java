@@ -104,6 +104,41 @@ class FollowerRoomTest {
     }
 
     @Nested
+    class AfterManyEqualCalls extends Writing {
+        private Setup setup;
+
+        @Override
+        Setup setup() {
+            setup = new Setup(3).groups(8, 3).stateBytes(8 * MIB);
+            return setup;
+        }
+
+        @Test
+        void aListCountsAsAllItsMembers() {
+            c.crash();
+            byte[] item = new byte[220];
+            for (int burst = 0; burst < 24; burst++) {
+                IntStream.range(0, 500)
+                        .mapToObj(_ -> writer.muster().callAsync("queue", "jobs", "put", (Object) item))
+                        .toList()
+                        .forEach(this::valueOf);
+            }
+            assertThat(bytesOn(a)).isGreaterThan(WithASmallHeap.BEARABLE_BYTES);
+            assertThat(a.running().store().writtenBytes())
+                    .as("they were logged as lists")
+                    .isLessThan(MIB / 2);
+
+            setup.stateBytes(MIB);
+            c.start();
+            world.runFor(5 * SECOND);
+            assertThat(bytesOn(c)).isLessThan(WithASmallHeap.BEARABLE_BYTES);
+
+            valueOf(writer.muster().callAsync("queue", "jobs", "delete"));
+            untilHealthy();
+        }
+    }
+
+    @Nested
     class WithASmallHeap extends Writing {
         private static final NdArray BULKY = Bulky.taking(32 << 10);
         private static final long BEARABLE_BYTES = 3 * MIB / 2;
