@@ -8,7 +8,6 @@ import io.muster.placement.map.Member;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.state.api.HotObject;
 import io.muster.state.core.Slots;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,7 +16,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +85,13 @@ record Overview(
     record HotRow(@Nullable String namespace, String type, String name, long rate) {}
 
     static Overview of(
-            ClusterMap map, int node, Map<Integer, Report> reports, Set<Integer> blank, Names names, Work work) {
+            ClusterMap map,
+            int node,
+            Map<Integer, Report> reports,
+            Set<Integer> blank,
+            List<long[]> history,
+            Names names,
+            Work work) {
         Map<Integer, List<ReplicaReport>> replicas = new HashMap<>();
         blank.forEach(id -> replicas.put(id, List.of()));
         reports.forEach((id, report) -> replicas.put(id, report.status.replicas()));
@@ -119,27 +123,11 @@ record Overview(
                         .distinct()
                         .toList(),
                 Activity.PERIOD_SECONDS,
-                history(activities),
+                history.stream().map(Period::of).toList(),
                 nodes,
                 map.groups().stream().map(group -> row(group, health, replicas)).toList(),
                 hottest(activities, names),
                 work);
-    }
-
-    /** Periods are lined up by their age, which needs no agreement between clocks. */
-    private static List<Period> history(List<Activity> activities) {
-        List<long[]> sums = new ArrayList<>();
-        for (Activity activity : activities) {
-            for (int age = 0; age < activity.periods().size(); age++) {
-                long[] period = activity.periods().get(age);
-                if (age == sums.size()) {
-                    sums.add(new long[period.length]);
-                }
-                long[] sum = sums.get(age);
-                IntStream.range(0, sum.length).forEach(i -> sum[i] += period[i]);
-            }
-        }
-        return sums.stream().map(Period::of).toList();
     }
 
     private static List<HotRow> hottest(List<Activity> activities, Names names) {

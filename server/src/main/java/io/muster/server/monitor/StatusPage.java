@@ -12,6 +12,8 @@ import io.muster.protocol.Operation;
 import io.muster.server.net.BlankNodes;
 import io.muster.server.text.JsonText;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,6 +29,7 @@ final class StatusPage {
     private static final Duration PATIENCE = Duration.ofMillis(1500);
 
     private final Monitor monitor;
+    private final TrafficHistory history = new TrafficHistory();
     private final Supplier<Muster.Builder> operators;
     private final String address;
     private byte @Nullable [] latest;
@@ -63,7 +66,9 @@ final class StatusPage {
             }
             work = Work.ask(muster, map, names);
         }
-        return Overview.of(map, self, reports, blank, names, work);
+        Map<Integer, List<long[]>> periods = new HashMap<>();
+        reports.forEach((node, report) -> periods.put(node, report.activity().periods()));
+        return Overview.of(map, self, reports, blank, history.sum(periods, System.nanoTime()), names, work);
     }
 
     /** The page matters most when something is down, and it shows what did not answer. */
