@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FittingTest {
     private static final long MB = 1_000_000;
@@ -30,6 +31,18 @@ class FittingTest {
         cluster.revive(5);
         cluster.settle();
         assertThat(Zones.warnings(cluster.map)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("a dead node's replicas are all rebuilt, whatever room is left")
+    void repairTakesNoNodePastItsLimit() {
+        IdealCluster cluster = holding(4, 0, 110);
+        assertThat(cluster.fullest()).isLessThan(1);
+
+        cluster.giveUp(3);
+        cluster.run(120);
+
+        assertThat(cluster.fullest()).as("after the repair").isLessThanOrEqualTo(1);
     }
 
     @Test

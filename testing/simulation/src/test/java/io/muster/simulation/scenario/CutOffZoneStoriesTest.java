@@ -12,6 +12,7 @@ import io.muster.simulation.cluster.SimulatedNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six nodes in three zones, whose clients reach all of them. */
 class CutOffZoneStoriesTest extends Story {
@@ -38,6 +39,32 @@ class CutOffZoneStoriesTest extends Story {
 
         cut.heal();
         within(5 * SECOND, () -> cutOffMachines().isEmpty());
+    }
+
+    @Test
+    void soDoesANodeThatHearsButCannotSend() {
+        assertClientsSoonLeaveMuted(List.of(c));
+    }
+
+    @Test
+    @ExpectedToFail("it still hears its primaries and its neighbour, so it does not take itself to be cut off")
+    void andAZoneThatHearsButCannotSend() {
+        assertClientsSoonLeaveMuted(List.of(c, cluster.machineOf(5)));
+    }
+
+    private void assertClientsSoonLeaveMuted(List<Machine> muted) {
+        List<SimulatedClient> fleet =
+                IntStream.range(0, 300).mapToObj(_ -> clientOf(c)).toList();
+        fleet.stream().map(worker -> worker.call(GET)).toList().forEach(this::resultOf);
+        SimulatedNetwork.Cut cut =
+                network.drop(packet -> muted.contains(packet.from()) && !muted.contains(packet.to()));
+
+        List<Answer> reads = fleet.stream().map(worker -> worker.call(GET)).toList();
+        long cutAt = world.now();
+        reads.forEach(read -> assertReturns(read, 0));
+        cut.heal();
+
+        assertThat(world.now() - cutAt).isLessThan(2 * SECOND);
     }
 
     @Test
