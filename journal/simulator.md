@@ -348,4 +348,4 @@ These ran at the lowest priority on a crowded machine, and each range was stoppe
 |---|---|
 | 910009068 | The simulator's, mended. As in 902042654, a client slept while all its addresses went away. |
 | 910009956 | **Open.** As in 900067158, a restarted partner knows a later run of the copy that lost. |
-| 921001958 | **Not traced.** Calls did not finish in a healthy cluster, which had limited links and room for 8 KB of state. |
+| 921001958 | **Open:** [twins starve one another](bugs/known-many-twins-starve-one-another.md). Calls did not finish in a healthy cluster, which had limited links and room for 8 KB of state. |

@@ -37,7 +37,6 @@ The product's Java without `compat` has about 116,000 lines, where [the aim](siz
 The [known issues](../docs/known-issues.md) have tests that are expected to fail. These have none.
 
 - No build has passed 100,000 seeds. The [simulator's journal](simulator.md#the-campaign-from-seed-900000000) lists those that fail, none with a wrong answer.
-  Among them, tasks with leases of 30 or 200 ms crawl behind tiny queues, and 921001958 is not traced.
+  Among them, tasks with leases of 30 or 200 ms crawl behind tiny queues, and in 921001958 [twins starve one another](bugs/known-many-twins-starve-one-another.md).
 - On 48 machines, the small round's p99 is [worse than 0.4.0's](fleets.md#the-ratios-on-quieter-hosts). So are [three small shapes](limits-of-the-round.md#against-release-040) on one.
 - Small calls were [slower than in 0.4.0](small-calls-and-the-cache.md#the-gain-did-not-repeat) in the last sitting.
-- A status page that is reloaded loses a dead node's past traffic.

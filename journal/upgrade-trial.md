@@ -43,8 +43,8 @@ The old release takes part without knowing it: an operator may start it on any f
 Both the lost pipelines and the shifted numbers begin with a hold of 0.3.0 that showed a map, whose heap a replay cannot repeat. Refusing
 every such hold would refuse any cluster that had pipelined an `HGET`. Trusting a hold that later entries show to be granted would leave
 the numbers in doubt, since a restart could have refused it. So the upgrade is refused unless the map is clearly on one side of the 8 KiB:
-over twice that, or under half, or under a quarter if it has arrays or layered sums. Those margins are argued, not proved. The largest
-change that was ever measured is [a fifth](bugs/upgrade-replays-refused-hold-as-lock.md). On real nodes, hashes of 120 counts were upgraded,
+over twice that, or under half, or under a quarter if it has arrays or layered sums. Those margins [follow from 0.3.0's source](bugs/upgrade-margins-for-holds.md). The largest
+change that was seen on real nodes is [a fifth](bugs/upgrade-replays-refused-hold-as-lock.md). On real nodes, hashes of 120 counts were upgraded,
 and those of 200 refused. Release 0.4.0 then started on the same folders, and its backup was restored.
 
 `ReadAhead`, the count of unmade pieces and the logging of `align-numbers` are gone. `OldHolds` and `OldNumbers` now guess only for `salvage`,
