@@ -1,0 +1,15 @@
+# What the fixes of 0.6.0 cost on the call path
+
+Each build took turns with 31de2fe4, three runs each on fresh clusters, by the method of [Performance](../docs/performance.md).
+Figures are milliseconds, in the order of the runs. The last row is how long the machine's processors waited for its host, in seconds.
+
+| | 31de2fe4 | 99e5d8c3 | 31de2fe4 | 7b04c9a2 |
+|---|---|---|---|---|
+| `round`, median | 57, 56, 54 | 58, 55, 54 | 56, 56, 62 | 57, 60, 59 |
+| Its p99 | 93, 94, 83 | 106, 101, 96 | 89, 86, 100 | 112, 108, 121 |
+| `mix`, median | 9.9, 5.6, 5.7 | 8.5, 6.7, 6.0 | 6.6, 6.8, 15.4 | 9.2, 17.5, 10.4 |
+| Its p99 | 30, 16, 17 | 34, 17, 15 | 26, 29, 46 | 29, 47, 37 |
+| Waiting | 22, 1, 2 | 4, 6, 1 | 8, 7, 73 | 17, 72, 28 |
+
+A round's p99 is higher in all six pairs, and that has not been traced. `mix` follows the waiting more closely than the build, so these runs
+do not show what the log's padding costs, which only the second build has.
