@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import gc
 import itertools
+import pickle
 import sys
 import time
 import uuid
@@ -493,3 +494,35 @@ def test_listing_all_keys_is_the_call_without_arguments_that_other_clients_make(
     client.map("trees").set("oak", 1)
     with worker(run) as rerun:
         assert rerun.map("trees").keys() == []
+
+
+def test_keyed_confirms_may_come_in_another_order(run, client):
+    for item in "batch", "x", "y":
+        client.queue("q").put(item)
+    for order in "ab", "ba":
+        with worker(run) as named:
+            named.resume()
+            with named.queue("q").receive():
+                jobs = {key: named.step(key).queue("q").receive().lease for key in "ab"}
+            for key in order:
+                named.queue("q").confirm(jobs[key])
+            assert named.counter("done").add() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy or a checkpoint forgets a released step's item")
+@pytest.mark.parametrize("place", ["in a copy", "before a checkpoint"])
+def test_every_run_gets_the_item_that_a_step_released(run, client, place):
+    def program():
+        with worker(run) as named:
+            named.resume()
+            job = pickle.loads(pickle.dumps(named)) if place == "in a copy" else named
+            got = job.step("job").queue("q").receive()
+            job.queue("q").release(got.lease)
+            named.counter("done").add() if place == "in a copy" else named.checkpoint(b"1")
+            return got.value
+
+    for item in "xy":
+        client.queue("q").put(item)
+    first = program()
+    client.queue("q").poll()
+    assert program() == first

@@ -75,7 +75,8 @@ class Step(Recorded):
 
     def _note(self, step: str) -> None:
         program, receives = self.program, self.request.effect == "receive"
-        if not program.loops and (receives or not program.items):
+        holds_item = bool(program.items) or self.request.effect == "confirm"  # A confirm has taken its own out.
+        if not program.loops and (receives or not holds_item):
             self._add_key(step)
         program.keys.has_receive |= receives
 
