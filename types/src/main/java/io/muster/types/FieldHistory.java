@@ -6,18 +6,20 @@ import io.muster.protocol.Values;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
  * For each field or component, the version before which whatever was stored under its name counts as dropped. An object
- * keeps a dropped field until its next change, so this tells it from a later field of that name. It also notes where a
- * version changed the containers, or began to read a record from something else. A deploy appends the history to its jar, and it goes
- * wherever the jar does.
+ * keeps a dropped field until its next change, so this tells it from a later field of that name. It also notes the shapes
+ * that each has had. No note is ever removed, since an object may be from any version. A deploy appends the history to its
+ * jar, and it goes wherever the jar does.
  */
 final class FieldHistory {
     // Each of these follows a path.
     static final String RESHAPED = " reshaped";
-    private static final String BECAME_RECORD = " record";
+    static final String DROPPED = " dropped";
+    private static final String UNTIL = " until ";
 
     private static final long MARK = 0x7364_6C65_6966_2E6DL;
     private static final int TAIL_BYTES = Integer.BYTES + Long.BYTES;
@@ -49,15 +51,21 @@ final class FieldHistory {
         byType.computeIfAbsent(type, _ -> new TreeMap<>()).put(field, version);
     }
 
-    /** Every key that is stored there was data until now, even if an earlier record had dropped it. */
-    void addRecord(String type, String path, long version) {
-        add(type, path + BECAME_RECORD, version);
-        of(type).keySet().removeIf(inner -> inner.startsWith(path + "."));
+    /** A shape of a {@link FieldLayout}, and the version that ended it. */
+    record FormerShape(String shape, long until) {}
+
+    void addFormerShape(String type, String path, String shape, long until) {
+        add(type, path + UNTIL + until + " " + shape, until);
     }
 
-    /** Whether this path, or one that it lies in, has become a record. */
-    static boolean isInFormerMap(Map<String, Long> history, String path) {
-        return !path.isEmpty() && (history.containsKey(path + BECAME_RECORD) || isInFormerMap(history, parentOf(path)));
+    /** The shape that a path had in this version, unless it has kept it ever since. */
+    static Optional<FormerShape> formerShape(Map<String, Long> history, String path, long version) {
+        String start = path + UNTIL;
+        return history.entrySet().stream()
+                .filter(note -> note.getValue() > version && note.getKey().startsWith(start))
+                .min(Map.Entry.comparingByValue())
+                .map(note ->
+                        new FormerShape(note.getKey().substring(note.getKey().lastIndexOf(' ') + 1), note.getValue()));
     }
 
     /** Empty for a field. */

@@ -13,13 +13,16 @@ import java.util.TreeMap;
  * What a deploy compares of two versions of a class.
  *
  * @param shapes for each field, and each record's component as in {@code point.x}: a letter for each container from the
- *     outside in, and one more if they hold a record
+ *     outside in, and one more if they hold a record or a double
  */
 record FieldLayout(Map<String, String> shapes) {
     private static final String LIST = "L";
     private static final String SET = "S";
     private static final String MAP = "M";
     private static final String RECORD = "R";
+
+    /** Distinct values, such as 1 and 1.0, may be read as one double. */
+    private static final String DOUBLE = "D";
 
     static FieldLayout of(List<Field> fields) {
         FieldLayout layout = new FieldLayout(new TreeMap<>());
@@ -44,7 +47,7 @@ record FieldLayout(Map<String, String> shapes) {
                 add(path + "." + component.getName(), "", component.getGenericType());
             }
         } else {
-            shapes.put(path, containers);
+            shapes.put(path, type == Double.class || type == double.class ? containers + DOUBLE : containers);
         }
     }
 
@@ -54,14 +57,18 @@ record FieldLayout(Map<String, String> shapes) {
                 .toList();
     }
 
-    /** Where this reads a record from what the earlier layout stored as something else. */
-    List<String> newRecordsSince(FieldLayout earlier) {
-        return changedSince(earlier).stream()
-                .filter(path -> shapeOf(path).endsWith(RECORD))
-                .filter(path -> !shapeOf(path)
-                        .replace(SET, LIST)
-                        .equals(earlier.shapeOf(path).replace(SET, LIST)))
-                .toList();
+    /** Whether the path is a component of one of these records, or could be. */
+    boolean hasRecordAround(String path) {
+        return shapeOf(FieldHistory.parentOf(path)).endsWith(RECORD);
+    }
+
+    /** Whether the records at this path lie as they did in that shape. */
+    boolean nestsAs(String path, String shape) {
+        return shapeOf(path).replace(SET, LIST).equals(shape.replace(SET, LIST));
+    }
+
+    boolean hasOtherContainers(String path, FieldLayout earlier) {
+        return !shapeOf(path).replace(DOUBLE, "").equals(earlier.shapeOf(path).replace(DOUBLE, ""));
     }
 
     List<String> changedSince(FieldLayout earlier) {
@@ -71,7 +78,7 @@ record FieldLayout(Map<String, String> shapes) {
                 .toList();
     }
 
-    private String shapeOf(String path) {
+    String shapeOf(String path) {
         return shapes.getOrDefault(path, "");
     }
 }

@@ -24,18 +24,24 @@ public final class NewVersion {
         FieldLayout before = process.fieldsOf(deployedJar, type);
         FieldLayout after = process.fieldsOf(jar, type);
         List<String> gone = before.pathsNotIn(after);
-        // A new component of a former map takes up its key's value, so there it is the drop that is noted.
-        gone.stream().filter(path -> isKeyOfFormerMap(type, path)).forEach(path -> history.add(type, path, version));
-        after.newRecordsSince(before).forEach(path -> history.addRecord(type, path, version));
-        after.changedSince(before).forEach(path -> history.add(type, path + FieldHistory.RESHAPED, version));
+        for (String path : gone) {
+            if (after.hasRecordAround(path)) {
+                history.add(type, path + FieldHistory.DROPPED, version);
+            }
+            if (before.hasRecordAround(path)) {
+                history.addFormerShape(type, path, before.shapeOf(path), version);
+            }
+        }
+        for (String path : after.changedSince(before)) {
+            history.addFormerShape(type, path, before.shapeOf(path), version);
+            if (after.hasOtherContainers(path, before)) {
+                history.add(type, path + FieldHistory.RESHAPED, version);
+            }
+        }
         after.pathsNotIn(before).stream()
-                .filter(path -> !isKeyOfFormerMap(type, path))
+                .filter(path -> FieldHistory.parentOf(path).isEmpty() || before.hasRecordAround(path))
                 .forEach(path -> history.add(type, path, version));
         return gone;
-    }
-
-    private boolean isKeyOfFormerMap(String type, String path) {
-        return FieldHistory.isInFormerMap(history.of(type), FieldHistory.parentOf(path));
     }
 
     /** What to deploy. */

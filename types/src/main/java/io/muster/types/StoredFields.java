@@ -31,12 +31,17 @@ final class StoredFields implements Conversion.Past {
     /** After a field's name, it marks that a method has given the field another order than its initial value has. */
     private static final String REORDERED = " reordered";
 
+    private static final long NEVER = Long.MAX_VALUE;
+
     private final Map<String, StoredField> fields = new TreeMap<>();
     private final Map<String, Long> history;
     private final long lastChangedIn;
 
     /** Of the state that is being read. */
     private long knewThrough;
+
+    /** For that state, so that the history is not searched for each item. */
+    private final Map<String, Long> otherShapesUntil = new HashMap<>();
 
     private @Nullable InitialValues initialValues;
     private @Nullable String transientField;
@@ -83,6 +88,7 @@ final class StoredFields implements Conversion.Past {
             values.put(in.text(), Values.read(in));
         }
         knewThrough = in.hasMore() ? in.varint() : 0;
+        otherShapesUntil.clear();
         values.keySet().removeIf(this::isForgotten);
         if (initialValues == null) {
             initialValues = new InitialValues(constructed);
@@ -92,12 +98,43 @@ final class StoredFields implements Conversion.Past {
 
     @Override
     public boolean isForgotten(String path) {
-        return history.getOrDefault(path, 0L) > knewThrough;
+        if (knewThrough >= lastChangedIn) {
+            return false;
+        }
+        long dropped = history.getOrDefault(path + FieldHistory.DROPPED, 0L);
+        long becameRecord = becameRecordIn(FieldHistory.parentOf(path));
+        // A new component of a former map takes up its key's value, so there only a later drop counts.
+        return becameRecord == NEVER
+                ? Math.max(dropped, history.getOrDefault(path, 0L)) > knewThrough
+                : dropped > becameRecord;
     }
 
     @Override
     public boolean mayHaveOtherKeys(String path) {
-        return FieldHistory.isInFormerMap(history, path);
+        return becameRecordIn(path) != NEVER;
+    }
+
+    /** If this state holds something else at a record's path, or around it: the version that ended that shape. */
+    private long becameRecordIn(String path) {
+        if (path.isEmpty()) {
+            return NEVER;
+        }
+        long own = otherShapesUntil.computeIfAbsent(
+                path,
+                _ -> FieldHistory.formerShape(history, path, knewThrough)
+                        .filter(former -> !layout().nestsAs(path, former.shape()))
+                        .map(FieldHistory.FormerShape::until)
+                        .orElse(NEVER));
+        return Math.min(own, becameRecordIn(FieldHistory.parentOf(path)));
+    }
+
+    @Override
+    public boolean hasOtherItems(String path) {
+        return isReshaped(path)
+                || history.entrySet().stream()
+                        .anyMatch(note -> note.getValue() > knewThrough
+                                && (note.getKey().startsWith(path + " ")
+                                        || note.getKey().startsWith(path + ".")));
     }
 
     @Override

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deploy that changes a field's type keeps its value, or else the object's calls fail. */
 class NewVersionTest {
@@ -51,6 +52,7 @@ class NewVersionTest {
     record R(Long a) {} Collection<R> f = List.of(new R(1L)); | record R(Long a) {} R f; | no component for the key
     List<Long> f = List.of(1L, 1L); | Set<Long> f; | repeated items
     Collection<Long> f = List.of(1L, 1L); | Set<Long> f; | repeated items
+    Set<Object> f = new LinkedHashSet<>(List.of(1L, 1.0)); | Set<Double> f; | repeated items
     Collection<Long> f = List.of(1L); | Object f; | a kind or an order
     List<Set<Long>> f = List.of(new TreeSet<>(List.of(1L))); | Object f; | a kind or an order
     Collection<Long> f = List.of(1L); | Map<String, List<Long>> f; | a kind or an order
@@ -85,6 +87,39 @@ class NewVersionTest {
         deploy("record R(Long a) {} R f;");
         deploy("Map<String, Long> f;");
         assertThat(deployAndCall("record R(Long a) {} R f;")).isEqualTo("R[a=1]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    record R(Long a, Long b) {} R f = new R(1L, 2L); | record R(Long a) {} | R[a=1]
+    record R(Long a, Long b) {} R f = new R(1L, 2L); | record R(Long a, Long b) {} | R[a=1, b=null]
+    Map<String, Long> f = Map.of("a", 1L, "b", 2L); | record R(Long a) {} | R[a=1]
+    Map<String, Long> f = Map.of("a", 1L, "b", 2L); | record R(Long a, Long b) {} | R[a=1, b=null]
+    """)
+    void aComponentStaysDroppedThroughADeployThatIsUndone(String first, String good, String shown) throws IOException {
+        deployAndCall(first);
+        deploy("record R(Long a, Long b) {} R f;");
+        deploy("record R(Long a) {} R f;");
+        deploy(good + " R f;");
+        deploy(good + " List<R> f;");
+        assertThat(deployAndCall(good + " R f;")).isEqualTo(shown);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Set", "Collection"})
+    void aDroppedComponentDoesNotFoldASet(String declared) throws IOException {
+        deployAndCall("record R(Long a, Long b) {} " + declared
+                + "<R> f = new HashSet<>(List.of(new R(1L, 5L), new R(2L, 5L)));");
+        assertThat(deployAndCall("record R(Long b) {} " + declared + "<R> f;")).contains(MISFIT, "repeated items");
+        assertThat(deployAndCall("record R(Long b) {} List<R> f;")).isEqualTo("[R[b=5], R[b=5]]");
+    }
+
+    @Test
+    @ExpectedToFail("only a record leaves out the dropped components of what is stored")
+    void aMapDoesNotShowAComponentThatItsRecordHadDropped() throws IOException {
+        deployAndCall("record R(Long a, Long b) {} R f = new R(1L, 2L);");
+        deploy("record R(Long a) {} R f;");
+        assertThat(deployAndCall("Map<String, Long> f;")).isEqualTo("{a=1}");
     }
 
     private String deployAndCall(String fields) throws IOException {

@@ -76,6 +76,9 @@ public final class Conversion {
 
         /** Whether what is stored there was written by a version that declared other containers. */
         boolean isReshaped(String path);
+
+        /** Whether the items there were written by a version that may have told more of them apart. */
+        boolean hasOtherItems(String path);
     }
 
     /** Where a value lies. {@code past} is null unless that is in a stored field. */
@@ -98,6 +101,12 @@ public final class Conversion {
 
         boolean isReshaped() {
             return past != null && past.isReshaped(path);
+        }
+
+        void requireAllKept(Set<?> set, long stored) {
+            if (set.size() < stored && past != null && past.hasOtherItems(path)) {
+                throw new IllegalArgumentException("a Set cannot hold its repeated items");
+            }
         }
     }
 
@@ -131,7 +140,7 @@ public final class Conversion {
             if (parameters.length == 1) {
                 Conversion collection = ofCollection(raw, of(parameters[0], place.inside("")));
                 return place.isStored()
-                        ? collection.keepingRepeats(place).keepingKind()
+                        ? collection.keepingRepeats(place).keepingKind(place)
                         : collection.inOrderOfPolling();
             }
             if (raw.isAssignableFrom(TreeMap.class)) {
@@ -215,17 +224,15 @@ public final class Conversion {
     private Conversion keepingRepeats(Place place) {
         return new Conversion(declared, encode, value -> {
             Object items = decode.apply(value);
-            if (items instanceof Set<?> set
-                    && place.isReshaped()
-                    && set.size() < elements(value).count()) {
-                throw new IllegalArgumentException("a Set cannot hold its repeated items");
+            if (items instanceof Set<?> set) {
+                place.requireAllKept(set, elements(value).count());
             }
             return items;
         });
     }
 
     /** A collection whose declared type does not tell its kind is stored in a map, under that kind's name. */
-    private Conversion keepingKind() {
+    private Conversion keepingKind(Place place) {
         Function<Object, Object> marking = items -> {
             if (Order.LIFO_QUEUE.isInstance(items)) {
                 return Map.of(STACKED, encode.apply(items));
@@ -251,6 +258,9 @@ public final class Conversion {
                 case STACKED -> Collections.asLifoQueue(new ArrayDeque<>(plain));
                 default -> Order.named(kind).fill(plain);
             };
+            if (items instanceof Set<?> set && declared.isInstance(set)) {
+                place.requireAllKept(set, plain.size());
+            }
             return declared.isInstance(items) ? items : plain; // A later version may declare another kind.
         });
     }
