@@ -91,6 +91,30 @@ class LongRecordsTest {
                 .isEqualTo(oldest);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRemovedSumNeverTakesMoreRoomInARestoreThanItDid(boolean isSigned) {
+        long[] bytes = LongStream.range(0, LONGEST).map(place -> place % 256).toArray();
+        change("map", "m", "merge", "k", isSigned ? bytes : narrow());
+        change("map", "m", "merge", "k", isSigned ? outliers(-300) : outliers());
+        CallView removal = Caller.named("ada", 1).call("map", "m", "remove", "k");
+        byte[] expected = resultOf(source, removal);
+        Replica target = new Replica();
+
+        range(target, "restore-begin", 1, "b", 0);
+        List<byte[]> pieces = Pieces.of(source.state);
+        for (int i = 0; i < pieces.size(); i++) {
+            assertThat(range(target, "restore-load", 1, i + 1, pieces.get(i), true))
+                    .isInstanceOf(Map.class);
+            assertThat(target.state.view().bytes())
+                    .isLessThan(source.state.view().bytes() / 10 * 11);
+            target.reload();
+        }
+        range(target, "restore-finish", 1);
+
+        assertThat(Arrays.mismatch(resultOf(target, removal), expected)).isEqualTo(-1);
+    }
+
     /** Returns a call whose result shows all of it. */
     private CallView make(Kind kind) {
         String name = kind.name();
@@ -163,11 +187,13 @@ class LongRecordsTest {
     }
 
     private static SparseLongs outliers() {
+        return outliers(5_000_000_000L);
+    }
+
+    private static SparseLongs outliers(long value) {
         int[] places = IntStream.range(0, LONGEST / 50_000).map(i -> 50_000 * i).toArray();
         return new SparseLongs(
-                LONGEST,
-                places,
-                Arrays.stream(places).mapToLong(_ -> 5_000_000_000L).toArray());
+                LONGEST, places, Arrays.stream(places).mapToLong(_ -> value).toArray());
     }
 
     private static NdArray oneCount(int count) {

@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
+import io.muster.objects.core.SavedSums;
 import io.muster.objects.vectors.Accumulator;
 import io.muster.objects.vectors.NarrowForm;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
 import io.muster.state.compat.Format4Lessor;
 import io.muster.state.compat.OldWorkers;
 import io.muster.state.core.GroupClocks;
@@ -37,6 +40,11 @@ import org.jspecify.annotations.Nullable;
 public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces namespaces, ObjectHost host) {
     /** The form of a record whose result an earlier piece has taken to the same slot. */
     public static final int SENT_BEFORE = CallRecord.PARKED + 1;
+
+    // What follows a slice of a result.
+    public static final int ENDS = 0;
+    public static final int GOES_ON = 1;
+    public static final int ENDS_AS_SUM = 2;
 
     /** Whether the group holds nothing that a restore could collide with. */
     boolean isEmpty() {
@@ -216,7 +224,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
                 SnapshotFormat.require(result != null, "a record's result has not been loaded");
                 record.set(CallRecord.SHARED, clients.results.hold(Objects.requireNonNull(result)));
             } else if (form == CallRecord.SHARED) {
-                setResult(record, in.blob(), in.hasMore() && in.bool(), clients.results);
+                setResult(record, in.blob(), in.hasMore() ? in.upTo(ENDS_AS_SUM) : ENDS, clients.results);
             } else {
                 SnapshotFormat.require(form < CallRecord.SHARED, "a record has an unknown form");
                 record.readValue(form, in);
@@ -271,15 +279,34 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
                             .raw(start)
                             .raw(more)
                             .array(),
-                    in.bool(),
+                    in.upTo(ENDS_AS_SUM),
                     client.results);
             client.replaceRecord(record);
         }
     }
 
-    /** The old cluster may have had room for the result only as a sum's terms. */
-    private static void setResult(CallRecord record, byte[] result, boolean goesOn, ResultPool pool) {
-        Accumulator narrow = goesOn || result.length <= CallRecord.MAX_PACKED ? null : NarrowForm.of(result);
+    private static Accumulator readSum(ByteReader in) {
+        SnapshotFormat.require(in.u8() == Status.OK.code() && in.u8() == Values.BYTES, "a sum has no pieces");
+        Object sum = null;
+        for (ByteReader pieces = in.slice(in.count()); pieces.hasMore(); ) {
+            sum = SavedSums.readPiece(sum, pieces.slice(pieces.count()));
+        }
+        if (sum instanceof Accumulator whole) {
+            return whole;
+        }
+        throw new MalformedException("a result's pieces are no sum");
+    }
+
+    /** Another replica than the one that was backed up may have had room for a plain result only as a sum's terms. */
+    private static void setResult(CallRecord record, byte[] result, int ending, ResultPool pool) {
+        if (ending == ENDS_AS_SUM) {
+            Accumulator sum = readSum(new ByteReader(result));
+            byte[] wide = sum.encodeResult();
+            pool.intern(wide).mayBeKeptAs(sum);
+            record.setResult(wide, pool);
+            return;
+        }
+        Accumulator narrow = ending == GOES_ON || result.length <= CallRecord.MAX_PACKED ? null : NarrowForm.of(result);
         if (narrow != null && Arrays.equals(narrow.encodeResult(), result)) {
             pool.intern(result).mayBeKeptAs(narrow);
         }

@@ -7,10 +7,12 @@ import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.SavedSums;
 import io.muster.objects.rendezvous.LiveAllreduce;
 import io.muster.objects.rendezvous.LongRecords;
+import io.muster.objects.vectors.Accumulator;
 import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.Values;
 import io.muster.state.apply.Gate;
 import io.muster.state.apply.PieceLoader;
 import io.muster.state.core.GroupClocks;
@@ -27,6 +29,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -46,7 +49,7 @@ public final class Unpacker {
     //   RESULT_PIECE  the same up to the fingerprint, then how much of the result has been sent, and more of it
     //   WAITER  generation, kind, name, sequence number, the object's name, the number, time left or -1, and any
     // fingerprint
-    // A result's bytes are followed by whether it goes on.
+    // A result's bytes are followed by whether it goes on, or ends as it is, or ends as a sum's saved pieces.
 
     /** Smaller results go with each of their records, which costs less than remembering where they have been. */
     private static final int REMEMBERED_FROM_BYTES = 256;
@@ -343,7 +346,7 @@ public final class Unpacker {
             return deployedNames.contains(typeName) ? null : BUILT_IN.get(typeName);
         }
 
-        private byte[] resultAt(int position) {
+        private Object storedAt(int position) {
             LongArrayList places = piecePlaces.get(position);
             if (places == null) {
                 return spill.get(resultPlaces.getLong(position));
@@ -352,16 +355,31 @@ public final class Unpacker {
             for (long place : places) {
                 stored = SavedSums.readPiece(stored, new ByteReader(spill.get(place)));
             }
-            return StoredValues.result(stored);
+            return stored;
+        }
+
+        /** Its pieces go as a result that holds bytes, since a record keeps them until the last has come. */
+        private void writeSum(CallRecord record, int position) {
+            ByteWriter pieces = new ByteWriter();
+            SavedSums scales = new SavedSums();
+            long heapBytes = 0;
+            for (long place : Objects.requireNonNull(piecePlaces.get(position))) {
+                byte[] saved = spill.get(place);
+                ByteReader in = new ByteReader(saved);
+                heapBytes += pieces.size() == 0 ? scales.weighFirstPiece(in) : scales.weighLaterPiece(in);
+                pieces.blob(saved);
+            }
+            writeSlices(record, Values.result(pieces.toArray()), PieceLoader.ENDS_AS_SUM);
+            sink.expect(record.slot, Math.max(0, heapBytes - pieces.size()));
         }
 
         /** Leaves the last slice to be emitted. They are of one length, so that none is short enough to wait for a batch. */
-        private void writeSlices(CallRecord record, byte[] result) {
+        private void writeSlices(CallRecord record, byte[] result, int ending) {
             int length = Math.ceilDiv(result.length, Math.ceilDiv(result.length, LONGEST_SLICE_BYTES));
             body.u8(CallRecord.SHARED | record.mark)
                     .varint(length)
                     .raw(result, 0, length)
-                    .bool(length < result.length);
+                    .u8(length < result.length ? PieceLoader.GOES_ON : ending);
             for (int from = length; from < result.length; from += length) {
                 emit(record.slot, record.slot + 1);
                 int to = Math.min(result.length, from + length);
@@ -369,7 +387,10 @@ public final class Unpacker {
                         .raw(identity)
                         .varint(record.sequence)
                         .i64(record.fingerprint);
-                body.varint(from).varint(to - from).raw(result, from, to - from).bool(to < result.length);
+                body.varint(from)
+                        .varint(to - from)
+                        .raw(result, from, to - from)
+                        .u8(to < result.length ? PieceLoader.GOES_ON : ending);
             }
         }
 
@@ -380,8 +401,13 @@ public final class Unpacker {
                 body.u8(PieceLoader.SENT_BEFORE | record.mark).i64(hash);
                 return;
             }
-            byte[] result = resultAt((int) sent.position);
-            writeSlices(record, result);
+            Object stored = storedAt((int) sent.position);
+            byte[] result = StoredValues.result(stored);
+            if (stored instanceof Accumulator) { // The old cluster may have had room for it only as a sum's terms.
+                writeSum(record, (int) sent.position);
+            } else {
+                writeSlices(record, result, PieceLoader.ENDS);
+            }
             if (willBeLoaded && result.length >= REMEMBERED_FROM_BYTES) {
                 sentHashes.put(sent, Hashes.of(result, 0, result.length));
             }
