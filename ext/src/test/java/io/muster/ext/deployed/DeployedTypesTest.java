@@ -65,6 +65,13 @@ class DeployedTypesTest {
                 nanosPerCall);
     }
 
+    private void assertThatOnlyThePotIsLeft() {
+        assertThat(primary.state.view().objectCount()).isOne();
+        assertThat(primary.call(Caller.named("eve", 1).call("pot", "p", "delete")))
+                .isEqualTo(true);
+        assertThat(primary.state.view().objectCount()).isZero();
+    }
+
     private Object range(String method, Object... arguments) {
         return primary.call(Caller.logged().call("$range", "0", method, arguments));
     }
@@ -113,6 +120,22 @@ class DeployedTypesTest {
         codeThread.forEach(Runnable::run);
         settle(1);
         assertThat(primary.answer(add)).isEqualTo(5L);
+        assertThatOnlyThePotIsLeft();
+    }
+
+    @Test
+    void aDeleteLeavesNoObjectOnceTheCallThatOutlivedItHasStoredNothing() {
+        deploy(1);
+        primary.send(Caller.named("ada", 1).call("pot", "p", "add", 7));
+        settle(1);
+        assertThat(primary.state.view().objectCount()).isOne();
+        long read = primary.send(Caller.named("ada", 2).call("pot", "p", "get"));
+
+        assertThat(primary.call(Caller.named("bob", 1).call("pot", "p", "delete")))
+                .isEqualTo(true);
+        settle(1);
+        assertThat(primary.answer(read)).isEqualTo(0L);
+        assertThat(primary.state.view().objectCount()).isZero();
     }
 
     @Test
@@ -134,6 +157,7 @@ class DeployedTypesTest {
         settle(1);
         assertThat(primary.answer(take)).isEqualTo(Status.DELETED);
         assertThat(primary.answer(add)).isEqualTo(5L);
+        assertThatOnlyThePotIsLeft();
     }
 
     @Test

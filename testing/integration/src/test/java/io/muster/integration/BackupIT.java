@@ -1,5 +1,6 @@
 package io.muster.integration;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.client.Namespace;
 import io.muster.integration.UserJars.Ledger;
+import io.muster.protocol.ByteWriter;
 import io.muster.server.monitor.Ranges;
 import io.muster.state.core.Slots;
 import java.io.IOException;
@@ -50,6 +52,7 @@ class BackupIT {
 
     private static Path file;
     private static Namespace oldRun;
+    private static Namespace dropped;
     private static long[] doneBefore;
 
     /** Adds 1 to its counters in turn, so at any one instant they fall by at most 1 from the first to the last. */
@@ -136,7 +139,8 @@ class BackupIT {
 
     private static void fill(LocalCluster cluster, Muster muster) {
         oldRun = muster.namespaces().create("run", Duration.ofHours(1));
-        muster.namespaces().drop(muster.namespaces().create("gone"));
+        dropped = muster.namespaces().create("gone");
+        muster.namespaces().drop(dropped);
         muster.value("large").set(LARGE);
         muster.object(Ledger.class, "book").proxy().add(7);
         muster.object(Ledger.class, "book").callAsync(ledger -> ledger.awaitTotal(8));
@@ -187,7 +191,24 @@ class BackupIT {
         }
     }
 
-    private static void checkTheRest(LocalCluster cluster) {
+    /** A new generation is a random leap away, so only the saved directory shows which one it counts from. */
+    private static void checkLastGeneration(LocalCluster cluster) throws Exception {
+        Path again = folder.resolve("again.backup");
+        shellOf(cluster).run("backup", again).succeeds();
+        String saved = Files.readString(again, ISO_8859_1);
+        Files.delete(again);
+        ByteWriter lastAndLiving = new ByteWriter()
+                .varint(dropped.generation())
+                .varint(1)
+                .text(oldRun.name())
+                .varint(oldRun.generation());
+        assertThat(saved.indexOf(new String(lastAndLiving.toArray(), ISO_8859_1)))
+                .as("the place of a directory whose last generation is the dropped one")
+                .isPositive();
+    }
+
+    private static void checkTheRest(LocalCluster cluster) throws Exception {
+        checkLastGeneration(cluster);
         try (Muster muster = cluster.client().connect();
                 Muster ada = cluster.client().clientName("ada").connect()) {
             assertThat(Arrays.equals((byte[]) muster.value("large").get(), LARGE))
@@ -202,7 +223,7 @@ class BackupIT {
             assertThat(muster.namespaces().list())
                     .extracting(Namespace::generation)
                     .containsExactly(oldRun.generation());
-            assertThat(muster.namespaces().create("gone").generation()).isGreaterThan(oldRun.generation() + 1);
+            assertThat(muster.namespaces().create("gone").generation()).isGreaterThan(dropped.generation());
             assertThatThrownBy(() -> cluster.client()
                             .namespace(oldRun)
                             .deadline(Duration.ofSeconds(2))
