@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Groups go back in time, or only change their primaries, while the clients' home runs on. */
 class EraStoriesTest extends Story {
@@ -275,14 +276,38 @@ class EraStoriesTest extends Story {
         Muster worker = cluster.connect("ada", builder().clientName(ELSEWHERE + "ada"), null)
                 .muster();
         valueOf(worker.counter(TREES).addAndGetAsync(1));
-        List<Integer> needed = cluster.newestMap().nodesOf(0);
-        List<Machine> down = holders.stream()
-                .sorted(Comparator.comparing(one -> needed.contains(one.id())))
-                .limit(2)
-                .toList();
+        List<Machine> down = twoHoldersThatTheOtherGroupCanSpare();
         down.forEach(Machine::crash);
         assertThatNoException().isThrownBy(() -> valueOf(worker.checkpointAsync(new byte[1])));
         down.forEach(Machine::start);
+    }
+
+    @Test
+    @ExpectedToFail("a checkpoint does not keep the eras that it could not check")
+    void aRerunNoticesALossThatItsCheckpointCoveredWhileTheGroupWasDown() {
+        SimulatedClient first = cluster.connect("ada", builder().clientName(ELSEWHERE + "ada"), null);
+        valueOf(first.muster().counter(ELSEWHERE).getAsync());
+        world.runFor(SECOND);
+        lose(() -> valueOf(first.muster().counter(TREES).addAndGetAsync(1)));
+        untilHealthy();
+        List<Machine> down = twoHoldersThatTheOtherGroupCanSpare();
+        down.forEach(Machine::crash);
+        valueOf(first.muster().checkpointAsync(new byte[1]));
+        first.kill();
+        down.forEach(Machine::start);
+        untilHealthy();
+
+        Muster rerun = cluster.connect("ada", builder().clientName(ELSEWHERE + "ada"), null)
+                .muster();
+        assertGoneBack(rerun.resumeAsync().thenCompose(_ -> rerun.counter(TREES).getAsync()));
+    }
+
+    private List<Machine> twoHoldersThatTheOtherGroupCanSpare() {
+        List<Integer> needed = cluster.newestMap().nodesOf(0);
+        return holders.stream()
+                .sorted(Comparator.comparing(one -> needed.contains(one.id())))
+                .limit(2)
+                .toList();
     }
 
     @Test
