@@ -355,7 +355,7 @@ public final class Unpacker {
             for (long place : places) {
                 stored = SavedSums.readPiece(stored, new ByteReader(spill.get(place)));
             }
-            return stored;
+            return Objects.requireNonNull(stored);
         }
 
         /** Its pieces go as a result that holds bytes, since a record keeps them until the last has come. */
