@@ -104,6 +104,14 @@ public final class NodeCondition {
         return Math.max(0, free - kept);
     }
 
+    /** The same where the log is the only way to catch up. No room is kept for snapshots that would not fit anyway. */
+    public long lastResortDiskBytes() {
+        long free = freeDiskBytes - store.unsyncedBytes();
+        long forSnapshots = unsavedBytes + largestSnapshot;
+        long kept = Math.max(forSnapshots <= free ? forSnapshots : 0, settings.diskReserveBytes() / 16);
+        return Math.max(spareDiskBytes(), free - kept);
+    }
+
     /** Another program may have left less than the whole reserve, and a node with little data can still do with that. */
     long diskReserveBytes() {
         long whole = settings.diskReserveBytes();

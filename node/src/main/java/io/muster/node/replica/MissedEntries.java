@@ -145,7 +145,7 @@ final class MissedEntries {
         long now = view.now();
         long listBytes = growth.addsData ? growthByLists(entries) : 0;
         long most = growth.most() + listBytes;
-        long bearable = Math.min(budget.memory().bearableBytes(), bearableOnDisk(growth, committed));
+        long bearable = Math.min(budget.memory().bearableBytes(), bearableOnDisk(group, growth, committed));
         long others = takenListBytes;
         for (Taken each : taken) {
             others += each.group == group ? 0 : each.bytes;
@@ -176,13 +176,16 @@ final class MissedEntries {
     }
 
     /** Entries that were made for a low disk add no data, and so take only half their growth. Long deletes could still fill it. */
-    private long bearableOnDisk(Growth growth, boolean committed) {
+    private long bearableOnDisk(GroupReplica group, Growth growth, boolean committed) {
         if (growth.addsData) {
             return budget.condition().bearableDiskBytes();
         }
-        return committed && growth.bytes >= SLIGHT_BYTES
+        if (!committed || growth.bytes < SLIGHT_BYTES) {
+            return Long.MAX_VALUE;
+        }
+        return budget.condition().hasDiskFor(group.stateBytes(), 0, 0)
                 ? 2 * budget.condition().spareDiskBytes()
-                : Long.MAX_VALUE;
+                : 2 * budget.condition().lastResortDiskBytes();
     }
 
     /** Entries that come after refused ones are rejected whatever their size, so they say nothing of those. */

@@ -180,6 +180,23 @@ class SmallDisksStoriesTest extends Story {
     }
 
     @Test
+    void aReplicaWithNoRoomForASnapshotCatchesUpFromTheLog() {
+        assertReturns(clientOnlyOf(a).call(ModelRequest.of("value", "data", "set", new byte[MIB / 4])), null);
+        lowerTheDisks();
+        world.runFor(10 * SECOND);
+        c.drive().disk().setCapacity(c.drive().disk().usedBytes() + 9 * MIB / 8);
+        c.crash();
+        world.runFor(5 * SECOND);
+        assertThat(statusOf(sendRedis("HDEL", 450))).isEqualTo(Status.OK);
+
+        c.start();
+        untilHealthy();
+        b.crash();
+        assertThat(statusOf(sendRedis("HDEL", 1))).isEqualTo(Status.OK);
+        assertThat(c.running()).isNotNull();
+    }
+
+    @Test
     void aBurstOfLongDeletesIsServedAndFillsNoDisk() {
         lowerTheDisks();
         List<CompletableFuture<byte[]>> results =
