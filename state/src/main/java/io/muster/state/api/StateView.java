@@ -17,8 +17,8 @@ public interface StateView {
     long millisUntilAlarm();
 
     /**
-     * Some of the named clients that hold much, and others at the next call. Unless it looks {@code everywhere}, they are
-     * in namespaces that have quotas.
+     * Some of the named clients that hold much, alone or together, and others at the next call. Unless it looks
+     * {@code everywhere}, they are in namespaces that have quotas.
      */
     List<ResultHolder> nextHolders(boolean everywhere, LongPredicate hasQuota);
 

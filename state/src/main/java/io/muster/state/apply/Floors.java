@@ -38,7 +38,7 @@ public final class Floors {
     public static final String RAISE_METHOD = "$raise-floor";
 
     private static final int WORTH_FREEING_BYTES = 4 << 10;
-    private static final int WORTH_ASKING_OF_QUOTA_BYTES = 64 << 10;
+    private static final int MUCH_TOGETHER_BYTES = 64 << 10;
     private static final int HOLDERS_PER_SEARCH = 128;
 
     /** In clients and records looked at, which keeps a search under a millisecond or so. */
@@ -73,11 +73,13 @@ public final class Floors {
                 .filter(each -> each.generation >= nextGeneration && mayHaveNames(each.clients))
                 .filter(each -> everywhere
                         || each.overQuota
-                        || (each.clients.bytes() >= WORTH_ASKING_OF_QUOTA_BYTES && hasQuota.test(each.generation)))
+                        || (each.clients.bytes() >= MUCH_TOGETHER_BYTES && hasQuota.test(each.generation)))
                 .sorted(Comparator.comparingLong(each -> each.generation))
                 .toList()) {
             nextKey = space.generation == nextGeneration ? nextKey : 0;
             nextGeneration = space.generation;
+            // Many clients that each hold little can fill the room too.
+            boolean allCount = space.overQuota || (everywhere && space.clients.bytes() >= MUCH_TOGETHER_BYTES);
             while (nextKey != KeyTable.END) {
                 if (work >= WORK_PER_SEARCH || holders.size() >= HOLDERS_PER_SEARCH) {
                     return holders;
@@ -85,7 +87,7 @@ public final class Floors {
                 clients.clear();
                 nextKey = space.clients.table.visitSegment(nextKey, (client, _) -> clients.add(client));
                 for (Client client : clients) {
-                    boolean isHeavy = client.bytes() >= WORTH_FREEING_BYTES;
+                    boolean isHeavy = allCount || client.bytes() >= WORTH_FREEING_BYTES;
                     boolean mayHoldMuch = isHeavy || space.clients.results.bytes() >= WORTH_FREEING_BYTES;
                     boolean choosesNumbers = client.kind() == CallHeader.NAMED && !Claimants.include(client.name);
                     int records =

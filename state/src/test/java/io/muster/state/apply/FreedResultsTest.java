@@ -37,6 +37,15 @@ class FreedResultsTest {
     }
 
     @Test
+    void clientsThatHoldLittleEachAreSweptOnceTheyHoldMuchTogether() {
+        for (int i = 1; i <= 50; i++) {
+            group.send(Caller.generated(99, i).call("map", "m", "set", "k", new byte[2000 + i]));
+            group.send(Caller.named("worker-" + i, 1).call("map", "m", "remove", "k"));
+        }
+        assertThat(holders()).hasSize(50);
+    }
+
+    @Test
     void aFloorInALogOfVersion5LeavesThem() {
         group.under(LogRules.VERSION_5);
         CallView removal = removeLargeValue(Caller.named("ada", 1));
