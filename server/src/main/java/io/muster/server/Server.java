@@ -150,8 +150,8 @@ public final class Server implements PeerNetwork.Receiver {
     /** Hands over the node's primaries and moves its clients on. Waits a bounded time for that. */
     public void stop() {
         LOG.info("Stopping");
-        readyToStop.completeOnTimeout(null, HAND_OVER_SECONDS, TimeUnit.SECONDS);
         redisDeparture.stopCalls(); // First, since a node that has handed over passes no calls on.
+        readyToStop.completeOnTimeout(null, HAND_OVER_SECONDS, TimeUnit.SECONDS);
         nodeThread.execute(() -> {
             stopping = true;
             node.beginShutdown();

@@ -167,6 +167,74 @@ class RedisConnectionTest {
     }
 
     @Test
+    void aNodeThatIsStoppingConfirmsNoItem() throws Exception {
+        send(TAKE);
+        Forwarded request = requestOfTake();
+        CompletableFuture<Void> stopped = stop();
+        Forwarded release = next("release");
+
+        answer(request, Values.result(List.of(1L, "job")));
+        answer(release, TRUE);
+        assertThat(rest()).startsWith("-WITHDRAWN the node is stopping").doesNotContain("job");
+        stopped.get();
+        assertThat(unread).isEmpty();
+        assertThat(node.forwarded).isEmpty();
+    }
+
+    @Test
+    void aStopEndsBesideAClientThatNeverReads() throws Exception {
+        send(TAKE);
+        handOut(requestOfTake(), "x".repeat(12_000_000));
+        assertThat(client.getInputStream().read()).isEqualTo('$');
+
+        assertThat(stop()).succeedsWithin(20, SECONDS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLeaseWhoseReplyIsUnsentIsReleasedBeforeTheNodeHandsOver(boolean clientCloses) throws Exception {
+        send("MUSTER.CALL queue jobs receive 3600000\r\n");
+        Forwarded request = next("receive");
+        answer(request, Values.result(List.of(1L, "x".repeat(12_000_000))));
+        answer(next("renew"), TRUE);
+        assertThat(client.getInputStream().read()).isEqualTo('*');
+        CompletableFuture<Void> stopped = CompletableFuture.runAsync(departure::stopCalls, Thread::startVirtualThread);
+        if (clientCloses) {
+            client.close();
+        }
+
+        Forwarded release = next("release");
+        assertThat(firstArgumentOf(release)).isEqualTo(firstArgumentOf(request));
+        assertThat(stopped).isNotDone();
+        answer(release, TRUE);
+        stopped.get();
+        if (!clientCloses) {
+            assertThat(rest()).hasSizeLessThan(12_000_000);
+        }
+    }
+
+    @Test
+    void theRepeatOfATakeGetsItsRecordThoughItsClientHasClosed() throws Exception {
+        send("MUSTER.CALL latch l await\r\n" + TAKE);
+        Forwarded wait = next("await");
+        channel.pipeline().fireUserEventTriggered(SslCloseCompletionEvent.SUCCESS);
+        node.host.thread().loop().submit(() -> {}).sync();
+        answer(wait, TRUE);
+
+        answer(next("confirm-take"), Values.result(List.of(2L, "job")));
+        assertThat(rest()).isEqualTo(":1\r\n$3\r\njob\r\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWithdrawnTakeDoesNotDenyThatItsNumberHoldsAnItem(boolean draining) throws Exception {
+        departure.setDraining(draining);
+        send(TAKE);
+        client.shutdownOutput();
+        assertThat(rest()).startsWith("-WITHDRAWN").endsWith("the same SEQ (the outcome is unknown)\r\n");
+    }
+
+    @Test
     void aStoppingNodeDeliversItsLastReplyToAClientThatGoesOnSending() throws Exception {
         String value = "x".repeat(4_000_000);
         send("MUSTER.CALL map m remove k\r\n");

@@ -91,6 +91,10 @@ final class AnyCall {
         return Footprint.ofArray(operation.array().length);
     }
 
+    boolean isNumbered() {
+        return client != null;
+    }
+
     boolean isUnderWay() {
         return !isAnswered;
     }
@@ -122,9 +126,14 @@ final class AnyCall {
         }
         caller.close();
         var _ = caller.after(0, () -> {
-            fail(Status.WITHDRAWN + " " + reason);
+            fail(Status.WITHDRAWN + " " + reason + adviceIfWithdrawn());
             connection.afterAnswer();
         });
+    }
+
+    /** Another connection may have taken an item under the same number. */
+    private String adviceIfWithdrawn() {
+        return isNumbered() ? "; send it again with the same SEQ (the outcome is unknown)" : "";
     }
 
     private void takeOption(String option, byte[] value) {
@@ -228,6 +237,8 @@ final class AnyCall {
             fail(RedisSession.TOKEN_WITHDRAWN);
         } else if (status == Status.WAIT_LIMIT && outlivesWaitLimit) {
             fail(failure(status, result) + ", and a named party's arrival still counts");
+        } else if (status == Status.WITHDRAWN && target.takes()) {
+            fail(failure(status, result) + adviceIfWithdrawn());
         } else if (status != Status.OK) {
             fail(failure(status, result));
         } else if (ResultWriter.write(result, reply)) {

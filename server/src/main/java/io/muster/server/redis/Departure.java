@@ -25,6 +25,8 @@ public final class Departure {
     /** The connections that may still make calls, and the calls on their leases that are under way. */
     private final Set<Object> calling = new HashSet<>();
 
+    private final Set<UnsentLease> unsent = new HashSet<>();
+
     private volatile boolean draining;
     private volatile boolean stopping;
 
@@ -33,6 +35,12 @@ public final class Departure {
         void advanceSoon();
 
         void endSoon();
+    }
+
+    /** A lease whose reply has yet to leave the node. */
+    interface UnsentLease {
+        /** Drops the reply, which releases the lease. Any thread may call it. */
+        void abandon();
     }
 
     /** A node that has been removed can make no calls, so takes end as its drain begins. */
@@ -45,6 +53,11 @@ public final class Departure {
         stopping = true;
         List.copyOf(open).forEach(OpenConnection::advanceSoon);
         await(calling::isEmpty, PATIENCE_WITH_CALLS);
+        if (!unsent.isEmpty()) { // No lease can be released later.
+            await(unsent::isEmpty, PATIENCE_WITH_READERS);
+            List.copyOf(unsent).forEach(UnsentLease::abandon);
+            await(() -> unsent.isEmpty() && calling.isEmpty(), PATIENCE_WITH_CALLS);
+        }
     }
 
     /** Ends every connection, and waits until their clients have the replies, which the process's end could destroy. */
@@ -72,6 +85,16 @@ public final class Departure {
     synchronized void onClosed(OpenConnection connection) {
         open.remove(connection);
         onCallsEnded(connection);
+    }
+
+    synchronized void onGranted(UnsentLease lease) {
+        unsent.add(lease);
+    }
+
+    /** Its reply has been written, or its release has begun. */
+    synchronized void onSettled(UnsentLease lease) {
+        unsent.remove(lease);
+        notifyAll();
     }
 
     synchronized void onCallsBegun(Object caller) {

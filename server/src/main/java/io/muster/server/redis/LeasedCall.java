@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class LeasedCall {
     private static final int MOST_SHORT_TERMS = 3;
 
+    /** How long a call that is withdrawn still waits to hear of its record. */
+    private static final long PATIENCE_WITH_SEARCH_MILLIS = 1500;
+
     /** No lease has it, so a named confirm of it can only find a record. */
     private static final long NO_LEASE = 0;
 
@@ -39,6 +42,7 @@ final class LeasedCall {
     private @Nullable Long lastGrant;
     private @Nullable Future<?> renewal;
     private @Nullable String whyWithdrawn;
+    private boolean isSearching;
     private boolean isFinishing;
 
     /** Whether its lease may outlast the renewals. Any other soon expires, should its release be lost. */
@@ -65,6 +69,7 @@ final class LeasedCall {
         if (order.client() == null) {
             request();
         } else {
+            isSearching = true;
             confirmByName(NO_LEASE);
         }
     }
@@ -73,7 +78,13 @@ final class LeasedCall {
     void withdraw(String reason) {
         if (whyWithdrawn == null) {
             whyWithdrawn = reason;
-            if (!isFinishing) {
+            if (isSearching) {
+                var _ = caller.after(PATIENCE_WITH_SEARCH_MILLIS, () -> {
+                    if (isSearching) {
+                        endWithdrawn(reason);
+                    }
+                });
+            } else if (!isFinishing) {
                 endWithdrawn(reason);
             }
         }
@@ -187,7 +198,7 @@ final class LeasedCall {
     /** The answer is the call's record, which another connection may have made. */
     private void confirmByName(Object... number) {
         call(order.namedConfirm(number), (status, result) -> {
-            isFinishing = false;
+            isSearching = isFinishing = false;
             boolean isEmpty = status == Status.OK && result.peek() == Values.NULL;
             if (status == Status.OK && !isEmpty && List.of(number).contains(readNumber(result))) {
                 forgetLease();

@@ -109,11 +109,16 @@ public final class RedisConnection extends ChannelInboundHandlerAdapter
 
     /** The latest reply carries a lease, which is given back unless it is written. */
     void flushOrElse(Runnable giveBack) {
+        Departure.UnsentLease lease = channel::close;
+        port.departure().onGranted(lease);
         flush();
         // This fails only if the reply's last byte never reached the socket, so the client cannot have had it.
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> {
-            if (!written.isSuccess()) {
+            if (written.isSuccess()) {
+                port.departure().onSettled(lease);
+            } else {
                 thread.execute(giveBack);
+                thread.execute(() -> port.departure().onSettled(lease));
             }
         });
     }

@@ -283,10 +283,12 @@ final class RedisSession {
             lastCall = new AnyCall(request, clusterId, caller, reply(), connection);
             callBytes = request.weight;
             String refusal = departure.isLeaving() ? Departure.LEAVING : whyNoTakes;
-            if (refusal != null && lastCall.target.takes()) {
-                lastCall.withdraw(refusal);
-            } else {
+            boolean looksForRecord = lastCall.isNumbered() && !departure.isLeaving();
+            if (refusal == null || !lastCall.target.takes() || looksForRecord) {
                 lastCall.send();
+            }
+            if (refusal != null) {
+                withdraw(refusal);
             }
         } else if (request.keyword.equals("muster.order")) {
             chooseOrder(request);
