@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TasksTest {
@@ -203,13 +204,15 @@ class TasksTest {
         assertThat(run).isNotDone();
     }
 
-    @Test
-    void aSlowClusterHasOneRenewalAtATimeOnEachOfTwoConnections() {
-        ada.tasks("t", 3).withLease(Duration.ofMillis(1200)).runAsync(task -> new CompletableFuture<>());
+    /** A lease of under a second rests after a late renewal, so its second round is longer. */
+    @ParameterizedTest
+    @CsvSource({"1200, 1600, 1600", "300, 400, 1000"})
+    void aSlowClusterHasOneRenewalAtATimeOnEachOfTwoConnections(int leaseMillis, int firstMillis, int secondMillis) {
+        ada.tasks("t", 3).withLease(Duration.ofMillis(leaseMillis)).runAsync(task -> new CompletableFuture<>());
         Received claim = cluster.next();
         claim.answer(new long[] {2});
-        for (int round = 0; round < 2; round++) {
-            cluster.run(1600);
+        for (int roundMillis : List.of(firstMillis, secondMillis)) {
+            cluster.run(roundMillis);
             List<Received> renewals = sent(2);
             assertThat(renewals).allMatch(renew -> renew.call().operation().startsWith("tasks t renew"));
             assertThat(renewals.get(0).connection()).isSameAs(claim.connection());
@@ -234,15 +237,20 @@ class TasksTest {
         Received claim = cluster.next();
         claim.answer(new long[] {2});
         List<Received> renewals = new ArrayList<>();
+        List<Received> later = new ArrayList<>();
         for (int millis = 0; millis < 2000; millis += answerMillis) {
             cluster.run(answerMillis);
             List<Received> due = cluster.takeAll();
             due.forEach(renew -> renew.answer(true));
             renewals.addAll(due);
+            if (millis >= 500) {
+                later.addAll(due);
+            }
         }
         assertThat(renewals)
                 .filteredOn(renew -> answerMillis > 30 || !renew.connection().equals(claim.connection()))
-                .hasSizeBetween(1, 6);
+                .hasSizeBetween(1, 6)
+                .anyMatch(later::contains);
     }
 
     @Test
