@@ -4,6 +4,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Values;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ public final class Receives {
 
         long expired = Exchange.NEVER;
 
+        /** Its client sent it again, or one replica applied it twice. */
+        boolean isCopied;
+
         Receive(String caller, String queue, long sent) {
             this.caller = caller;
             this.queue = queue;
@@ -43,8 +47,13 @@ public final class Receives {
 
     void sent(String caller, CallView call) {
         if (REQUESTS.contains(call.method().toString())) {
-            byKey.computeIfAbsent(
-                    keyOf(call), _ -> new Receive(caller, call.name().toString(), nextInstant.getAsLong()));
+            String key = keyOf(call);
+            Receive earlier = byKey.get(key);
+            if (earlier == null) {
+                byKey.put(key, new Receive(caller, call.name().toString(), nextInstant.getAsLong()));
+            } else {
+                earlier.isCopied = true;
+            }
         }
     }
 
@@ -75,6 +84,7 @@ public final class Receives {
     /** Follows what one replica applies. It works out from the log alone when a lease must have expired. */
     public final class LogReader {
         private final Map<Receive, Long> expiries = new HashMap<>();
+        private final Set<Receive> requested = new HashSet<>();
         private long groupMillis;
 
         public void apply(CallView call) {
@@ -84,6 +94,7 @@ public final class Receives {
                 receive.expired = Exchange.NEVER;
                 if (REQUESTS.contains(call.method().toString())) {
                     receive.applied.add(nextInstant.getAsLong());
+                    receive.isCopied |= !requested.add(receive);
                 }
             }
         }

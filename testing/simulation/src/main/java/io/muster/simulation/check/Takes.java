@@ -98,7 +98,10 @@ final class Takes {
 
     /** Only a further request, or a copy of the first, can learn that a delete took the take's grant. */
     private boolean hasAskedAgain(Exchange take) {
-        return receivesOf(take).size() > 1 || mostRepeats.applyAsLong(take) > 0;
+        List<Receive> made = receivesOf(take);
+        return receives.isEmpty()
+                ? mostRepeats.applyAsLong(take) > 0
+                : made.size() > 1 || made.stream().anyMatch(each -> each.isCopied);
     }
 
     private List<Exchange> attemptsAt(Exchange take) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,7 @@ class HistoryTest {
     private static final ModelRequest TAKE = ModelRequest.of("queue", "jobs", "take");
     private static final ModelRequest POLL = ModelRequest.of("queue", "jobs", "poll");
     private static final ModelRequest SIZE = ModelRequest.of("queue", "jobs", "size");
+    private static final ModelRequest DELETE = ModelRequest.of("queue", "jobs", "delete");
 
     private long millis;
     private int takers;
@@ -293,6 +295,48 @@ class HistoryTest {
         isBrokenBy(() -> answer(sendAndLog(POLL), null), "not linearizable");
     }
 
+    @Test
+    void aTakeThatAskedOnceDoesNotWaitBesideAFreeItemUntilADelete() {
+        putMoreThanStraysCanHold();
+        Exchange take = sendAndLog(TAKE);
+        history.receives.newReader().apply(receive(take.sent()));
+        millis += LeaseLedger.TERM_MILLIS;
+        call(DELETE, true);
+        isBrokenBy(() -> fail(take, Status.DELETED), "not linearizable");
+    }
+
+    @Test
+    void aRequestThatIsSentAgainLearnsThatADeleteTookItsGrant() {
+        onlyATakeThatAsksAgainLosesItsGrant(take -> history.receives.sent(take.caller(), receive(take.sent())));
+    }
+
+    @Test
+    void aRequestThatIsLoggedTwiceLearnsThatADeleteTookItsGrant() {
+        onlyATakeThatAsksAgainLosesItsGrant(take -> replica.apply(receive(take.sent())));
+    }
+
+    @Test
+    void aFurtherRequestLearnsThatADeleteTookTheGrant() {
+        onlyATakeThatAsksAgainLosesItsGrant(take -> history.receives.sent(take.caller(), receive(-1)));
+    }
+
+    private void onlyATakeThatAsksAgainLosesItsGrant(Consumer<Exchange> askAgain) {
+        putMoreThanStraysCanHold();
+        Exchange take = sendAndLog(TAKE);
+        call(DELETE, true);
+        askAgain.accept(take);
+        fail(take, Status.DELETED);
+
+        putMoreThanStraysCanHold();
+        Exchange askedOnce = sendAndLog(TAKE);
+        call(DELETE, true);
+        isBrokenBy(() -> fail(askedOnce, Status.DELETED), "not linearizable");
+    }
+
+    private void putMoreThanStraysCanHold() {
+        IntStream.range(0, 10).forEach(item -> call(put(item), item + 1));
+    }
+
     private Exchange sendAndLog(ModelRequest take) {
         return sendAndLog(take, null);
     }
@@ -300,13 +344,17 @@ class HistoryTest {
     private Exchange sendAndLog(ModelRequest take, @Nullable String identity) {
         String taker = "taker " + takers++;
         Exchange attempt = history.sent(taker, RUN, identity, take);
-        ByteWriter out = new ByteWriter();
-        CallHeader.unrecorded(out, 0, RUN);
-        Values.write(Operation.begin(out, "queue", "jobs", "receive"), attempt.sent());
-        CallView receive = new CallView().wrap(out.array(), 0, out.size());
+        CallView receive = receive(attempt.sent());
         history.receives.sent(taker, receive);
         replica.apply(receive);
         return attempt;
+    }
+
+    private static CallView receive(long key) {
+        ByteWriter out = new ByteWriter();
+        CallHeader.unrecorded(out, 0, RUN);
+        Values.write(Operation.begin(out, "queue", "jobs", "receive"), key);
+        return new CallView().wrap(out.array(), 0, out.size());
     }
 
     private static ModelRequest put(int item) {
