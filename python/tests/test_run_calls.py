@@ -1,6 +1,7 @@
 """A call on a run gives what it gives elsewhere, every future ends, and a run's room is bounded."""
 
 import dataclasses
+import enum
 import os
 import subprocess
 import sys
@@ -362,3 +363,59 @@ def test_a_drawn_program_sees_what_it_sees_with_a_process_pool_and_joblibs_own_b
     on_run, standard = (output_of(python(driver, seed, how)).splitlines() for how in (name, "standard"))
     assert len(standard) == 30
     assert on_run == standard
+
+
+def test_other_cloudpickles_of_a_class_mean_the_same_class(night):
+    class Mode(enum.Enum):
+        ADD = 1
+
+    adds = joblib.wrap_non_picklable_objects(lambda mode: mode is Mode.ADD)
+    assert Parallel(2)(delayed(adds)(Mode.ADD) for _ in range(3)) == [True] * 3
+    assert cloudpickle.loads(night.executor.submit(cloudpickle.dumps, Mode.ADD).result()) is Mode.ADD
+
+
+def test_a_worker_on_a_thread_neither_twins_nor_overwrites_the_drivers_class(name):
+    class Point:
+        def norm(self):
+            return 0
+
+    norm, is_point = Point.norm, joblib.wrap_non_picklable_objects(lambda value: isinstance(value, Point))
+    with muster.Run(name, workers=1, launch=in_thread) as night:
+        assert type(night.executor.submit(Point).result()) is Point
+        assert Point.norm is norm
+        assert night.executor.submit(is_point, Point()).result()
+
+
+def test_a_call_whose_folder_has_gone_fails_only_if_it_uses_the_folder(name, tmp_path, monkeypatch):
+    (tmp_path / "scratch").mkdir()
+    (tmp_path / "input").touch()
+    monkeypatch.chdir(tmp_path)
+    with muster.Run(name, workers=1) as night:
+        night.executor.submit(lambda: muster.worker.client().value("go").wait())
+        monkeypatch.chdir("scratch")
+        square, size = night.executor.submit(pow, 3, 2), night.executor.submit(os.path.getsize, "input")
+        monkeypatch.chdir(tmp_path)
+        (tmp_path / "scratch").rmdir()
+        night.client.value("go").set(True)
+        assert square.result() == 9
+        assert isinstance(size.exception(), FileNotFoundError)
+        assert night.executor.submit(os.path.getsize, "input").result() == 0
+
+
+def test_a_worker_keeps_what_its_calls_added_to_its_path(name, tmp_path, monkeypatch):
+    with muster.Run(name, workers=1) as night:
+        night.executor.submit(lambda: sys.path.append("plugins")).result()
+        monkeypatch.syspath_prepend(tmp_path)
+        assert {str(tmp_path), "plugins"} <= night.executor.submit(lambda: set(sys.path)).result()
+
+
+def test_only_a_write_to_a_memmap_of_padded_records_fails(night, tmp_path):
+    def total(rows):
+        numpy.random.rand(rows.size * 3)  # It leaves other bytes in freed memory.
+        return rows["price"].sum()
+
+    kind = numpy.dtype([("flag", "u1"), ("price", "f8"), ("count", "u2")], align=True)
+    numpy.ones(60_000, kind).tofile(tmp_path / "rows")
+    rows = numpy.memmap(tmp_path / "rows", kind).reshape(300, 200).T
+    assert list(night.executor.map(total, [rows, rows[["flag", "price"]]] * 6)) == [60_000] * 12
+    assert "wrote to" in str(night.executor.submit(lambda rows: rows["price"].fill(2), rows).exception())

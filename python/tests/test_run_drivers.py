@@ -409,3 +409,29 @@ def test_a_worker_whose_cluster_has_gone_leaves_at_its_time_limit(name, cluster)
             ending.callback(future.cancel)
             future.result(60)
         worker.wait(12)
+
+
+def test_joblib_uses_the_only_open_run_on_a_thread_whose_own_is_closed(name):
+    muster.Run(f"{name}-earlier", workers=0).close()
+    with (
+        ThreadPoolExecutor() as pool,
+        contextlib.closing(pool.submit(muster.Run, name, workers=1).result()),
+        joblib.parallel_config(backend="muster"),
+    ):
+        assert joblib.Parallel()([joblib.delayed(count)()]) == [1]
+
+
+@pytest.mark.xfail(strict=True, reason="a worker is judged by all that it has imported, and nothing replaces it")
+def test_an_edited_module_does_not_fail_calls_that_never_use_it(program, tmp_path):
+    (tmp_path / "pricing.py").write_text("def price(): return 1")
+    text = """
+import importlib, pricing
+with muster.Run(NAME, workers=1) as run:
+    run.executor.submit(pricing.price).result()
+    with open(pricing.__file__, "w") as file:
+        file.write("def price(): return 20")
+    importlib.reload(pricing)
+    square = run.executor.submit(pow, 3, 2)
+    print(square.exception() or square.result())
+"""
+    assert program(text) == "9"

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import sys
+import tempfile
 import time
 import traceback
 import uuid
@@ -38,6 +39,7 @@ class Attempts:
         self._board = board
         self._is_local = is_local
         self._first_folders = self._folders = current_folders()
+        self._folder_was_gone = False
         self._classes = Classes()
         self._cache = Cache()
         self._imports = Imports(with_installed=True)
@@ -46,7 +48,8 @@ class Attempts:
 
     def make(self, call: Call) -> Answer:
         self._inputs = Store(self._board, call.folder, self.driver)
-        loader = Loader(self._classes, self._inputs.read, partial(self._cache.read, self._inputs.read))
+        read_shared = partial(self._cache.read, self._inputs.read)
+        loader = Loader(self._classes, self._inputs.read, read_shared, call.tracking_ids)
         began = time.time()
         try:
             try:
@@ -83,9 +86,18 @@ class Attempts:
         return Loader(self._classes, self._inputs.read).load(shared)
 
     def _enter_folders(self, folders: list[bytes]) -> None:
-        if self._is_local and folders and folders != self._folders:
-            os.chdir(folders[0])
-            sys.path[:] = map(os.fsdecode, folders[1:])
+        if self._is_local and folders and (folders != self._folders or self._folder_was_gone):
+            try:
+                os.chdir(folders[0])
+                self._folder_was_gone = False
+            except FileNotFoundError:
+                # In any folder but a deleted one, relative paths would lead to the wrong files.
+                with tempfile.TemporaryDirectory() as stand_in:
+                    os.chdir(stand_in)
+                self._folder_was_gone = True
+            drivers = [os.fsdecode(each) for each in (*self._folders[1:], *folders[1:])]
+            added_by_calls = [each for each in sys.path if each not in drivers and isinstance(each, str)]
+            sys.path[:] = [*map(os.fsdecode, folders[1:]), *added_by_calls]
             self._folders = folders
 
     def _pickle_failure(self, error: BaseException) -> Pickle:

@@ -37,8 +37,7 @@ def withdraw(executor: Executor, workers: int) -> None:
 
 
 def _meant() -> _Offer:
-    own = _in_context.get()
-    offers = [each for each in own if each in _in_process][-1:] if own else list(_in_process)
+    offers = [each for each in _in_context.get() if each in _in_process][-1:] or list(_in_process)
     if len(offers) != 1:
         problem = "several runs are open" if offers else "its run has been closed"
         raise RuntimeError(f'{problem}: choose the backend "muster" in a run\'s block, on the thread of that block')

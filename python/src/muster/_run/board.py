@@ -38,6 +38,8 @@ class Call(NamedTuple):
     folder: str | None
     #: The driver's current folder and `sys.path`, if they have changed since it opened the run.
     drivers_folders: list[bytes]
+    #: cloudpickle's ids of its classes, by their names.
+    tracking_ids: dict[str, str]
 
 
 class Outcome(NamedTuple):

@@ -104,7 +104,8 @@ class Executor(concurrent.futures.Executor):
         store, folders = self._inputs.store, current_folders()
         store.require_within_quota(made.data)
         key = self._numbered(digest_of(pickle.dumps(made.parts)))
-        call = Call(key, function, made.parts, store.folder, [] if folders == self._first_folders else folders)
+        changed_folders = [] if folders == self._first_folders else folders
+        call = Call(key, function, made.parts, store.folder, changed_folders, made.tracking_ids)
         future: RemoteFuture[Any] = RemoteFuture(self, key)
         try:
             with self._lock:
@@ -125,6 +126,7 @@ class Executor(concurrent.futures.Executor):
             self._inputs.write(data)
             data = {}
         own_bytes = made.inline_bytes + sum(map(len, call.drivers_folders)) + _BYTES_PER_CALL
+        own_bytes += sum(len(name) + len(tracking_id) for name, tracking_id in call.tracking_ids.items())
         load = Load(own_bytes, {digest: len(view) for digest, view in data.items()})
         if self._intake.admit_at_once(call.key, load):
             self._send(future, call, data)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import hashlib
 import io
 import mmap
+import os
 import pickle
 import sys
 import threading
@@ -13,6 +14,7 @@ from collections import Counter
 from collections.abc import Sequence
 from contextvars import ContextVar
 from typing import Any, Callable, Literal, NamedTuple, TypeVar
+from weakref import WeakValueDictionary
 
 import cloudpickle
 
@@ -26,6 +28,9 @@ Parts = list[Any]
 #: What a call may do to its copy of an array. A change to a watched one fails the call, since it was meant for others.
 Access = Literal["read-only", "writable", "watched"]
 Read = Callable[[str, int], memoryview]
+
+#: The classes that calls were pickled with, by process id and tracking id.
+_sent: WeakValueDictionary[tuple[int, str], type] = WeakValueDictionary()
 
 
 class Shared:
@@ -51,6 +56,8 @@ class Pickle(NamedTuple):
     needs: list[str]
     #: Those that a shared value refers to by number.
     classes: list[type]
+    #: By name, what other cloudpickles call its classes. These ids are random, so they stay out of the parts.
+    tracking_ids: dict[str, str]
 
     @property
     def inline_bytes(self) -> int:
@@ -63,6 +70,8 @@ class Classes:
     def __init__(self) -> None:
         self.by_name: dict[str, type] = {}
         self.names: dict[int, str] = {}
+        #: The `id` of each that is no copy, because this worker is a thread of the driver.
+        self.originals: set[int] = set()
         self._namesakes: Counter[str] = Counter()
         self._lock = threading.Lock()
 
@@ -97,7 +106,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             buffers.append(buffer.raw())
             return False
 
-        self._stream, self._buffers, self._made = io.BytesIO(), buffers, Pickle([], {}, [], [])
+        self._stream, self._buffers, self._made = io.BytesIO(), buffers, Pickle([], {}, [], [], {})
         super().__init__(self._stream, protocol=5, buffer_callback=keeps_inside)
 
     def pickle(self, value: object, edit: Callable[[bytes], bytes] = bytes) -> Pickle:
@@ -166,11 +175,14 @@ class CallPickler(SharedPickler):
         return access
 
     def _reduce_class(self, kind: type, by_value: tuple[Any, ...]) -> tuple[Any, ...]:
-        make, (*arguments, _random_id, extra), *filling = by_value
+        make, (*arguments, tracking_id, extra), state, _, _, fill = by_value
         if _declares_slots(kind):
             # cloudpickle's copy would have no slots, so its instances would come back with another kind of state.
             arguments[-1]["__slots__"] = vars(kind)["__slots__"]
-        return _define_class, (self._classes.name(kind), make, (*arguments, None, extra)), *filling
+        name = self._classes.name(kind)
+        self._made.tracking_ids[name] = tracking_id
+        _sent[os.getpid(), tracking_id] = kind
+        return _define_class, (name, make, tuple(arguments), extra), (fill, state), None, None, _fill_class
 
 
 def _declares_slots(kind: type) -> bool:
@@ -192,11 +204,21 @@ def _is_shared_memory(array: Any) -> bool:
     return owner is not None
 
 
+def _digest_of_values(array: Any) -> str:
+    """Leaves out the padding of records, which numpy need not copy."""
+    if array.dtype.names is None:
+        return digest_of(array.tobytes())
+    return "".join(_digest_of_values(array[name]) for name in array.dtype.names)
+
+
 class Loader:
     """Loads one call or result. Each `Read` must give memory that nobody else has."""
 
-    def __init__(self, classes: Classes, read: Read, read_shared: Read | None = None) -> None:
+    def __init__(
+        self, classes: Classes, read: Read, read_shared: Read | None = None, tracking_ids: dict[str, str] | None = None
+    ) -> None:
         self.classes = classes
+        self.tracking_ids = tracking_ids or {}
         self._read = read
         self._read_shared = read_shared or read
         self._watched: list[tuple[Any, str]] = []
@@ -211,11 +233,11 @@ class Loader:
 
         value = self._load(pickled, read, classes)
         if access == "watched":
-            self._watched.append((value, digest_of(value.tobytes())))
+            self._watched.append((value, _digest_of_values(value)))
         return value
 
     def require_no_lost_writes(self) -> None:
-        if any(digest_of(array.tobytes()) != digest for array, digest in self._watched):
+        if any(_digest_of_values(array) != digest for array, digest in self._watched):
             raise ValueError("the call wrote to a memory-mapped array, of which it has only a copy: return the values")
 
     def _load(self, pickled: Parts, read: Read, classes: Sequence[type]) -> Any:
@@ -243,8 +265,17 @@ def _named_class(name: str) -> type:
     return _loading.get()[0].classes.by_name[name]
 
 
-def _define_class(name: str, make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
-    classes = _loading.get()[0].classes
+def _define_class(name: str, make: Callable[..., type], arguments: tuple[Any, ...], extra: object) -> type:
+    loader = _loading.get()[0]
+    classes, tracking_id = loader.classes, loader.tracking_ids[name]
     if name not in classes.by_name:
-        classes.add(name, make(*arguments))
+        classes.add(name, make(*arguments, tracking_id, extra))
+        if (os.getpid(), tracking_id) in _sent:
+            classes.originals.add(id(classes.by_name[name]))
     return classes.by_name[name]
+
+
+def _fill_class(kind: type, filling: tuple[Callable[[type, Any], object], Any]) -> None:
+    fill, state = filling
+    if id(kind) not in _loading.get()[0].classes.originals:
+        fill(kind, state)
