@@ -52,6 +52,18 @@ class SpoiledBlocksTest {
         assertThat(machine.store.logBytes()).isGreaterThan(80 * BLOCK_BYTES);
     }
 
+    @Test
+    void aLowDiskIsNotSpentOnPadding() {
+        var machine = new Machine(1, SEGMENT_BYTES);
+        machine.disk.spoilWholeBlocksOf(BLOCK_BYTES);
+        machine.disk.setCapacity(300 << 20);
+        machine.start();
+        for (int index = 1; index <= 100; index++) {
+            machine.commit(0, index, "x");
+        }
+        assertThat(machine.store.logBytes()).isLessThan(50 * BLOCK_BYTES);
+    }
+
     private static void cutThePowerDuringAStartAfter(Consumer<MemoryDisk> fault) {
         for (int seed = 0; seed < 200; seed++) {
             Machine machine = started(seed);
