@@ -12,6 +12,7 @@ import io.muster.state.namespace.MapShapes.Writes;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -35,6 +36,7 @@ record PieceShapes(GroupNamespaces namespaces, NamespaceState space) {
             MapShapes staged = space.room.shapes.of(map.getKey());
             Set<String> keys = staged.clashingKeys(map.getValue());
             if (!keys.isEmpty()) {
+                keys.retainAll(mergedKeys(map.getValue()));
                 keys.removeAll(room.keysCheckedByHome(map.getKey()));
                 requireOneShape(
                         map.getKey(),
@@ -59,6 +61,17 @@ record PieceShapes(GroupNamespaces namespaces, NamespaceState space) {
                 throw new Refusal(Status.BAD_ARGUMENT, reason(object.get(1), mismatch));
             }
         });
+    }
+
+    /** A key that a piece only sets has been checked by its home too, though only merges carry {@link CheckedKeys}. */
+    private static Set<String> mergedKeys(Writes writes) {
+        Set<String> keys = new HashSet<>();
+        writes.forEach((key, _, effect) -> {
+            if (effect == Effect.MERGE) {
+                keys.add(key.toString());
+            }
+        });
+        return keys;
     }
 
     /** Everything is sorted, since replicas may list the pieces in different orders. */

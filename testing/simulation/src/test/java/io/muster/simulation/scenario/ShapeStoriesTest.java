@@ -152,6 +152,25 @@ class ShapeStoriesTest extends WaveStory {
         assertThat(sum()).isEqualTo(7L);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"set", "remove", "delete"})
+    void aTaskMaySetAKeyIntoWhichItHasMergedTwoShapesInTurn(String between) {
+        Answer run = work(clientOnlyOf(c), 1, task -> {
+            task.map(SUM).merge("k", wide(1, 3));
+            switch (between) {
+                case "set" -> task.call("map", SUM, between, "k", 0);
+                case "remove" -> task.call("map", SUM, between, "k");
+                default -> task.call("map", SUM, between);
+            }
+            task.map(SUM).merge("k", 7);
+            task.map(SUM).set("k", 0.5);
+            task.map(SUM).merge("k", 0.25);
+        });
+
+        assertAllSucceed(List.of(run));
+        assertThat(sum()).isEqualTo(0.75);
+    }
+
     @Test
     void aWrongShapeIsFoundBehindThousandsOfNewKeys() {
         Map<String, Object> counts = new HashMap<>(Map.of("k", 1));
