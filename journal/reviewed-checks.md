@@ -78,7 +78,7 @@ A reader who wrote none of them compared every changed or deleted test, story, c
 | `UpgradedDataIT` | A blank folder always died at its commit, so none simply joined. | It runs both ways. |
 | `EnvelopeWriterTest` | Half of its tries went to a new kind of list. | It has twice as many. |
 | `CrowdTest`, on room | The twin that applies a total's members one by one lost its ceiling, rightly, since a total pools what they prepaid. | The total's own charge is checked against the ceiling. |
-| `HeapMemoryTest` | It went with its mechanism, and so did the promise that a full heap of 256 MiB outlives a flood of the largest values. | That is [a known issue](../docs/known-issues.md). |
+| `HeapMemoryTest` | It went with its mechanism, and so did the promise that a full heap of 256 MiB outlives a flood of the largest values. | That is [a known issue](../README.md#known-issues). |
 
 | As strict as before | Why |
 |---|---|

@@ -34,7 +34,7 @@ The product's Java without `compat` has about 116,000 lines, where [the aim](siz
 
 ## Open failures
 
-The [known issues](../docs/known-issues.md) have tests that are expected to fail. These have none.
+The [known issues](../README.md#known-issues) have tests that are expected to fail. These have none.
 
 - No build has passed 100,000 seeds. The [simulator's journal](simulator.md#the-campaign-from-seed-900000000) lists those that fail, none with a wrong answer.
   Among them, tasks with leases of 30 or 200 ms crawl behind tiny queues, and in 921001958 [twins starve one another](bugs/known-many-twins-starve-one-another.md).
