@@ -223,6 +223,7 @@ public final class SeededRun {
         await("the operator's calls", cluster.operator()::isIdle);
         workloads.forEach(Workload::finish);
         await("the clients' calls", () -> workloads.stream().allMatch(Workload::isFinished));
+        cluster.liveClients().forEach(SimulatedClient::checkThatItLosesNoItem);
         cluster.history().check();
         await("a healthy cluster", () -> cluster.health().isHealthy());
     }

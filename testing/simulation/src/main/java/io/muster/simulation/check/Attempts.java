@@ -51,7 +51,8 @@ public final class Attempts {
             return first;
         }
         if (first.identity() == null && first.request().isTake() && first.answered() != Exchange.NEVER) {
-            // An unnamed taker that may have removed an item must be given it with the error.
+            // An item that it may have removed is in its error, or else Confirms has added it and holds the client to
+            // it.
             return first.result().item() == null ? null : first.during(first.sent(), Exchange.NEVER);
         }
         List<Exchange> answered = finalAnswers(attempts);

@@ -5,28 +5,48 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.ModelResult;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads from unnamed clients' frames which item a take was confirming when it was given up, since its error does not say. */
+/**
+ * Reads from unnamed clients' frames which item a take was confirming when it was given up, since its error does not say.
+ * The client then owes that item to its queue or its closer. An item that an error does carry is its caller's alone.
+ */
 public final class Confirms {
     private final LongSupplier nextInstant;
     /** For each caller and queue, by the leases' numbers. */
     private final Map<List<String>, SequencedMap<Object, Grant>> grants = new HashMap<>();
 
+    private final List<Grant> owed = new ArrayList<>();
+    private final Set<Owned> inErrors = new HashSet<>();
+    private final List<String> breaches = new ArrayList<>();
+
+    private record Owned(
+            String caller, String queue, @Nullable Object item) {}
+
     private static final class Grant {
+        final Owned owned;
+        final Object number;
         final Object item;
         /** When its confirm was first sent, or 0. */
         long confirmedAt;
+        /** Whether a node has said that its confirm had no effect, or that its namespace is gone. */
+        boolean isVoid;
 
-        Grant(Object item) {
+        Grant(String caller, String queue, Object number, Object item) {
+            this.owned = new Owned(caller, queue, item);
+            this.number = number;
             this.item = item;
         }
     }
@@ -40,16 +60,61 @@ public final class Confirms {
         var own = grantsOf(take.caller(), take.request().name()).sequencedValues();
         if (!result.equals(ModelResult.NO_ANSWER)) {
             own.removeIf(grant -> grant.item.equals(result.item()));
+            Owned given = new Owned(take.caller(), take.request().name(), result.item());
+            if (result.isOk()) {
+                pay(given); // It was mistaken for that of a take beside this one.
+            } else if (result.item() != null) {
+                inErrors.add(given);
+            }
             return result;
         }
 
         for (Grant grant : own.reversed()) {
             if (grant.confirmedAt > take.sent()) {
                 own.remove(grant);
+                owed.add(grant);
                 return new ModelResult(Status.NO_ANSWER, grant.item);
             }
         }
         return result;
+    }
+
+    /** The caller may do as it likes with an error's item. */
+    void putByCaller(Exchange put) {
+        inErrors.remove(new Owned(
+                put.caller(), put.request().name(), put.request().arguments().getFirst()));
+    }
+
+    public void gaveCloser(String caller, List<?> items) {
+        for (Object value : items) {
+            Object item = ModelResult.ok(value).item();
+            owed.stream()
+                    .filter(grant -> grant.owned.caller.equals(caller) && grant.item.equals(item) && !grant.isVoid)
+                    .findFirst()
+                    .ifPresentOrElse(
+                            owed::remove,
+                            () -> inErrors.stream()
+                                    .filter(given -> given.equals(new Owned(caller, given.queue, item)))
+                                    .forEach(
+                                            given -> breaches.add("an error's item went to the closer too: " + given)));
+        }
+    }
+
+    public List<Object> owedBy(String caller) {
+        return owed.stream()
+                .filter(grant -> grant.owned.caller.equals(caller) && !grant.isVoid)
+                .map(grant -> grant.item)
+                .toList();
+    }
+
+    void check() {
+        if (!breaches.isEmpty()) {
+            throw new Violation(breaches.getFirst());
+        }
+    }
+
+    private void pay(Owned item) {
+        owed.removeIf(grant -> grant.owned.equals(item));
     }
 
     private SequencedMap<Object, Grant> grantsOf(String caller, String queue) {
@@ -79,9 +144,9 @@ public final class Confirms {
             CallView call = new CallView().wrap(frame, in.position(), in.remaining());
             switch (call.method().toString()) {
                 case "receive", "try-receive" ->
-                    awaitGrant(requestId, grantsOf(caller, call.name().toString()));
-                case "confirm" ->
-                    noteConfirm(requestId, grantsOf(caller, call.name().toString()), Values.read(call.arguments()));
+                    awaitGrant(requestId, call.name().toString());
+                case "confirm" -> noteConfirm(requestId, call.name().toString(), Values.read(call.arguments()));
+                case "put" -> notePut(requestId, call);
                 default -> {}
             }
         }
@@ -97,22 +162,49 @@ public final class Confirms {
             }
         }
 
-        private void awaitGrant(long requestId, Map<Object, Grant> own) {
+        private void awaitGrant(long requestId, String queue) {
             byRequestId.put(requestId, result -> {
                 if (result.value() instanceof List<?> grant) {
-                    own.putIfAbsent(grant.getFirst(), new Grant(grant.getLast()));
+                    grantsOf(caller, queue)
+                            .putIfAbsent(grant.getFirst(), new Grant(caller, queue, grant.getFirst(), grant.getLast()));
                 } else if (result.status() == Status.PARKED) {
-                    awaitGrant(requestId, own);
+                    awaitGrant(requestId, queue);
                 }
             });
         }
 
-        private void noteConfirm(long requestId, Map<Object, Grant> own, @Nullable Object number) {
-            Grant grant = own.get(number);
+        private void notePut(long requestId, CallView call) {
+            String queue = call.name().toString();
+            if ((owed.isEmpty() && inErrors.isEmpty()) || !grants.containsKey(List.of(caller, queue))) {
+                return;
+            }
+            Owned item = new Owned(
+                    caller, queue, ModelResult.ok(Values.read(call.arguments())).item());
+            if (inErrors.contains(item)) {
+                breaches.add("an error's item was put back too: " + item);
+            }
+            byRequestId.put(requestId, result -> {
+                if (result.isOk() || result.saysNamespaceIsGone()) {
+                    pay(item);
+                }
+            });
+        }
+
+        private void noteConfirm(long requestId, String queue, @Nullable Object number) {
+            Map<Object, Grant> own = grantsOf(caller, queue);
+            Grant grant = owed.stream()
+                    .filter(each -> each.owned.equals(new Owned(caller, queue, each.item))
+                            && each.number.equals(number)
+                            && !each.isVoid)
+                    .findFirst()
+                    .orElse(own.get(number));
             if (grant != null && grant.confirmedAt == 0) {
                 grant.confirmedAt = nextInstant.getAsLong();
             }
             byRequestId.put(requestId, result -> {
+                if (grant != null) {
+                    grant.isVoid |= result.status() == Status.LEASE_LOST || result.saysNamespaceIsGone();
+                }
                 if (result.status() == Status.LEASE_LOST) {
                     own.remove(number);
                 }

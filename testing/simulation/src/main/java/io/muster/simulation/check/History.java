@@ -103,6 +103,11 @@ public final class History {
         List<Exchange> attempts = attemptsAt(namespace, attempt);
         attempts.add(attempt);
         unanswered.put(attempt, attempts);
+        if (request.type().equals("queue")
+                && request.method().equals("put")
+                && !request.arguments().isEmpty()) {
+            confirms.putByCaller(attempt);
+        }
         return attempt;
     }
 
@@ -221,6 +226,7 @@ public final class History {
 
     /** Throws a {@link Violation} unless the history keeps every promise. */
     public void check() {
+        confirms.check();
         namespaces.values().forEach(this::check);
     }
 

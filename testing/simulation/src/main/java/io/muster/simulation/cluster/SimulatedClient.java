@@ -9,6 +9,7 @@ import io.muster.client.engine.Environment;
 import io.muster.client.engine.Link;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
+import io.muster.simulation.check.Confirms;
 import io.muster.simulation.check.Exchange;
 import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Dice;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -81,6 +83,21 @@ public final class SimulatedClient {
     /** A simulated {@code close} cannot block, so it reports what it would have thrown. */
     public List<MusterException> thrownByClose() {
         return List.copyOf(reported);
+    }
+
+    /** Comes after the client's work. What it has taken for callers who had given up must reach the queue or the closer. */
+    public void checkThatItLosesNoItem() {
+        Confirms confirms = cluster.history().confirms;
+        BooleanSupplier isSettled =
+                () -> !process.isAlive() || confirms.owedBy(process.toString()).isEmpty();
+        if (isSettled.getAsBoolean() || world.runUntil(isSettled, Nanos.MINUTE)) {
+            return;
+        }
+        muster.close();
+        if (!world.runUntil(isSettled, Nanos.MINUTE)) {
+            throw new Violation(
+                    process + " lost the items of takes that were given up: " + confirms.owedBy(process.toString()));
+        }
     }
 
     /** The watcher is called from inside the library with each frame, so it may only schedule what it wants to do. */
@@ -305,6 +322,11 @@ public final class SimulatedClient {
         public void report(MusterException failure) {
             world.note(process, failure);
             reported.add(failure);
+            if (failure instanceof OutcomeUnknownException unknown
+                    && !unknown.items().isEmpty()) {
+                // After the answers to its takes, which reach the history in events of their own.
+                process.after(1, () -> cluster.history().confirms.gaveCloser(process.toString(), unknown.items()));
+            }
         }
 
         @Override

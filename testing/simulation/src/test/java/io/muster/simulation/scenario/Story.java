@@ -74,6 +74,7 @@ abstract class Story {
 
     @AfterEach
     void everyPromiseWasKept() {
+        cluster.liveClients().forEach(SimulatedClient::checkThatItLosesNoItem);
         cluster.history().check();
         cluster.compareReplicas();
     }
