@@ -20,6 +20,8 @@ WELCOME = bytes.fromhex(json.loads((ROOT / "docs/protocol-vectors.json").read_te
 class Node:
     """Stands in for the driver. It welcomes each connection and has room for every call, and does nothing else."""
 
+    blocks = True
+
     def __init__(self, engine: Engine, _tls: object) -> None:
         self.engine, self.now = engine, 0.0
         self.connections: list[Channel] = []
@@ -33,6 +35,7 @@ class Node:
         """A test takes every turn itself."""
 
     def run(self, request: Request[Any]) -> Request[Any]:
+        request.keep_lease = None  # No thread renews in simulated time.
         self.engine.submit(request, self.now)
         self.turn()
         return request

@@ -240,3 +240,37 @@ def test_a_runs_workers_are_replaced_when_the_drivers_token_is(secured, worker, 
         tokens.write_text(before)
         eventually(lambda: not any(map(is_accepted, secured.nodes)))
         assert run.executor.submit(os.getpid).result(90) != first
+
+
+def test_the_standby_follows_a_replaced_token(secured, worker, tmp_path):
+    tokens = secured.folder / "credentials/node/worker.tokens"
+    before, old = tokens.read_text(), uuid.uuid4().hex * 2
+    shutil.copy(worker / "ca.pem", tmp_path)
+    (tmp_path / "token").write_text(old)
+    tokens.write_text(f"{before}{old}\n")
+    program = """
+import ctypes, muster, os, sys
+lock = muster.Client(sys.argv[1], credentials=sys.argv[2]).semaphore("rotated")
+lock.init(1)
+with lock.hold():
+    print(flush=True)
+    while not os.path.exists(sys.argv[2] + "/replaced"):
+        ctypes.CDLL(None).usleep(10_000)
+    ctypes.PyDLL(None).sleep(14)
+"""
+
+    def is_accepted(node):
+        with contextlib.suppress(muster.MusterError), muster.Client(node, credentials=tmp_path, token=old) as client:
+            client.ready()
+            return True
+
+    eventually(lambda: all(map(is_accepted, secured.nodes)))
+    holder = python("-c", program, ",".join(secured.nodes), tmp_path)
+    try:
+        holder.stdout.readline()
+        shutil.copy(worker / "token", tmp_path)
+        tokens.write_text(before)
+        eventually(lambda: not any(map(is_accepted, secured.nodes)))
+    finally:
+        (tmp_path / "replaced").touch()
+    assert output_of(holder) == ""

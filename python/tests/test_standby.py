@@ -85,6 +85,113 @@ def what_a_holder_has_dropped_is_not_kept_for_it(run, client):
     eventually(client.semaphore("dropped").available)
 
 
+TWO_JOBS = """
+import asyncio, ctypes, sys
+import muster
+
+async def job(client, key):
+    async with client.step(key).queue("two jobs").receive():
+        ctypes.PyDLL(None).sleep(seconds.pop())
+
+async def main():
+    async with muster.AsyncClient(namespace=sys.argv[1], name="two jobs") as client:
+        await client.resume()
+        jobs = asyncio.gather(job(client, "a"), job(client, "b"))
+        await asyncio.sleep(1)
+        for item in "xy":  # This blocks the loop, so both grants come in one turn.
+            muster.Client(namespace=sys.argv[1]).queue("two jobs").put(item)
+        ctypes.PyDLL(None).usleep(200_000)
+        await jobs
+
+seconds = [0, 15]
+asyncio.run(main())
+"""
+
+HELD_UP = """
+import ctypes, sys
+import muster
+
+def hold_up(frame, event, _):
+    if event == "call" and frame.f_code.co_name == "add" and frame.f_globals["__name__"] == "muster._standby":
+        sys.setprofile(None)
+        print("held up")
+        ctypes.PyDLL(None).sleep(15)  # As another thread may, just before the standby is told.
+
+lock = muster.Client(namespace=sys.argv[1]).semaphore("held up")
+lock.init(1)
+sys.setprofile(hold_up)
+with lock.hold():
+    pass
+"""
+
+#: It adopts orphans, as a container's first process does. So the standby is its only child.
+ADOPTER = """
+import ctypes, multiprocessing, os, pathlib, signal, sys, time
+import muster
+ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)
+lock = muster.Client(namespace=sys.argv[1]).semaphore(str(os.getpid()))
+lock.init(1)
+
+def children():
+    for stat in pathlib.Path("/proc").glob("[0-9]*/stat"):
+        try:
+            if int(stat.read_bytes().rpartition(b")")[2].split()[1]) == os.getpid():
+                yield int(stat.parent.name)
+        except OSError:
+            pass
+
+def job():
+    with lock.hold():
+        pass
+"""
+
+
+def a_job_that_has_yet_to_wake_keeps_its_item(run, client):
+    assert (output_of(python("-c", TWO_JOBS, run)), client.queue("two jobs").size()) == ("", 0)
+
+
+def a_thread_that_is_held_up_gets_no_expired_permit(run, client):
+    assert output_of(python("-c", HELD_UP, run)) == "held up\n"
+
+
+def the_standby_outlives_a_signal_to_the_whole_job(run, client, name="SIGTERM", pause=0):
+    program = f"""{ADOPTER}
+with lock.hold():
+    os.kill(next(children()), signal.{name})
+    time.sleep({pause})
+    ctypes.PyDLL(None).sleep(15)
+"""
+    assert output_of(python("-c", program, run)) == ""
+
+
+def a_new_standby_is_told_of_earlier_leases(run, client):
+    the_standby_outlives_a_signal_to_the_whole_job(run, client, "SIGKILL", 7)
+
+
+def an_adopted_standby_ends_when_it_is_idle_and_another_follows(run, client):
+    program = f"""{ADOPTER}
+signal.alarm(90)
+job()
+os.wait()
+print(list(children()))
+with lock.hold():
+    ctypes.PyDLL(None).sleep(15)
+"""
+    assert output_of(python("-c", program, run)) == "[]\n"
+
+
+@pytest.mark.xfail(strict=True, reason="a process that adopts its children's standbys does not reap them")
+def test_joined_children_leave_no_standbys_to_a_parent_that_adopts_orphans(run):
+    program = f"""{ADOPTER}
+child = multiprocessing.get_context("fork").Process(target=job)
+child.start()
+child.join()
+time.sleep(2)
+print(len(list(children())))
+"""
+    assert output_of(python("-c", program, run)) == "0\n"
+
+
 def test_what_takes_more_than_a_term(run, client):
     """They only wait, so they run at once."""
     stories = [
@@ -95,6 +202,21 @@ def test_what_takes_more_than_a_term(run, client):
         so_does_a_killed_one_whose_child_lives,
         what_a_holder_has_dropped_is_not_kept_for_it,
     ]
+    tell_at_once(stories, run, client)
+
+
+def test_no_lease_goes_without_a_standby(run, client):
+    stories = [
+        a_job_that_has_yet_to_wake_keeps_its_item,
+        a_thread_that_is_held_up_gets_no_expired_permit,
+        the_standby_outlives_a_signal_to_the_whole_job,
+        a_new_standby_is_told_of_earlier_leases,
+        an_adopted_standby_ends_when_it_is_idle_and_another_follows,
+    ]
+    tell_at_once(stories, run, client)
+
+
+def tell_at_once(stories, run, client):
     with ThreadPoolExecutor(len(stories)) as pool:
         for story in [pool.submit(story, run, client) for story in stories]:
             story.result()
