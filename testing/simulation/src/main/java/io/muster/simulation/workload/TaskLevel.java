@@ -121,7 +121,7 @@ final class TaskLevel {
 
     /** At any time, a task's later write is seen only after its earlier ones, and those of the same attempt. */
     void checkOrder(SimulatedClient client, Runnable next) {
-        Muster muster = client.muster();
+        Muster muster = client.muster().unrecorded();
         client.follow(muster.readAsync("map", name + "/later", "all")
                         .thenCompose(later -> muster.readAsync("map", name + "/earlier", "all")
                                 .thenApply(earlier -> Arrays.asList(later, earlier))))
@@ -153,7 +153,7 @@ final class TaskLevel {
     /** Checks how the level ended for this client, and then goes on. */
     void check(ModelResult ending, SimulatedClient client, Runnable next) {
         require(ending.isOk(), client + " ended with " + ending);
-        Muster muster = client.muster();
+        Muster muster = client.muster().unrecorded();
         List<CompletableFuture<@Nullable Object>> reads = List.of(
                 muster.readAsync("map", name + "/stats", "all"),
                 muster.readAsync("map", name + "/by-worker", "all"),
