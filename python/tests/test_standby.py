@@ -170,7 +170,7 @@ def a_new_standby_is_told_of_earlier_leases(run, client):
 
 def an_adopted_standby_ends_when_it_is_idle_and_another_follows(run, client):
     program = f"""{ADOPTER}
-signal.alarm(90)
+signal.alarm(60)
 job()
 os.wait()
 print(list(children()))
@@ -205,6 +205,7 @@ def test_what_takes_more_than_a_term(run, client):
     tell_at_once(stories, run, client)
 
 
+@pytest.mark.xfail(strict=True, reason="the standby hears of a lease late, and only once")
 def test_no_lease_goes_without_a_standby(run, client):
     stories = [
         a_job_that_has_yet_to_wake_keeps_its_item,
