@@ -255,3 +255,23 @@ muster.Client(namespace={run!r}).tasks("t", 1, lease=5).run(compute)
             assert client.tasks("t", 1).status()["lapsed"] == 0
         finally:
             holder.kill()
+
+
+def test_a_standby_starts_under_gevent_though_its_shell_has_already_ended():
+    pytest.importorskip("gevent")
+    program = """
+import gevent.monkey
+gevent.monkey.patch_all()
+import ctypes, signal, sys
+from muster._standby import _standby
+
+def dawdle(frame, event, function):
+    if event == "c_return" and function.__name__ == "posix_spawn":
+        ctypes.CDLL(None).sleep(1)
+
+signal.alarm(20)
+sys.setprofile(dawdle)
+_standby.tell((0, 0, 0, None))
+print("started")
+"""
+    assert output_of(python("-c", program)) == "started\n"

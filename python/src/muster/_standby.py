@@ -8,6 +8,7 @@ from __future__ import annotations
 import _socket  # Eventlet and gevent leave these sockets alone, so any thread can use them.
 import os
 import pickle
+import posix  # Likewise. Gevent's `waitpid` waits for ever for a child that ended before it was watched.
 import struct
 import sys
 from contextlib import suppress
@@ -153,9 +154,9 @@ def _spawn(inbox: int, lifeline: int) -> None:
     files = [(os.POSIX_SPAWN_DUP2, inbox, 0), (os.POSIX_SPAWN_DUP2, lifeline, 1)]
     environment = {**os.environ, "PYTHONPATH": ""}
     # In a group of its own, since the program may survive a signal to its group.
-    shell = os.posix_spawn("/bin/sh", command, environment, file_actions=files, setpgroup=0)
+    shell = posix.posix_spawn("/bin/sh", command, environment, file_actions=files, setpgroup=0)
     with suppress(ChildProcessError):  # The program may reap all its children.
-        os.waitpid(shell, 0)
+        posix.waitpid(shell, 0)
 
 
 _standby = _Standby()
