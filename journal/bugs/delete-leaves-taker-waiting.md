@@ -19,4 +19,4 @@ grant was lost on its way gets the same answer. Older entries are kept apart by 
 
 **The simulator's model** let a take end with `DELETED` only if it had found the queue empty. Seed 89 had one that began at a queue of ten items, just before a delete. The model now
 allows that only for a take that asked again while an item was free. A delete must still fall within the take. Where the clients' frames are seen, asking again means a second request, or a copy
-of the first that was sent or logged; `HistoryTest` has a story of each. A real cluster's record has no frames, so there it is enough that the take lasted long enough for a repeat.
+of the first that was sent or logged; `HistoryTest` has a story of each. A real cluster's record has no frames, so there any take may have asked again: a refused confirm makes it do so at once. Requiring the time for a repeat made `lost-replies` reject a take of 30 ms.

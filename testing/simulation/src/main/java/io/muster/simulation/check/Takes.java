@@ -99,9 +99,7 @@ final class Takes {
     /** Only a further request, or a copy of the first, can learn that a delete took the take's grant. */
     private boolean hasAskedAgain(Exchange take) {
         List<Receive> made = receivesOf(take);
-        return receives.isEmpty()
-                ? mostRepeats.applyAsLong(take) > 0
-                : made.size() > 1 || made.stream().anyMatch(each -> each.isCopied);
+        return receives.isEmpty() || made.size() > 1 || made.stream().anyMatch(each -> each.isCopied);
     }
 
     private List<Exchange> attemptsAt(Exchange take) {
