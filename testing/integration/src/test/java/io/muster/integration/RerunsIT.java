@@ -29,6 +29,7 @@ class RerunsIT {
 
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private LocalCluster cluster;
+    private String clusterId;
     private Muster driver;
     private long nextSeed;
 
@@ -36,6 +37,7 @@ class RerunsIT {
     void start(@TempDir Path folder) throws IOException {
         cluster = LocalCluster.create(folder.resolve("cluster"), 1);
         driver = cluster.client().connect();
+        clusterId = cluster.view().map().clusterId();
     }
 
     @AfterEach
@@ -74,8 +76,8 @@ class RerunsIT {
         for (int way = 0; way < 8; way++) { // So that some are in other groups.
             String name = "worker-" + way;
             ClonedProcess snapshot = new ClonedProcess(name);
-            try (Muster original = cluster.client().clientName(name).connect();
-                    Muster clone = cluster.client().clientName(name).build(snapshot)) {
+            try (Muster original = client().clientName(name).connect();
+                    Muster clone = client().clientName(name).build(snapshot)) {
                 original.counter("start").incrementAndGet();
                 clone.counter("start").incrementAndGet();
                 long result = original.counter("one way").incrementAndGet();
@@ -86,6 +88,11 @@ class RerunsIT {
                 assertThat(clone.counter("one way").incrementAndGet()).isEqualTo(result);
             }
         }
+    }
+
+    /** The addresses include those of nodes that have yet to join, so they need the cluster's id. */
+    private Muster.Builder client() {
+        return Muster.builder().addresses(clusterId + "@" + String.join(",", cluster.addresses()));
     }
 
     private void runPrograms() throws Exception {
@@ -121,7 +128,7 @@ class RerunsIT {
     private boolean isKilled(GeneratedWorker worker, int calls, boolean savesCheckpoints) throws Exception {
         FutureTask<Boolean> run = new FutureTask<>(() -> {
             DoomedProcess process = new DoomedProcess(calls);
-            try (Muster muster = cluster.client().clientName(worker.name).build(process)) {
+            try (Muster muster = client().clientName(worker.name).build(process)) {
                 worker.run(muster, savesCheckpoints);
             } catch (RuntimeException | AssertionError e) {
                 if (!process.isDead()) {
@@ -160,6 +167,6 @@ class RerunsIT {
     }
 
     private Muster connectAs(GeneratedWorker worker) {
-        return cluster.client().clientName(worker.name).connect();
+        return client().clientName(worker.name).connect();
     }
 }
