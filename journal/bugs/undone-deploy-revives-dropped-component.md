@@ -9,8 +9,8 @@ An object that had not changed since the drop then failed its calls, or showed t
 for a former map in every object, even one that was written as that very record.
 
 **Fix.** `FieldHistory` erases nothing, and notes each dropped component and each shape that a path has had. `StoredFields` goes
-by the shape in which the object was written. One gap is open: a field that becomes a `Map` still shows a dropped component as a key.
+by the shape in which the object was written.
 
 **Cost.** A jar's history grows by a note for each such change. A type whose first change is a drop now stores a version, usually one byte, in each object that is written later.
 
-**Tests.** `NewVersionTest.aComponentStaysDroppedThroughADeployThatIsUndone`. `aMapDoesNotShowAComponentThatItsRecordHadDropped` is expected to fail.
+**Tests.** `NewVersionTest.aComponentStaysDroppedThroughADeployThatIsUndone`.

@@ -5,8 +5,8 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Values;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -58,14 +58,15 @@ final class FieldHistory {
         add(type, path + UNTIL + until + " " + shape, until);
     }
 
-    /** The shape that a path had in this version, unless it has kept it ever since. */
-    static Optional<FormerShape> formerShape(Map<String, Long> history, String path, long version) {
+    /** The shapes that a path has had and lost, in order, from this version on. */
+    static List<FormerShape> formerShapes(Map<String, Long> history, String path, long version) {
         String start = path + UNTIL;
         return history.entrySet().stream()
                 .filter(note -> note.getValue() > version && note.getKey().startsWith(start))
-                .min(Map.Entry.comparingByValue())
+                .sorted(Map.Entry.comparingByValue())
                 .map(note ->
-                        new FormerShape(note.getKey().substring(note.getKey().lastIndexOf(' ') + 1), note.getValue()));
+                        new FormerShape(note.getKey().substring(note.getKey().lastIndexOf(' ') + 1), note.getValue()))
+                .toList();
     }
 
     /** Empty for a field. */

@@ -59,12 +59,24 @@ record FieldLayout(Map<String, String> shapes) {
 
     /** Whether the path is a component of one of these records, or could be. */
     boolean hasRecordAround(String path) {
-        return shapeOf(FieldHistory.parentOf(path)).endsWith(RECORD);
+        return holdsRecord(shapeOf(FieldHistory.parentOf(path)));
+    }
+
+    static boolean holdsRecord(String shape) {
+        return shape.endsWith(RECORD);
+    }
+
+    static boolean isMap(String shape) {
+        return shape.startsWith(MAP);
     }
 
     /** Whether the records at this path lie as they did in that shape. */
     boolean nestsAs(String path, String shape) {
-        return shapeOf(path).replace(SET, LIST).equals(shape.replace(SET, LIST));
+        return nestAlike(shapeOf(path), shape);
+    }
+
+    static boolean nestAlike(String shape, String other) {
+        return shape.replace(SET, LIST).equals(other.replace(SET, LIST));
     }
 
     boolean hasOtherContainers(String path, FieldLayout earlier) {

@@ -90,6 +90,9 @@ final class StoredFields implements Conversion.Past {
         knewThrough = in.hasMore() ? in.varint() : 0;
         otherShapesUntil.clear();
         values.keySet().removeIf(this::isForgotten);
+        if (knewThrough < lastChangedIn) {
+            values.replaceAll(new FormerRecords(history, layout(), knewThrough)::prune);
+        }
         if (initialValues == null) {
             initialValues = new InitialValues(constructed);
         }
@@ -121,7 +124,8 @@ final class StoredFields implements Conversion.Past {
         }
         long own = otherShapesUntil.computeIfAbsent(
                 path,
-                _ -> FieldHistory.formerShape(history, path, knewThrough)
+                _ -> FieldHistory.formerShapes(history, path, knewThrough).stream()
+                        .findFirst()
                         .filter(former -> !layout().nestsAs(path, former.shape()))
                         .map(FieldHistory.FormerShape::until)
                         .orElse(NEVER));

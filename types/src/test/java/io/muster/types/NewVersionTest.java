@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deploy that changes a field's type keeps its value, or else the object's calls fail. */
 class NewVersionTest {
@@ -114,12 +113,45 @@ class NewVersionTest {
         assertThat(deployAndCall("record R(Long b) {} List<R> f;")).isEqualTo("[R[b=5], R[b=5]]");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    R | r | Map<String, Long> | {a=1}
+    R | r | Object | {a=1}
+    List<R> | List.of(r) | List<Map<String, Long>> | [{a=1}]
+    Collection<R> | Set.of(r) | List<Object> | [{a=1}]
+    Map<String, R> | Map.of("b", r) | Map<String, Map<String, Long>> | {b={a=1}}
+    Map<String, R> | new TreeMap<>(Map.of("b", r)).descendingMap() | Map<String, Object> | {b={a=1}}
+    Map<String, List<R>> | Map.of("b", List.of(r)) | Object | {b=[{a=1}]}
+    record O(R b) {} O | new O(r) | record O(Map<String, Long> b) {} O | O[b={a=1}]
+    record O(R b) {} O | new O(r) | Object | {b={a=1}}
+    """)
+    void aMapDoesNotShowAComponentThatItsRecordHadDropped(String first, String value, String last, String shown)
+            throws IOException {
+        deployAndCall(
+                "record R(Long a, Long b) {} " + first + " f = " + value.replaceAll("\\br\\b", "new R(1L, 2L)") + ";");
+        deploy("record R(Long a) {} " + first + " f;");
+        assertThat(deployAndCall(last + " f;")).isEqualTo(shown);
+    }
+
     @Test
-    @ExpectedToFail("only a record leaves out the dropped components of what is stored")
-    void aMapDoesNotShowAComponentThatItsRecordHadDropped() throws IOException {
+    void norOneThatAnEarlierReleaseDroppedWithoutANote() throws IOException {
         deployAndCall("record R(Long a, Long b) {} R f = new R(1L, 2L);");
         deploy("record R(Long a) {} R f;");
+        jar = new FieldHistory().appendTo(jar);
         assertThat(deployAndCall("Map<String, Long> f;")).isEqualTo("{a=1}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    Map<String, Long> f = Map.of("a", 1L, "b", 2L); | record R(Long a) {} R f;
+    record R(Long a, Long b) {} R f = new R(1L, 2L); | record R(Long a, Long b) {} List<R> f;
+    record R(Long a, Long b) {} R f = new R(1L, 2L); | String f;
+    """)
+    void aMapKeepsWhatNoDeployDropped(String first, String mistaken) throws IOException {
+        deployAndCall(first);
+        deploy(mistaken);
+        deploy("record R(Long a, Long b) {} R f;");
+        assertThat(deployAndCall("Map<String, Long> f;")).isEqualTo("{a=1, b=2}");
     }
 
     private String deployAndCall(String fields) throws IOException {

@@ -11,6 +11,10 @@ public record NumberListText(String head, int count, IntFunction<String> element
         return switch (value) {
             case SparseLongs(int length, int[] indices, long[] values) ->
                 sparse(length, indices.length, i -> indices[i] + "=" + values[i]);
+            case SparseDoubles empty
+            when empty.indices().length == 0 ->
+                new NumberListText(
+                        ValueText.SPARSE_PREFIX + empty.length() + ":" + ValueText.NO_DOUBLES, 0, String::valueOf);
             case SparseDoubles(int length, int[] indices, double[] values) ->
                 sparse(length, indices.length, i -> indices[i] + "=" + values[i]);
             default -> ArrayText.inPieces(NdArray.from(value));

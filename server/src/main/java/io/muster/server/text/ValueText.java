@@ -33,6 +33,9 @@ public final class ValueText {
     private static final String BYTES_PREFIX = "base64:";
     static final String SPARSE_PREFIX = "sparse:";
 
+    /** Stands in for the elements that would show a sparse vector to be one of doubles. */
+    static final String NO_DOUBLES = "float64";
+
     /** These take an array's short form, as does a value to compare with. Elsewhere it could be meant as text. */
     private static final Set<String> TAKING_NUMBERS =
             Set.of("map merge", "map merge-and-get", "allreduce reduce", "allreduce contribute");
@@ -192,6 +195,9 @@ public final class ValueText {
 
     static Object sparse(String text) {
         String[] parts = text.split("[:,=]", -1);
+        if (parts.length == 2 && parts[1].equals(NO_DOUBLES) && sparse(parts[0]) instanceof SparseLongs empty) {
+            return new SparseDoubles(empty.length(), new int[0], new double[0]);
+        }
         if (parts.length % 2 == 0 || !Arrays.stream(parts).allMatch(NUMBER.asMatchPredicate())) {
             throw new IllegalArgumentException("a sparse vector is written sparse:LENGTH:INDEX=VALUE,INDEX=VALUE");
         }

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ValueTextTest {
     @ParameterizedTest
@@ -88,7 +87,6 @@ class ValueTextTest {
     }
 
     @Test
-    @ExpectedToFail("only its elements show a sparse vector's type")
     void anEmptySparseVectorOfDoublesIsReadBackAsOne() {
         assertThat(ValueText.parse(ValueText.format(new SparseDoubles(5, new int[0], new double[0]))))
                 .isInstanceOf(SparseDoubles.class);

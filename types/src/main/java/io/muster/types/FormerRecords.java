@@ -1,0 +1,96 @@
+package io.muster.types;
+
+import io.muster.types.FieldHistory.FormerShape;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes dropped components out of one stored state, wherever no record is declared any longer that would leave them out. A
+ * {@code Map} or an {@code Object} there would show them as keys.
+ */
+final class FormerRecords {
+    private final Map<String, Long> history;
+    private final FieldLayout layout;
+    private final long writtenIn;
+    private final Map<String, List<FormerShape>> formerShapes = new HashMap<>();
+
+    FormerRecords(Map<String, Long> history, FieldLayout layout, long writtenIn) {
+        this.history = history;
+        this.layout = layout;
+        this.writtenIn = writtenIn;
+    }
+
+    @Nullable
+    Object prune(String field, @Nullable Object value) {
+        return prune(field, value, true);
+    }
+
+    private @Nullable Object prune(String path, @Nullable Object value, boolean wasDeclared) {
+        List<FormerShape> shapes = shapesOf(path);
+        FormerShape record = shapes.stream()
+                .filter(former -> FieldLayout.holdsRecord(former.shape()))
+                .findFirst()
+                .orElseGet(() -> new FormerShape(layout.shapeOf(path), Long.MAX_VALUE));
+        if (!FieldLayout.holdsRecord(record.shape())) {
+            return value;
+        }
+        boolean wasRecord =
+                wasDeclared && (shapes.isEmpty() || shapes.getFirst().equals(record));
+        long until = shapes.stream()
+                .filter(former -> FieldLayout.nestAlike(former.shape(), record.shape()))
+                .mapToLong(FormerShape::until)
+                .max()
+                .orElse(Long.MAX_VALUE);
+        boolean isFormer = !layout.nestsAs(path, record.shape());
+        return changeRecords(record.shape(), value, stored -> {
+            Map<String, @Nullable Object> kept =
+                    changeValues(stored, (name, component) -> prune(path + "." + name, component, wasRecord));
+            kept.keySet().removeIf(name -> isFormer && wasDropped(path + "." + name, until, wasRecord));
+            return kept;
+        });
+    }
+
+    /** What was written as a map keeps a key that its record only lacked, or gained later. */
+    private boolean wasDropped(String component, long until, boolean wasRecord) {
+        // Release 0.5.0 noted no drops, so those show only as a component of which nothing is known.
+        boolean isUnknown = shapesOf(component).isEmpty() && !layout.shapes().containsKey(component);
+        return isNoted(component + FieldHistory.DROPPED, until)
+                || (wasRecord && (isUnknown || isNoted(component, until)));
+    }
+
+    private boolean isNoted(String note, long until) {
+        long version = history.getOrDefault(note, 0L);
+        return version > writtenIn && version < until;
+    }
+
+    private List<FormerShape> shapesOf(String path) {
+        return formerShapes.computeIfAbsent(path, _ -> FieldHistory.formerShapes(history, path, writtenIn));
+    }
+
+    /** A container's kind or order is stored around it: a list's in a map, and a map's in a list. */
+    private static @Nullable Object changeRecords(
+            String shape, @Nullable Object value, Function<Map<?, ?>, Object> change) {
+        if (shape.length() == 1) {
+            return value instanceof Map<?, ?> record ? change.apply(record) : value;
+        }
+        String inner = FieldLayout.isMap(shape) == value instanceof Map ? shape.substring(1) : shape;
+        return switch (value) {
+            case Map<?, ?> map -> changeValues(map, (_, item) -> changeRecords(inner, item, change));
+            case List<?> items ->
+                items.stream().map(item -> changeRecords(inner, item, change)).toList();
+            case null, default -> value;
+        };
+    }
+
+    private static Map<String, @Nullable Object> changeValues(
+            Map<?, ?> map, BiFunction<String, @Nullable Object, @Nullable Object> change) {
+        Map<String, @Nullable Object> changed = new LinkedHashMap<>();
+        map.forEach((key, value) -> changed.put((String) key, change.apply((String) key, value)));
+        return changed;
+    }
+}
