@@ -7,7 +7,7 @@
 **Cause.** An object is rewritten only when it changes, and only a record's conversion asked the history which components were dropped.
 
 **Fix.** `FormerRecords` walks a stored value by the shape in which its record lay, and takes out the dropped components before any conversion.
-Release 0.5.0 noted no drops, so there a component counts as dropped if the record did not have it when it ceased to be one.
+Release 0.5.0 noted no drops. Guessing those was tried and taken back: such a record cannot be told from a map that 0.5.0 made a record, whose keys a `Map` must show.
 
-**Tests.** `NewVersionTest.aMapDoesNotShowAComponentThatItsRecordHadDropped` and `norOneThatAnEarlierReleaseDroppedWithoutANote`.
+**Tests.** `NewVersionTest.aMapDoesNotShowAComponentThatItsRecordHadDropped`.
 `aMapKeepsWhatNoDeployDropped` guards against taking out too much.

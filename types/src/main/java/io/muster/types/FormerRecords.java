@@ -26,11 +26,7 @@ final class FormerRecords {
     }
 
     @Nullable
-    Object prune(String field, @Nullable Object value) {
-        return prune(field, value, true);
-    }
-
-    private @Nullable Object prune(String path, @Nullable Object value, boolean wasDeclared) {
+    Object prune(String path, @Nullable Object value) {
         List<FormerShape> shapes = shapesOf(path);
         FormerShape record = shapes.stream()
                 .filter(former -> FieldLayout.holdsRecord(former.shape()))
@@ -39,8 +35,6 @@ final class FormerRecords {
         if (!FieldLayout.holdsRecord(record.shape())) {
             return value;
         }
-        boolean wasRecord =
-                wasDeclared && (shapes.isEmpty() || shapes.getFirst().equals(record));
         long until = shapes.stream()
                 .filter(former -> FieldLayout.nestAlike(former.shape(), record.shape()))
                 .mapToLong(FormerShape::until)
@@ -49,22 +43,14 @@ final class FormerRecords {
         boolean isFormer = !layout.nestsAs(path, record.shape());
         return changeRecords(record.shape(), value, stored -> {
             Map<String, @Nullable Object> kept =
-                    changeValues(stored, (name, component) -> prune(path + "." + name, component, wasRecord));
-            kept.keySet().removeIf(name -> isFormer && wasDropped(path + "." + name, until, wasRecord));
+                    changeValues(stored, (name, component) -> prune(path + "." + name, component));
+            kept.keySet().removeIf(name -> isFormer && wasDropped(path + "." + name, until));
             return kept;
         });
     }
 
-    /** What was written as a map keeps a key that its record only lacked, or gained later. */
-    private boolean wasDropped(String component, long until, boolean wasRecord) {
-        // Release 0.5.0 noted no drops, so those show only as a component of which nothing is known.
-        boolean isUnknown = shapesOf(component).isEmpty() && !layout.shapes().containsKey(component);
-        return isNoted(component + FieldHistory.DROPPED, until)
-                || (wasRecord && (isUnknown || isNoted(component, until)));
-    }
-
-    private boolean isNoted(String note, long until) {
-        long version = history.getOrDefault(note, 0L);
+    private boolean wasDropped(String component, long until) {
+        long version = history.getOrDefault(component + FieldHistory.DROPPED, 0L);
         return version > writtenIn && version < until;
     }
 

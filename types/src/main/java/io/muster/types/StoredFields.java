@@ -89,7 +89,7 @@ final class StoredFields implements Conversion.Past {
         }
         knewThrough = in.hasMore() ? in.varint() : 0;
         otherShapesUntil.clear();
-        values.keySet().removeIf(this::isForgotten);
+        values.keySet().removeIf(field -> isForgotten(field, Set.of()));
         if (knewThrough < lastChangedIn) {
             values.replaceAll(new FormerRecords(history, layout(), knewThrough)::prune);
         }
@@ -100,16 +100,46 @@ final class StoredFields implements Conversion.Past {
     }
 
     @Override
-    public boolean isForgotten(String path) {
+    public boolean isForgotten(String path, Set<?> storedKeys) {
         if (knewThrough >= lastChangedIn) {
             return false;
         }
         long dropped = history.getOrDefault(path + FieldHistory.DROPPED, 0L);
-        long becameRecord = becameRecordIn(FieldHistory.parentOf(path));
+        String record = FieldHistory.parentOf(path);
+        long becameRecord = becameRecordIn(record);
         // A new component of a former map takes up its key's value, so there only a later drop counts.
         return becameRecord == NEVER
-                ? Math.max(dropped, history.getOrDefault(path, 0L)) > knewThrough
+                ? dropped > knewThrough
+                        || (addedIn(path) > knewThrough && !wasMap(record, storedKeys) && !hasBeenMap(record))
                 : dropped > becameRecord;
+    }
+
+    private long addedIn(String path) {
+        return history.getOrDefault(path, 0L);
+    }
+
+    /**
+     * Release 0.5.0 noted the components of a map that became a record as new ones. A stored record cannot have lost all of
+     * its components before it gained any.
+     */
+    private boolean wasMap(String record, Set<?> storedKeys) {
+        long firstAdded = storedKeys.stream()
+                .mapToLong(key -> addedIn(record + "." + key))
+                .min()
+                .orElse(0);
+        return firstAdded > knewThrough
+                && history.entrySet().stream()
+                        .noneMatch(note -> note.getKey().startsWith(record + ".")
+                                && note.getValue() > knewThrough
+                                && note.getValue() < firstAdded);
+    }
+
+    /** Whether a version since this state has declared no record there, and so may have shown all its keys. */
+    private boolean hasBeenMap(String record) {
+        return !record.isEmpty()
+                && (FieldHistory.formerShapes(history, record, knewThrough).stream()
+                                .anyMatch(former -> !FieldLayout.holdsRecord(former.shape()))
+                        || hasBeenMap(FieldHistory.parentOf(record)));
     }
 
     @Override

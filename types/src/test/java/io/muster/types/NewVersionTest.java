@@ -134,11 +134,47 @@ class NewVersionTest {
     }
 
     @Test
-    void norOneThatAnEarlierReleaseDroppedWithoutANote() throws IOException {
-        deployAndCall("record R(Long a, Long b) {} R f = new R(1L, 2L);");
-        deploy("record R(Long a) {} R f;");
-        jar = new FieldHistory().appendTo(jar);
-        assertThat(deployAndCall("Map<String, Long> f;")).isEqualTo("{a=1}");
+    void aMapThat050MadeARecordKeepsItsValues() throws IOException {
+        deployAndCall("Object f = Map.of(\"a\", Map.of(\"x\", 1L));");
+        deployAs050("record I(Long x) {} record R(I a, Long b) {} R f;", "f.a", "f.a.x", "f.b");
+        assertThat(call()).isEqualTo("R[a=I[x=1], b=null]");
+    }
+
+    @Test
+    void oneWithOtherKeysKeepsThemOnceItHasBeenAMapAgain() throws IOException {
+        deployAndCall("Map<String, Long> f = Map.of(\"a\", 1L, \"b\", 2L);");
+        deployAs050("record R(Long a) {} R f;", "f.a");
+        deploy("Map<String, Long> f;");
+        assertThat(deployAndCall("record R(Long a, Long b) {} R f;")).isEqualTo("R[a=1, b=2]");
+    }
+
+    @Test
+    void aComponentThat050DroppedAndAddedAgainStaysDropped() throws IOException {
+        deployAndCall("record R(Long a) {} R f = new R(1L);");
+        deployAs050("record R(Long b) {} R f;", "f.b");
+        deployAs050("record R(Long a) {} R f;", "f.a");
+        assertThat(call()).isEqualTo("R[a=null]");
+    }
+
+    @Test
+    void aListThat050MadeASetIsNotFolded() throws IOException {
+        deployAndCall("List<Long> f = List.of(7L, 7L);");
+        deployAs050("Set<Long> f;");
+        assertThat(call()).contains(MISFIT, "repeated items");
+        assertThat(deployAndCall("List<Long> f;")).isEqualTo("[7, 7]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Long", "Object"})
+    void aNewOrderDoesNotFoldASortedSet(String type) throws IOException {
+        String sortedBy = """
+            record R(%s a) implements Comparable<R> { public int compareTo(R o) { return %%s; } }
+            List<Set<R>> f = List.of(new TreeSet<>(List.of(new R(1L), new R(2L))));
+            """.formatted(type);
+        String first = sortedBy.formatted("Long.compare((Long) a, (Long) o.a)");
+        deployAndCall(first);
+        assertThat(deployAndCall(sortedBy.formatted("0"))).contains(MISFIT, "tie");
+        assertThat(deployAndCall(first)).isEqualTo("[[R[a=1], R[a=2]]]");
     }
 
     @ParameterizedTest
@@ -168,6 +204,16 @@ class NewVersionTest {
             next.replace("box", jar);
         }
         jar = next.jar();
+    }
+
+    /** That release noted only the paths that a version added. */
+    private void deployAs050(String fields, String... added) throws IOException {
+        FieldHistory history = FieldHistory.in(jar);
+        deploy(fields);
+        for (String path : added) {
+            history.add("box", path, version);
+        }
+        jar = history.appendTo(jar);
     }
 
     /** Returns the field as text, or why the call failed. */

@@ -68,8 +68,8 @@ public final class Conversion {
 
     /** What deploys have done to a field, or to a record's component such as {@code point.x}. It is asked at each reading. */
     public interface Past {
-        /** Whether what is stored there was dropped, and so counts as absent. */
-        boolean isForgotten(String path);
+        /** Whether what is stored there was dropped, and so counts as absent. The keys are those of its record. */
+        boolean isForgotten(String path, Set<?> storedKeys);
 
         /** Whether a record there may have been stored as a map with any keys. */
         boolean mayHaveOtherKeys(String path);
@@ -91,8 +91,8 @@ public final class Conversion {
             return past != null;
         }
 
-        boolean isForgotten() {
-            return past != null && past.isForgotten(path);
+        boolean isForgotten(Map<?, ?> record) {
+            return past != null && past.isForgotten(path, record.keySet());
         }
 
         boolean mayHaveOtherKeys() {
@@ -103,8 +103,8 @@ public final class Conversion {
             return past != null && past.isReshaped(path);
         }
 
-        void requireAllKept(Set<?> set, long stored) {
-            if (set.size() < stored && past != null && past.hasOtherItems(path)) {
+        void requireAllKept(Set<?> set, long stored, Type item) {
+            if (set.size() < stored && past != null && (!mayBecomeEqual(item) || past.hasOtherItems(path))) {
                 throw new IllegalArgumentException("a Set cannot hold its repeated items");
             }
         }
@@ -140,7 +140,7 @@ public final class Conversion {
             if (parameters.length == 1) {
                 Conversion collection = ofCollection(raw, of(parameters[0], place.inside("")));
                 return place.isStored()
-                        ? collection.keepingRepeats(place).keepingKind(place)
+                        ? collection.keepingRepeats(place, parameters[0]).keepingKind(place, parameters[0])
                         : collection.inOrderOfPolling();
             }
             if (raw.isAssignableFrom(TreeMap.class)) {
@@ -221,18 +221,28 @@ public final class Conversion {
         return declared == Queue.class ? new Conversion(declared, polling, decode) : this;
     }
 
-    private Conversion keepingRepeats(Place place) {
+    /** Whether one version's set can store repeats: an Integer beside a Long, or containers that were changed in it. */
+    private static boolean mayBecomeEqual(Type item) {
+        return item == Object.class
+                || item instanceof ParameterizedType
+                || (item instanceof Class<?> record
+                        && record.isRecord()
+                        && Arrays.stream(record.getRecordComponents())
+                                .anyMatch(component -> mayBecomeEqual(component.getGenericType())));
+    }
+
+    private Conversion keepingRepeats(Place place, Type item) {
         return new Conversion(declared, encode, value -> {
             Object items = decode.apply(value);
             if (items instanceof Set<?> set) {
-                place.requireAllKept(set, elements(value).count());
+                place.requireAllKept(set, elements(value).count(), item);
             }
             return items;
         });
     }
 
     /** A collection whose declared type does not tell its kind is stored in a map, under that kind's name. */
-    private Conversion keepingKind(Place place) {
+    private Conversion keepingKind(Place place, Type item) {
         Function<Object, Object> marking = items -> {
             if (Order.LIFO_QUEUE.isInstance(items)) {
                 return Map.of(STACKED, encode.apply(items));
@@ -259,7 +269,10 @@ public final class Conversion {
                 default -> Order.named(kind).fill(plain);
             };
             if (items instanceof Set<?> set && declared.isInstance(set)) {
-                place.requireAllKept(set, plain.size());
+                if (set.size() < plain.size() && set.size() < new LinkedHashSet<>(plain).size()) {
+                    throw new IllegalArgumentException("a sorted Set cannot hold items that tie in its order");
+                }
+                place.requireAllKept(set, plain.size(), item);
             }
             return declared.isInstance(items) ? items : plain; // A later version may declare another kind.
         });
@@ -418,14 +431,14 @@ public final class Conversion {
             for (Object key : map.keySet()) {
                 if (!names.contains(key)
                         && place.mayHaveOtherKeys()
-                        && !place.inside("." + key).isForgotten()) {
+                        && !place.inside("." + key).isForgotten(map)) {
                     throw new IllegalArgumentException(type.getName() + " has no component for the key '" + key + "'");
                 }
             }
             @Nullable Object[] arguments = new Object[components.length];
             for (int i = 0; i < components.length; i++) {
                 String name = components[i].getName();
-                arguments[i] = conversions[i].fromValue(places[i].isForgotten() ? null : map.get(name), name);
+                arguments[i] = conversions[i].fromValue(places[i].isForgotten(map) ? null : map.get(name), name);
             }
             return reflect(() -> constructor.newInstance(arguments));
         });
