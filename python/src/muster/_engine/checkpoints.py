@@ -42,6 +42,7 @@ class Checkpoint(_OnCheckpoint):
         program, (state,) = self.program, self.request.arguments
         assert self.keys is not None
         yield from self._record_unconfirmed()
+        yield from self._check_eras()
         keys = self.keys.encode(program.spent_attempts)
         if (size := len(state) + len(keys) + _OVERHEAD_BYTES) > primitives.MAX_PAYLOAD_BYTES:
             raise RequestFailedError(primitives.too_large("a checkpoint's size", size, primitives.MAX_PAYLOAD_BYTES))
@@ -81,6 +82,15 @@ class Checkpoint(_OnCheckpoint):
             # Only a checkpoint makes room, and no run that resumes from it comes to those items.
             program.unconfirmed = None
             program.unconfirmed_steps.clear()
+
+    def _check_eras(self) -> Course[None]:
+        """A rerun skips the earlier calls, so each group that has had one must show that it has not gone back."""
+        if slots := self.program.seen_eras.used_slots():
+            operation = frames.operation(frames.target("$turns", self.program.name), "check-eras", tuple(slots))
+            call = Call(operation, frames.LOGGED)
+            if (result := (yield from self.make(call))).status and self.program.left_in_doubt:
+                raise RequestFailedError(outcomes.unknown(result))
+            self.value_of(call)
 
     def wind_up(self) -> None:
         if self.is_in_doubt():

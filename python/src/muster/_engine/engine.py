@@ -39,8 +39,8 @@ class Engine:
         self.settings = settings
         self.calls = Calls()
         self.procedures = Procedures(self.calls, settings.deadline)
-        self.tracker = RequestTracker(settings.client_name, self.procedures)
         self.seen_eras = settings.seen_eras or SeenEras()
+        self.tracker = RequestTracker(settings.client_name, self.procedures, self.seen_eras)
         self.home = Home(self)
         self.home.silence.upload_patience = self.calls.upload_patience
         #: When `advance` must next be called, if nothing happens before.

@@ -74,6 +74,8 @@ class SeenEras:
         #: Those that are still the latest in all their slots.
         self._whole: dict[EraRange, _Seen] = {}
         self._ends: dict[tuple[Era, Era], int] = {}
+        #: The start and end of each range that a result has come from. The index 0 only names an era.
+        self._used: set[tuple[int, int]] = set()
 
     def copy(self) -> SeenEras:
         other = SeenEras()
@@ -83,6 +85,8 @@ class SeenEras:
     def note(self, source: EraRange, index: int) -> Question | None:
         """Takes note of where an answer came from, or returns what must be asked before it may be used."""
         known = self._whole.get(source)
+        if index and not (known and known.index):
+            self._used.add((source.start, source.end))
         if known is not None:
             if index > known.index:
                 known.index = index
@@ -98,6 +102,16 @@ class SeenEras:
                 return Question(max(start, first), eras, earlier.index)
         self._add(fresh, sorted(met, key=lambda piece: piece[0]))
         return None
+
+    def used_slots(self) -> list[int]:
+        """The start and the end of each run of slots that results have come from, in rising order."""
+        bounds: list[int] = []
+        for start, end in sorted(self._used):
+            if bounds and start <= bounds[-1]:
+                bounds[-1] = max(bounds[-1], end)
+            else:
+                bounds += start, end
+        return bounds
 
     def learn(self, eras: tuple[Era, Era], end: int) -> None:
         """Takes the answer to a question: the index at which the earlier era ended."""

@@ -10,6 +10,7 @@ from .._typing import Any, NamedTuple
 from .._wire import primitives
 from .._wire.frames import Result
 from . import outcomes
+from .eras import SeenEras
 from .items import Received, Unconfirmed
 from .keys import Keys, key_of
 from .procedures import Course, Procedure, Procedures, RequestFailedError, misuse
@@ -27,8 +28,9 @@ class CheckpointPlace(NamedTuple):
 class Program:
     """Its calls are numbered in one series. Only the run that has the name's latest turn may add to that."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, seen_eras: SeenEras) -> None:
         self.name = name
+        self.seen_eras = seen_eras
         self.encoded_name = primitives.name("a client's name", name)
         #: In a forked child or a pickled copy, whose calls would take the numbers of the original's.
         self.inherited = False

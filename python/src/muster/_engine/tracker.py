@@ -10,6 +10,7 @@ from .arrivals import AnonymousArrival, Delete, GivenUpArrivals, NamedArrival
 from .checkpoints import Checkpoint, Resume
 from .debts import Debtor
 from .effect import BEGINS_LEASE, HANDS_OUT_LEASE, ON_LEASE, READS
+from .eras import SeenEras
 from .holders import on_lease
 from .leases import HandOut, HeldLeases, LeaseName, LettingGo
 from .named_takes import NumberedConfirm, NumberedTake, StepConfirm, StepTake
@@ -47,8 +48,8 @@ class _Answered(Procedure):
 
 
 class RequestTracker:
-    def __init__(self, client_name: str | None, procedures: Procedures) -> None:
-        self.program = None if client_name is None else Program(client_name)
+    def __init__(self, client_name: str | None, procedures: Procedures, seen_eras: SeenEras) -> None:
+        self.program = None if client_name is None else Program(client_name, seen_eras)
         self.held = HeldLeases()
         self.owed_items = procedures.owed
         self._procedures = procedures

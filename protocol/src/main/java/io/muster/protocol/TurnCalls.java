@@ -16,6 +16,9 @@ public final class TurnCalls {
     /** Given a call's number: a vector of a new turn, and of how many records there are from that number on. */
     public static final String TAKE_OVER = "take-over";
 
+    /** Given FROM TO for each of some rising ranges of slots: null, in an answer that names the present eras of their groups. */
+    public static final String CHECK_ERAS = "check-eras";
+
     public static final String CHECKPOINT_TYPE = "checkpoint";
 
     /** With a client's name after it, the object that holds its checkpoint. */
@@ -32,16 +35,10 @@ public final class TurnCalls {
 
     private static final byte[] TYPE_BYTES = TYPE.getBytes(UTF_8);
 
-    private static final byte[] STORE_BYTES = STORE.getBytes(UTF_8);
-
     private TurnCalls() {}
 
     public static boolean include(CallView call) {
         return call.isSystem() && call.type().is(TYPE_BYTES);
-    }
-
-    public static boolean storesCheckpoint(CallView call) {
-        return call.method().is(STORE_BYTES) && call.type().toString().equals(CHECKPOINT_TYPE);
     }
 
     public static long keyOfStep(String step) {

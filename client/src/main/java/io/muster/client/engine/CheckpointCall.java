@@ -5,6 +5,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
+import io.muster.protocol.eras.SeenEras;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -15,15 +16,18 @@ final class CheckpointCall extends Handler implements Line.Starter {
     private final Series series;
     private final Line line;
     private final Steps steps;
+    private final SeenEras seenEras;
     private final Line.Entry entry;
     private final NumberedCall itemsRecord;
+    private @Nullable Call check;
     private @Nullable Call call;
 
-    CheckpointCall(Request<?> request, Series series, Line line, Steps steps, OpenRequests open) {
+    CheckpointCall(Request<?> request, Series series, Line line, Steps steps, SeenEras seenEras, OpenRequests open) {
         super(request, open);
         this.series = series;
         this.line = line;
         this.steps = steps;
+        this.seenEras = seenEras;
         entry = new Line.Entry(request);
         itemsRecord = new NumberedCall(request, series, calls);
     }
@@ -36,17 +40,38 @@ final class CheckpointCall extends Handler implements Line.Starter {
     @Override
     public void start(long now) {
         if (request.state == null) {
-            send(now);
+            send();
         } else {
-            steps.attempts.settleFor(request, this::send, this::failedToRecordStep, now);
+            steps.attempts.settleFor(request, this::prepareStore, this::failedToRecordStep, now);
         }
     }
 
-    private void send(long now) {
-        if (request.state != null && series.unconfirmed != null) {
+    /** A rerun skips the calls before a checkpoint, so each group that has had one must show that it has not gone back in time. */
+    private void prepareStore(long now) {
+        if (series.unconfirmed != null) {
             itemsRecord.record(series.unconfirmed, this::recordedItem, now);
             return;
         }
+
+        Object[] slots = seenEras.usedSlots().toArray();
+        if (slots.length == 0) {
+            send();
+        } else {
+            CallBody question = Operations.of(TurnCalls.TYPE, series.name, TurnCalls.CHECK_ERAS, slots);
+            check = new Call(Identity.Unrecorded.LOGGED, question, this::checked);
+            calls.add(check);
+        }
+    }
+
+    private void checked(Result result, long now) {
+        if (result.isOk()) {
+            send();
+        } else {
+            leaveWith(series.isStoreInDoubt ? result.ofRetry() : result, now);
+        }
+    }
+
+    private void send() {
         try {
             call = request.state == null
                     ? Call.unrecorded(operation(TurnCalls.LOAD), this::loaded)
@@ -62,6 +87,7 @@ final class CheckpointCall extends Handler implements Line.Starter {
     boolean abandon(long now) {
         steps.attempts.stopWaiting(request);
         itemsRecord.cancel();
+        calls.remove(check);
         calls.remove(call);
         leave(false, now);
         boolean mayHaveHappened = call != null && call.mayHaveHappened();
@@ -78,7 +104,7 @@ final class CheckpointCall extends Handler implements Line.Starter {
             series.settleUnconfirmed(false);
         }
         if (series.unconfirmed == null) {
-            send(now);
+            prepareStore(now);
         } else {
             leaveWith(result, now);
         }
@@ -87,7 +113,7 @@ final class CheckpointCall extends Handler implements Line.Starter {
     private void failedToRecordStep(Result result, long now) {
         if (result.status() == Status.NO_ROOM) {
             steps.attempts.forgive(now);
-            send(now);
+            prepareStore(now);
         } else {
             leaveWith(result, now);
         }

@@ -25,7 +25,7 @@ final class ClientTransport implements Channel.Owner {
     private final Environment environment;
     private final Calls calls;
     private final ClientEvents client;
-    private final SeenEras seenEras = new SeenEras();
+    private final SeenEras seenEras;
     private final ConnectionKeeper home;
     private final Suspects suspects;
     private final Renewal renewal;
@@ -40,7 +40,13 @@ final class ClientTransport implements Channel.Owner {
     private @Nullable Channel sendingOn;
 
     ClientTransport(
-            Settings settings, LearnedCluster learned, Environment environment, Calls calls, ClientEvents client) {
+            Settings settings,
+            LearnedCluster learned,
+            Environment environment,
+            Calls calls,
+            SeenEras seenEras,
+            ClientEvents client) {
+        this.seenEras = seenEras;
         this.settings = settings;
         this.environment = environment;
         this.calls = calls;

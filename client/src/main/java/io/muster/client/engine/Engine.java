@@ -11,6 +11,7 @@ import io.muster.client.OutcomeUnknownException;
 import io.muster.client.engine.Request.Kind;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
+import io.muster.protocol.eras.SeenEras;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -75,10 +76,11 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
         maxQueuedBytes = settings.maxQueuedBytes();
         open = new OpenRequests(calls, settings.deadline());
         String name = settings.clientName();
-        named = name == null ? null : new NamedClient(name, open, environment);
+        SeenEras seenEras = new SeenEras();
+        named = name == null ? null : new NamedClient(name, open, seenEras, environment);
         clientNameBytes = name == null ? 0 : name.getBytes(UTF_8).length;
         handlers = new Handlers(open, named, this::leasing);
-        transport = new ClientTransport(settings, learned, environment, calls, this);
+        transport = new ClientTransport(settings, learned, environment, calls, seenEras, this);
         heartbeats = new Heartbeats(environment);
         spare = new SpareConnection(() -> new Engine(settings, learned, environment.another()));
     }

@@ -1,5 +1,6 @@
 package io.muster.client.engine;
 
+import io.muster.protocol.eras.SeenEras;
 import java.util.OptionalLong;
 
 /** Gives a named client's requests their places, and knows when it numbers none. */
@@ -8,6 +9,7 @@ final class NamedClient {
     private final Series series;
     private final Line line;
     private final Steps steps;
+    private final SeenEras seenEras;
 
     // Each run gets other tasks and items, so the calls that it makes for them have no place in its series.
     private int taskLoops;
@@ -15,8 +17,9 @@ final class NamedClient {
     /** Those of them whose confirms are numbered, and so must have the keys that their receives had. */
     private int numberedItems;
 
-    NamedClient(String name, OpenRequests open, Environment environment) {
+    NamedClient(String name, OpenRequests open, SeenEras seenEras, Environment environment) {
         this.open = open;
+        this.seenEras = seenEras;
         series = new Series(name, open.calls, environment);
         line = new Line(open);
         steps = new Steps(series, line, open.calls);
@@ -80,7 +83,7 @@ final class NamedClient {
     }
 
     Handler checkpoint(Request<?> request) {
-        return new CheckpointCall(request, series, line, steps, open);
+        return new CheckpointCall(request, series, line, steps, seenEras, open);
     }
 
     Handler resume(Request<?> request) {

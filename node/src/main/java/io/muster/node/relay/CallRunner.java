@@ -224,7 +224,9 @@ final class CallRunner {
         requests.onResult(
                 call.request,
                 call.place,
-                call.taskSlots == null ? result : relay.eras.withTaskSources(result, call.taskSlots));
+                call.taskSlots == null
+                        ? result
+                        : relay.eras.withTaskSources(result, call.taskSlots, call.namesOnlyEras));
     }
 
     private void claim(PendingCall call) {

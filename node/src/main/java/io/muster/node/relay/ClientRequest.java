@@ -26,9 +26,6 @@ final class ClientRequest extends Charged {
     /** That of its latest call. */
     long namespace;
 
-    /** Whether its answer names the era of each group that its client's next checkpoint would otherwise have to read. */
-    boolean checksEras;
-
     /** How many calls of its current stage have yet to end. */
     int callsLeft;
 

@@ -4,10 +4,8 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.eras.EraRange;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Tells one client what its results rest on. It names each era once, and says nothing while results come from one entry. */
@@ -16,9 +14,6 @@ final class EraTeller {
     private int lastCount;
     private int lastLabel;
     private long lastIndex;
-
-    /** The labels that it has been told since its last checkpoint. Null if its run may have begun on another connection. */
-    private @Nullable BitSet sinceCheckpoint;
 
     /** As {@link Connection#touch}. */
     long touch(int depth) {
@@ -36,25 +31,9 @@ final class EraTeller {
             CallResult.Source source = sources.get(i);
             lastLabel = source.label();
             lastIndex = source.index();
-            if (sinceCheckpoint != null) {
-                sinceCheckpoint.set(lastLabel);
-            }
             name(lastLabel, source.range(), out).varint(lastIndex);
         }
         out.endSection(begun);
-    }
-
-    /** Nothing that it has been told so far needs another check. */
-    void onChecked() {
-        sinceCheckpoint = new BitSet();
-    }
-
-    /** Empty if they are not known. */
-    Optional<int[]> groupsSinceCheckpoint() {
-        return Optional.ofNullable(sinceCheckpoint)
-                .map(labels -> labels.stream()
-                        .map(label -> Objects.requireNonNull(byLabel[label]).start())
-                        .toArray());
     }
 
     private boolean wasLast(CallResult.Source source) {

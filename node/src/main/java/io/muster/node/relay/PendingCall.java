@@ -78,6 +78,9 @@ final class PendingCall extends Charged {
     /** For a call of tasks or turns, which the node answers from several groups: the slots that it touches, in rising order. */
     int @Nullable [] taskSlots;
 
+    /** Whether its answer shows no entry of those groups, and only lets its client see if they have gone back in time. */
+    boolean namesOnlyEras;
+
     /** The cohort that its total is held for. */
     @Nullable
     Cohort heldFor;

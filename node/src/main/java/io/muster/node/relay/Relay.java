@@ -83,14 +83,14 @@ public final class Relay {
 
         combiner = new RelayCombiner(this, piles);
         tasks = new TaskPort(this, batchers, thread);
-        turns = new TurnDesk(tasks, sender::groupIds);
         admission = new Admission(home, tasks, staleStampMillis);
 
         eras = new RelayEras(batchers.sources);
 
         eraJudge = new EraJudge(tasks, counters);
         EraWitness witness = new EraWitness(eraJudge, witnessed, home, tasks);
-        eraChecks = new EraChecks(tasks, home, eras, witness, sender);
+        eraChecks = new EraChecks(tasks, eras, witness);
+        turns = new TurnDesk(tasks, sender::groupIds, eraChecks);
         replyWriter = new ReplyWriter(witness);
         runner = new CallRunner(this, admission);
         resender = new Resender(

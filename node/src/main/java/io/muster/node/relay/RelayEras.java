@@ -25,10 +25,10 @@ final class RelayEras {
         return range == null ? List.of() : List.of(sourceOf(range, index));
     }
 
-    /** For a call of tasks that has touched these slots. */
-    CallResult withTaskSources(CallResult result, int[] slots) {
+    /** For a call of tasks or turns that has touched these slots. */
+    CallResult withTaskSources(CallResult result, int[] slots, boolean namesOnlyEras) {
         List<CallResult.Source> sources = new ArrayList<>(result.sources);
-        taskSources.forEachOwning(slots, (range, index) -> sources.add(sourceOf(range, index)));
+        taskSources.forEachOwning(slots, (range, index) -> sources.add(sourceOf(range, namesOnlyEras ? 0 : index)));
         return new CallResult(result.bytes, result.offset, result.length, sources);
     }
 

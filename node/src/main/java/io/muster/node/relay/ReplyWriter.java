@@ -66,10 +66,6 @@ final class ReplyWriter {
         } else {
             send(request, latest, place, result);
         }
-        EraTeller client = request.checksEras && result.isOk() ? session.eraTeller() : null;
-        if (client != null) {
-            client.onChecked();
-        }
     }
 
     /** The request has ended with parts that it has had the results of. */

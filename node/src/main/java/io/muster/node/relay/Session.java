@@ -380,11 +380,6 @@ public final class Session implements BulkSender {
         return inlet != null && inlet.isInLine();
     }
 
-    @Nullable
-    EraTeller eraTeller() {
-        return eras;
-    }
-
     void tellErasBy(EraTeller teller) {
         eras = teller;
     }

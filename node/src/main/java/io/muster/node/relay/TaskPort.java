@@ -55,37 +55,16 @@ final class TaskPort implements BatcherPort {
         Session session = call.session();
         if (TurnCalls.include(view)) {
             relay.pending.list(call, 0);
-            relay.turns.accept(view, call.tag);
-            call.taskSlots = relay.turns.slotsOf(view);
-            call.request.checksEras = true;
+            call.taskSlots = relay.turns.accept(view, call.tag, session::isClosed);
+            call.namesOnlyEras = true;
         } else if (!session.role().isNode() && WorkerCalls.takes(view)) {
             relay.pending.list(call, 0);
             boolean isAlone = !call.request.isChain && !session.isClosed();
             call.taskSlots = workers.accept(view, call.tag, session::isClosed, isAlone ? session::inlet : null);
         } else {
-            return TurnCalls.storesCheckpoint(view) && holdsCheckpoint(call);
-        }
-        keepAtHome(call);
-        return true;
-    }
-
-    /** It begins again with the groups whose eras its answer is to name. */
-    private boolean holdsCheckpoint(PendingCall call) {
-        EraTeller client = call.session().eraTeller();
-        if (client == null || call.request.checksEras || call.request.isChain) {
             return false;
         }
-        call.request.checksEras = true;
-        relay.pending.list(call, 0);
-        call.keep();
-        call.stayHome(relay.home.nowMillis());
-        relay.pending.charge(call, call.share);
-        relay.eraChecks.beforeCheckpoint(client, groups -> {
-            if (call.isListed) {
-                call.taskSlots = groups;
-                relay.runner.begin(call);
-            }
-        });
+        keepAtHome(call);
         return true;
     }
 

@@ -24,8 +24,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +48,7 @@ final class TurnDesk {
 
     private final BatcherPort port;
     private final Supplier<int[]> groupIds;
+    private final EraChecks eraChecks;
 
     /** The takeovers that have drawn their turns, for each namespace in which a round is under way. */
     private final Map<Long, Deque<TurnRound.Takeover>> waiting = new HashMap<>();
@@ -55,19 +58,29 @@ final class TurnDesk {
 
     private int underWay;
 
-    TurnDesk(BatcherPort port, Supplier<int[]> groupIds) {
+    TurnDesk(BatcherPort port, Supplier<int[]> groupIds, EraChecks eraChecks) {
         this.port = port;
         this.groupIds = groupIds;
+        this.eraChecks = eraChecks;
     }
 
-    /** Keeps none of the call's bytes. It is answered through the port. */
-    void accept(CallView call, long tag) {
+    /**
+     * Keeps none of the call's bytes. It is answered through the port. Returns the groups whose eras the answer is to name, so that
+     * its worker notices any that has gone back.
+     */
+    int[] accept(CallView call, long tag, BooleanSupplier isGone) {
         String method = call.method().toString();
         Arguments arguments = new Arguments(method, call.arguments());
         byte[] name = call.name().toArray();
+
         underWay++;
         try {
-            if (underWay > MOST_UNDER_WAY) {
+            if (method.equals(TurnCalls.CHECK_ERAS)) {
+                int[] groups = groupsIn(arguments);
+                underWay--; // A check ends with its session.
+                eraChecks.beforeCheckpoint(groups, tag, isGone);
+                return groups;
+            } else if (underWay > MOST_UNDER_WAY) {
                 answer(tag, Admission.BUSY);
             } else if (method.equals(TurnCalls.BEGIN)) {
                 arguments.end();
@@ -79,6 +92,9 @@ final class TurnDesk {
                 long number = arguments.integer("NUMBER", 1, CallNumber.LIMIT - 1);
                 arguments.end();
                 draw(call.namespace(), name, number, tag);
+                return Arrays.stream(groupIds.get())
+                        .filter(id -> id < Slots.COUNT)
+                        .toArray();
             } else {
                 answer(
                         tag,
@@ -89,13 +105,24 @@ final class TurnDesk {
         } catch (MalformedException e) {
             answer(tag, Refusal.ofMalformed(method, e).result());
         }
+        return new int[0];
     }
 
-    /** A slot of each group that answers the call, so that a worker which takes over notices any that has gone back. */
-    int[] slotsOf(CallView call) {
-        return call.method().toString().equals(TurnCalls.TAKE_OVER)
-                ? Arrays.stream(groupIds.get()).filter(id -> id < Slots.COUNT).toArray()
-                : new int[0];
+    /** A range begins where a group does, although this node may not have heard of that one. The directory's slot is left out. */
+    private int[] groupsIn(Arguments ranges) {
+        int[] known = groupIds.get();
+        IntStream.Builder groups = IntStream.builder();
+        for (int end = 0, next = 0; ranges.hasMore(); ) {
+            int start = (int) ranges.integer("FROM", end, Slots.COUNT);
+            end = (int) ranges.integer("TO", start + 1L, Slots.COUNT + 1);
+            groups.add(start);
+            for (; next < known.length && known[next] < end; next++) {
+                if (known[next] > start) {
+                    groups.add(known[next]);
+                }
+            }
+        }
+        return groups.build().filter(id -> id < Slots.COUNT).toArray();
     }
 
     /** Has the name of a call with a chosen number kept for such calls, and passes on the answer. */

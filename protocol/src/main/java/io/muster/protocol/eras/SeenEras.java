@@ -1,7 +1,9 @@
 package io.muster.protocol.eras;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -25,21 +27,27 @@ public final class SeenEras {
 
     private final Map<EraQuestion.Pair, Long> ends = new LinkedHashMap<>();
 
+    /** The end of the widest range that a result has come from, by its start. The index 0 only names an era. */
+    private final NavigableMap<Integer, Integer> used = new TreeMap<>();
+
     /** The highest index that answers have come from in one era and range. */
-    public static final class Seen {
+    public final class Seen {
         private final EraRange range;
         private long index;
         private boolean isWhole = true;
 
         private Seen(EraRange range, long index) {
             this.range = range;
-            this.index = index;
+            reach(index);
         }
 
         /** A quick {@link #note} of the same range. False, with no effect, once another is the later in any of its slots. */
         public boolean reach(long reached) {
-            if (isWhole) {
-                index = Math.max(index, reached);
+            if (isWhole && reached > index) {
+                if (index == 0) {
+                    used.merge(range.start(), range.end(), Math::max);
+                }
+                index = reached;
             }
             return isWhole;
         }
@@ -64,6 +72,19 @@ public final class SeenEras {
         whole.put(range, fresh);
         pieces.replaceAll((slot, kept) -> laterOf(kept, fresh));
         return null;
+    }
+
+    /** The start and the end of each run of slots that results have come from, in rising order. */
+    public List<Integer> usedSlots() {
+        List<Integer> bounds = new ArrayList<>();
+        used.forEach((start, end) -> {
+            if (bounds.isEmpty() || bounds.get(bounds.size() - 1) < start) {
+                bounds.addAll(List.of(start, end));
+            } else {
+                bounds.add(Math.max(bounds.remove(bounds.size() - 1), end));
+            }
+        });
+        return bounds;
     }
 
     /** Null unless the range has been noted, and is the latest in all its slots. */

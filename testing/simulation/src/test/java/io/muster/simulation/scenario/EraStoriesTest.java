@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Groups go back in time, or only change their primaries, while the clients' home runs on. */
 class EraStoriesTest extends Story {
@@ -272,34 +271,58 @@ class EraStoriesTest extends Story {
     }
 
     @Test
-    void aCheckpointGoesAheadWithoutAGroupThatIsDown() {
-        Muster worker = cluster.connect("ada", builder().clientName(ELSEWHERE + "ada"), null)
-                .muster();
-        valueOf(worker.counter(TREES).addAndGetAsync(1));
+    void aCheckpointWaitsForAGroupThatIsDownOnlyIfItsRunHasUsedIt() {
+        Muster user = namedElsewhere("ada");
+        valueOf(user.counter(TREES).addAndGetAsync(1));
+        valueOf(namedElsewhere("bob").counter(ELSEWHERE).getAsync());
+        Muster rerun = namedElsewhere("bob");
+        valueOf(rerun.counter(ELSEWHERE).getAsync());
+        valueOf(rerun.counter(ELSEWHERE).addAndGetAsync(1)); // It takes over in every group.
         List<Machine> down = twoHoldersThatTheOtherGroupCanSpare();
         down.forEach(Machine::crash);
-        assertThatNoException().isThrownBy(() -> valueOf(worker.checkpointAsync(new byte[1])));
+
+        var waiting = user.checkpointAsync(new byte[1]);
+        valueOf(rerun.checkpointAsync(new byte[1]));
+        world.runFor(5 * SECOND);
+
+        assertThat(waiting).isNotDone();
         down.forEach(Machine::start);
+        untilHealthy();
+        assertThatNoException().isThrownBy(() -> valueOf(waiting));
     }
 
-    @Test
-    @ExpectedToFail("a checkpoint does not keep the eras that it could not check")
-    void aRerunNoticesALossThatItsCheckpointCoveredWhileTheGroupWasDown() {
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, false"})
+    void noCheckpointCoversACallThatHasBeenLost(boolean isGroupDown, boolean dies) {
         SimulatedClient first = cluster.connect("ada", builder().clientName(ELSEWHERE + "ada"), null);
         valueOf(first.muster().counter(ELSEWHERE).getAsync());
         world.runFor(SECOND);
         lose(() -> valueOf(first.muster().counter(TREES).addAndGetAsync(1)));
         untilHealthy();
-        List<Machine> down = twoHoldersThatTheOtherGroupCanSpare();
+        List<Machine> down = isGroupDown ? twoHoldersThatTheOtherGroupCanSpare() : List.of();
         down.forEach(Machine::crash);
-        valueOf(first.muster().checkpointAsync(new byte[1]));
-        first.kill();
+
+        var checkpoint = first.muster().checkpointAsync(new byte[1]);
+        world.runFor(5 * SECOND);
+        if (dies) {
+            first.kill();
+        }
         down.forEach(Machine::start);
         untilHealthy();
 
-        Muster rerun = cluster.connect("ada", builder().clientName(ELSEWHERE + "ada"), null)
+        if (dies) {
+            Muster rerun = namedElsewhere("ada");
+            assertThat(valueOf(rerun.resumeAsync())).isEmpty();
+            valueOf(rerun.counter(ELSEWHERE).getAsync());
+            assertThat(valueOf(rerun.counter(TREES).addAndGetAsync(1))).isEqualTo(1);
+        } else {
+            assertGoneBack(checkpoint);
+        }
+    }
+
+    private Muster namedElsewhere(String name) {
+        return cluster.connect(name, builder().clientName(ELSEWHERE + name), null)
                 .muster();
-        assertGoneBack(rerun.resumeAsync().thenCompose(_ -> rerun.counter(TREES).getAsync()));
     }
 
     private List<Machine> twoHoldersThatTheOtherGroupCanSpare() {

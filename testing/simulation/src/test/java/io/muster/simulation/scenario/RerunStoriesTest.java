@@ -2,6 +2,7 @@ package io.muster.simulation.scenario;
 
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import io.muster.client.Muster;
 import io.muster.client.OutcomeUnknownException;
 import io.muster.client.SharedQueue;
 import io.muster.protocol.Status;
+import io.muster.protocol.TurnCalls;
 import io.muster.simulation.cluster.ClientSocket;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
@@ -73,16 +75,16 @@ class RerunStoriesTest extends TaskStory {
     void aCheckpointThatWasRepeatedDoesNotSupersedeTheEqualOneAfterAResume() {
         SimulatedClient first = clientNamed("ada", c);
         valueOf(first.muster().counter(ON_B).getAsync());
-        first.openSockets().forEach(socket -> socket.stallCalls(150 * MILLISECOND));
-        for (int attempt = 0; attempt < 3; attempt++) {
-            var saved = first.muster().withDeadline(Duration.ofMillis(1)).checkpointAsync(STATE);
-            assertThat(resultOf(first.follow(saved)).status()).isEqualTo(Status.NO_ANSWER);
-        }
-
         SimulatedClient rerun = clientNamed("ada", c);
         assertReturns(rerun.follow(rerun.muster().resumeAsync().thenApply(state -> state.isPresent())), false);
         valueOf(rerun.muster().counter(ON_B).getAsync());
-        world.runFor(SECOND);
+
+        stallAnswersToStores(first);
+        for (int attempt = 0; attempt < 3; attempt++) {
+            var saved = first.muster().withDeadline(Duration.ofMillis(100)).checkpointAsync(STATE);
+            assertThat(resultOf(first.follow(saved)).status()).isEqualTo(Status.NO_ANSWER);
+            world.runFor(SECOND);
+        }
 
         assertReturns(first.follow(first.muster().resumeAsync().thenApply(state -> state.isPresent())), true);
         assertReturns(rerun.follow(rerun.muster().checkpointAsync(STATE)), null);
@@ -106,6 +108,14 @@ class RerunStoriesTest extends TaskStory {
                         .status())
                 .isEqualTo(Status.SUPERSEDED);
         assertThat(valueOf(behind.muster().resumeAsync())).contains(new byte[] {8});
+    }
+
+    private static void stallAnswersToStores(SimulatedClient saver) {
+        saver.afterSending(frame -> {
+            if (new String(frame, ISO_8859_1).contains(TurnCalls.STORE)) {
+                saver.openSockets().forEach(socket -> socket.stallReplies(150 * MILLISECOND));
+            }
+        });
     }
 
     private void grow(SimulatedClient run, String work, int tree) {
@@ -157,7 +167,8 @@ class RerunStoriesTest extends TaskStory {
                 .flatMap(each -> each.openSockets().stream())
                 .toList();
 
-        sockets.forEach(socket -> socket.stallReplies(150 * MILLISECOND));
+        stallAnswersToStores(saver);
+        chooser.openSockets().forEach(socket -> socket.stallReplies(150 * MILLISECOND));
         List<CompletableFuture<?>> tries = new ArrayList<>(List.of(save.get(), add.get()));
         world.runFor(120 * MILLISECOND);
         cluster.members().forEach(Machine::crash);
