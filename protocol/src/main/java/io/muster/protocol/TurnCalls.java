@@ -13,7 +13,7 @@ public final class TurnCalls {
     /** Gives the turn 1 to a name's first run ever, and 0 to any other. */
     public static final String BEGIN = "begin";
 
-    /** Given a call's number: a vector of a new turn, and of how many records there are from that number on. */
+    /** Given a call's number: a vector of a new turn, and of how many records there are from that number on. Or zeros, to ask again. */
     public static final String TAKE_OVER = "take-over";
 
     /** Given FROM TO for each of some rising ranges of slots: null, in an answer that names the present eras of their groups. */

@@ -90,7 +90,7 @@ public final class Relay {
         eraJudge = new EraJudge(tasks, counters);
         EraWitness witness = new EraWitness(eraJudge, witnessed, home, tasks);
         eraChecks = new EraChecks(tasks, eras, witness);
-        turns = new TurnDesk(tasks, sender::groupIds, eraChecks);
+        turns = new TurnDesk(tasks, sender::groupIds, eraChecks, home::nowMillis);
         replyWriter = new ReplyWriter(witness);
         runner = new CallRunner(this, admission);
         resender = new Resender(

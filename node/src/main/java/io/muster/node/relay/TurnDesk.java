@@ -14,6 +14,7 @@ import io.muster.protocol.Values;
 import io.muster.state.apply.Turns;
 import io.muster.state.core.Slots;
 import io.muster.state.records.NamedWorker;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,24 +46,26 @@ final class TurnDesk {
     private static final int BYTES_BESIDE_NAME = 12;
     private static final int REMEMBERED_CHOOSERS = 1024;
 
-    private record Chooser(long namespace, String name) {}
+    record Worker(long namespace, String name) {}
 
     private final BatcherPort port;
     private final Supplier<int[]> groupIds;
     private final EraChecks eraChecks;
+    private final RivalRuns rivals;
 
     /** The takeovers that have drawn their turns, for each namespace in which a round is under way. */
     private final Map<Long, Deque<TurnRound.Takeover>> waiting = new HashMap<>();
 
     /** A name is kept for chosen numbers for good, so its later calls need not ask. */
-    private final SequencedSet<Chooser> choosers = new LinkedHashSet<>();
+    private final SequencedSet<Worker> choosers = new LinkedHashSet<>();
 
     private int underWay;
 
-    TurnDesk(BatcherPort port, Supplier<int[]> groupIds, EraChecks eraChecks) {
+    TurnDesk(BatcherPort port, Supplier<int[]> groupIds, EraChecks eraChecks, LongSupplier nowMillis) {
         this.port = port;
         this.groupIds = groupIds;
         this.eraChecks = eraChecks;
+        rivals = new RivalRuns(port, nowMillis, this::answer);
     }
 
     /**
@@ -127,7 +131,7 @@ final class TurnDesk {
 
     /** Has the name of a call with a chosen number kept for such calls, and passes on the answer. */
     void keepForChosenNumbers(CallView call, Runnable stuck, Consumer<byte[]> then) {
-        Chooser chooser = new Chooser(call.namespace(), call.client().toString());
+        Worker chooser = new Worker(call.namespace(), call.client().toString());
         if (choosers.contains(chooser)) {
             then.accept(CommonResults.NULL);
             return;
@@ -144,13 +148,18 @@ final class TurnDesk {
     }
 
     private void draw(long namespace, byte[] name, long number, long tag) {
+        if (!rivals.admit(workerOf(namespace, name), tag)) {
+            return;
+        }
+
         ByteWriter call = callAtName(namespace, Turns.DRAW, name);
         Values.write(call, number);
-        port.call(call, () -> port.moveOn(tag), result -> {
+        port.call(call, () -> moveOn(namespace, name, tag), result -> {
             if (Status.of(result[0]) != Status.OK) {
-                answer(tag, result);
+                endTakeover(namespace, name, tag, result);
                 return;
             }
+
             long[] drawn = TurnRound.vectorIn(result);
             if (!waiting.containsKey(namespace)) {
                 port.atEndOfTurn(() -> beginRound(namespace));
@@ -172,12 +181,27 @@ final class TurnDesk {
                 bytes += batch.getLast().name.length + BYTES_BESIDE_NAME) {
             batch.add(line.remove());
         }
-        Runnable stuck = () -> Stream.concat(batch.stream(), line.stream()).forEach(each -> port.moveOn(each.tag));
+        Runnable stuck = () ->
+                Stream.concat(batch.stream(), line.stream()).forEach(each -> moveOn(namespace, each.name, each.tag));
         Runnable ended = () -> {
-            batch.forEach(each -> answer(each.tag, each.result()));
+            batch.forEach(each -> endTakeover(namespace, each.name, each.tag, each.result()));
             beginRound(namespace);
         };
         new TurnRound(port, namespace, batch, stuck, ended).begin(groupIds.get());
+    }
+
+    private void moveOn(long namespace, byte[] name, long tag) {
+        port.moveOn(tag);
+        rivals.moveOn(workerOf(namespace, name));
+    }
+
+    private void endTakeover(long namespace, byte[] name, long tag, byte[] result) {
+        answer(tag, result);
+        rivals.onEnded(workerOf(namespace, name));
+    }
+
+    private static Worker workerOf(long namespace, byte[] name) {
+        return new Worker(namespace, new String(name, StandardCharsets.UTF_8));
     }
 
     private void answer(long tag, byte[] result) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs of one named worker that are all alive at once, on slow disks. */
 class ManyTwinsTest extends Story {
@@ -26,7 +25,6 @@ class ManyTwinsTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("each takeover is undone by the next before its run can make a call")
     void soDoHundreds() {
         assertTheWorkIsDoneBy(600);
     }

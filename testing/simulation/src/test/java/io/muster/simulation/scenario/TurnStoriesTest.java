@@ -25,8 +25,12 @@ class TurnStoriesTest extends CombiningStory {
         return new Setup(3).groups(4, 3);
     }
 
-    private CompletableFuture<?> takeOver(Muster through, String name) {
-        return through.callAsync(TurnCalls.TYPE, name, TurnCalls.TAKE_OVER, 1);
+    /** It asks again after an answer with no turn, as a client does. */
+    private CompletableFuture<Object> takeOver(Muster through, String name) {
+        return through.callAsync(TurnCalls.TYPE, name, TurnCalls.TAKE_OVER, 1)
+                .thenCompose(answer -> answer instanceof long[] given && given[0] != 0
+                        ? CompletableFuture.completedFuture(given)
+                        : takeOver(through, name));
     }
 
     @Test
