@@ -90,3 +90,24 @@ def test_answers_in_any_order_raise_no_alarm_and_leave_each_slots_latest(seed):
     for slot in range(8):
         era, index = ends[slot].popitem()
         assert seen.note(EraRange(slot, slot + 1, last), 2) == Question(slot, (era, last), index)
+
+
+def test_a_checkpoint_is_sent_only_once_the_groups_that_its_run_used_have_been_judged(monkeypatch):
+    def reach(start, era, index):
+        source = varint(start) + varint(start + 4) + era.encode() + UNSEEN.encode() + varint(99)
+        node.send(frames.frame(frames.REACHED, varint(1) + source + varint(index)))
+
+    client, node = scripted(monkeypatch, name="ada")
+    client.step("first").counter("trees").add()
+    reach(0, OLD, 10)
+    node.reply(1)
+    reach(4, OTHER, 0)
+
+    client.checkpoint(b"1")
+    check = frames.operation(frames.target("$turns", "ada"), "check-eras", (0, 4))
+    reach(0, NEW, 0)
+    node.reply()
+    assert node.calls[-1][1].endswith(check)
+
+    node.send(frames.frame(frames.ERA_END, OLD.encode() + NEW.encode() + varint(10)))
+    assert b"store" in node.calls[-1][1]
