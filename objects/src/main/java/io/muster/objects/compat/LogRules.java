@@ -414,6 +414,11 @@ public enum LogRules {
         return isSince(6);
     }
 
+    /** Before, a checkpoint of release 0.1.0 was taken to cover none of its worker's calls. */
+    public boolean heedsCheckpointsOfFirstRelease() {
+        return isSince(6);
+    }
+
     /** Before, checkpoints at one number were ordered only by how many their runs had saved there. */
     public boolean ordersCheckpointsByKeys() {
         return isSince(6);

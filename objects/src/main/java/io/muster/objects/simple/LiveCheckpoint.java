@@ -38,8 +38,16 @@ public final class LiveCheckpoint implements LiveObject {
 
     private LiveCheckpoint() {}
 
-    /** The number of the first call after it, or 0. Release 0.1.0 saved numbers below the limit, which mean nothing now. */
-    public long floor() {
+    /** The number of the first call after it, or 0. */
+    public long floor(LogRules rules) {
+        boolean isOfFirstRelease = 1 < sequence && sequence < OldCheckpoints.FIRST_RELEASE;
+        return isOfFirstRelease && rules.heedsCheckpointsOfFirstRelease()
+                ? OldCheckpoints.FIRST_RELEASE + sequence
+                : floor();
+    }
+
+    /** The same, but 0 for a checkpoint of release 0.1.0, which saved numbers below the limit. */
+    private long floor() {
         return Math.max(CallNumber.LIMIT, sequence) - CallNumber.LIMIT;
     }
 
@@ -61,7 +69,8 @@ public final class LiveCheckpoint implements LiveObject {
             case TurnCalls.LOAD -> {
                 arguments.end();
                 byte[] result = StoredValues.result(stored);
-                call.complete(serial > 0 || sequence < 0 ? result : OldCheckpoints.convert(result, floor()));
+                call.complete(
+                        serial > 0 || sequence < 0 ? result : OldCheckpoints.convert(result, floor(call.rules())));
             }
             case "get" -> {
                 arguments.end();
@@ -96,7 +105,8 @@ public final class LiveCheckpoint implements LiveObject {
         if (keys.length % Long.BYTES != 0) {
             throw arguments.bad("KEYS must have 8 bytes for each key");
         }
-        if (number < floor() || (number == floor() && isLaterThan(keys, offeredSerial, call.rules()))) {
+        long floor = floor(call.rules());
+        if (number < floor || (number == floor && isLaterThan(keys, offeredSerial, call.rules()))) {
             return false;
         }
         ByteWriter all = CommonResults.begin(keys.length + state.length + 48)

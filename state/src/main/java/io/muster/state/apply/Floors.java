@@ -123,7 +123,9 @@ public final class Floors {
                 if (call.isRead()) {
                     boolean choosesNumbers = in.hasMore() && Values.readFlat(in) instanceof Boolean truth && truth;
                     return Values.result(
-                            choosesNumbers ? floorOfChosenNumbers(generation, name) : savedFloor(generation, name));
+                            choosesNumbers
+                                    ? floorOfChosenNumbers(generation, name)
+                                    : savedFloor(generation, name, rules));
                 } else if (Values.readFlat(in) instanceof Long floor) {
                     return Values.result(raise(generation, name, floor, rules));
                 }
@@ -134,9 +136,9 @@ public final class Floors {
         }
     }
 
-    long savedFloor(long generation, byte[] client) {
+    long savedFloor(long generation, byte[] client, LogRules rules) {
         LiveCheckpoint checkpoint = checkpointOf(generation, client);
-        return checkpoint == null ? 0 : checkpoint.floor();
+        return checkpoint == null ? 0 : checkpoint.floor(rules);
     }
 
     private long floorOfChosenNumbers(long generation, byte[] client) {

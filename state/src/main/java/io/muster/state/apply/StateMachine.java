@@ -71,7 +71,10 @@ public final class StateMachine implements GroupState {
         withdrawals = new Withdrawals(namespaces, host);
         floors = new Floors(namespaces);
         turns = new Turns(namespaces, floors, host.account);
-        fences = new Fences(namespaces, floors::savedFloor, host.account::admitFence);
+        fences = new Fences(
+                namespaces,
+                (generation, name) -> floors.savedFloor(generation, name, host.rules()),
+                host.account::admitFence);
         HotSampler sampler = new HotSampler();
         dispatcher = new Dispatcher(types, namespaces, host, sampler, extension);
         staging = new Staging(types, namespaces, host, dispatcher);

@@ -1,5 +1,6 @@
 package io.muster.state.apply;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.LiveObject;
 import io.muster.protocol.CallView;
 import io.muster.state.api.AbandonedBatch;
@@ -118,8 +119,8 @@ record StateReport(
     public void surveyOldWorkers(HalfDoneWorkers workers) {
         namespaces
                 .all()
-                .forEach(
-                        space -> OldWorkerSurvey.of(space, name -> floors.savedFloor(space.generation, name), workers));
+                .forEach(space -> OldWorkerSurvey.of(
+                        space, name -> floors.savedFloor(space.generation, name, LogRules.CURRENT), workers));
     }
 
     @Override

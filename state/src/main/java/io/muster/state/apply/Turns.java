@@ -1,5 +1,6 @@
 package io.muster.state.apply;
 
+import io.muster.objects.compat.OldCheckpoints;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
@@ -113,14 +114,15 @@ public final class Turns {
         }
         worker.drawn = NamedWorker.FIRST_TURN;
         // No call of the name has been numbered yet, so only an earlier release can have moved its checkpoint on.
-        long saved = floors.savedFloor(space.generation, name);
+        long saved = floors.savedFloor(space.generation, name, account.rules());
         worker.inheritedFloor = saved > 1 ? saved : 0;
         boolean hasRun = saved > 1 || OldWorkers.areBeyond(space.clients, name, 0, account.rules());
         return Values.result(hasRun ? 0 : NamedWorker.FIRST_TURN);
     }
 
     private byte[] draw(NamespaceState space, CallView call, byte[] name, long number) {
-        if (floors.savedFloor(space.generation, name) > number) {
+        long saved = floors.savedFloor(space.generation, name, account.rules());
+        if (saved > number) {
             return refusal(Status.SUPERSEDED, text(name)); // Before it costs the run that is ahead its turn.
         }
         byte[] begun = begin(space, call, name);
@@ -128,6 +130,11 @@ public final class Turns {
             return begun;
         }
         NamedWorker worker = space.clients.changeWorker(name);
+        if (worker.inheritedFloor == 0
+                && saved > OldCheckpoints.FIRST_RELEASE
+                && account.rules().heedsCheckpointsOfFirstRelease()) {
+            worker.inheritedFloor = saved; // A run began under release 0.5.0, which refused it.
+        }
         return Values.result(new long[] {++worker.drawn, worker.inheritedFloor});
     }
 

@@ -3,6 +3,7 @@ package io.muster.state.compat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.objects.compat.LogRules;
+import io.muster.objects.compat.OldCheckpoints;
 import io.muster.objects.simple.LiveCheckpoint;
 import io.muster.protocol.CallHeader;
 import io.muster.state.compat.evidence.HalfDoneWorkers;
@@ -20,7 +21,7 @@ public final class OldWorkerSurvey {
 
     public static void of(NamespaceState space, ToLongFunction<byte[]> savedFloor, HalfDoneWorkers workers) {
         space.clients.table.forEach((client, _) -> {
-            long uncovered = highestRefusedFloor(space.clients, client);
+            long uncovered = highestRefusedRank(space.clients, client);
             if (uncovered >= 0) {
                 workers.noteRecords(space.generation, new String(client.name, UTF_8), uncovered);
             }
@@ -30,18 +31,40 @@ public final class OldWorkerSurvey {
                 String name = new String(object.name, UTF_8);
                 if (name.startsWith(CHECKPOINT_PREFIX)) {
                     String worker = name.substring(CHECKPOINT_PREFIX.length());
-                    workers.noteCheckpoint(space.generation, worker, savedFloor.applyAsLong(worker.getBytes(UTF_8)));
+                    workers.noteCheckpoint(
+                            space.generation, worker, rankOf(savedFloor.applyAsLong(worker.getBytes(UTF_8))));
                 }
             }
         });
     }
 
+    /** Orders checkpoints by how much they cover: none, then those of release 0.1.0, and then those of later ones. */
+    private static long rankOf(long floor) {
+        if (floor > OldCheckpoints.FIRST_RELEASE) {
+            return floor - OldCheckpoints.FIRST_RELEASE;
+        }
+        return floor == 0 ? 0 : floor + OldCheckpoints.FIRST_RELEASE;
+    }
+
     /** Of a checkpoint from which this group would refuse the worker's run, or -1. */
-    private static long highestRefusedFloor(Clients clients, Client client) {
+    private static long highestRefusedRank(Clients clients, Client client) {
         boolean isOldWorker =
                 client instanceof PositionalClient || client == clients.find(CallHeader.NAMED_V1, client.name);
-        return LongStream.of(client.stamp + 1, client.floor(), client.floor() - 1, 0)
-                .filter(floor -> isOldWorker && OldWorkers.areBeyond(clients, client.name, floor, LogRules.CURRENT))
+        if (!isOldWorker) {
+            return -1;
+        }
+
+        long ofFirstRelease =
+                OldCheckpoints.FIRST_RELEASE + Math.max(1, OldWorkers.lastNumberOfFirstRelease(clients, client.name));
+        return LongStream.of(
+                        client.stamp + 1,
+                        client.floor(),
+                        client.floor() - 1,
+                        ofFirstRelease,
+                        2 * OldCheckpoints.FIRST_RELEASE - 1,
+                        0)
+                .filter(floor -> floor >= 0 && OldWorkers.areBeyond(clients, client.name, floor, LogRules.CURRENT))
+                .map(OldWorkerSurvey::rankOf)
                 .max()
                 .orElse(-1);
     }

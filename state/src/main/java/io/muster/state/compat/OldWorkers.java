@@ -1,6 +1,7 @@
 package io.muster.state.compat;
 
 import io.muster.objects.compat.LogRules;
+import io.muster.objects.compat.OldCheckpoints;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
 import io.muster.state.records.CallRecord;
@@ -41,9 +42,36 @@ public final class OldWorkers {
 
     /** The same, or whether {@link #restoreFloor} has freed such records. */
     public static boolean areBeyond(Clients clients, byte[] name, long floor, LogRules rules) {
+        boolean isOfFirstRelease = floor > OldCheckpoints.FIRST_RELEASE && rules.heedsCheckpointsOfFirstRelease();
         PositionalClient old = PositionalClient.among(clients, name);
+        if (isOfFirstRelease) {
+            return (old != null && (old.recordCount() > 0 || old.floor() > 1))
+                    || lastNumberOfFirstRelease(clients, name) >= floor - OldCheckpoints.FIRST_RELEASE;
+        }
         return haveRecordsBeyond(clients, name, floor)
                 || (rules.heedsOldWorkersFloors() && old != null && old.floor() > Math.max(1, floor));
+    }
+
+    /** The highest that the name is known here to have used in the series of release 0.1.0, which chosen numbers shared. */
+    static long lastNumberOfFirstRelease(Clients clients, byte[] name) {
+        return Math.max(
+                lastNumberOf(clients.find(CallHeader.NAMED_V1, name)),
+                lastNumberOf(clients.find(CallHeader.NAMED, name)));
+    }
+
+    private static long lastNumberOf(@Nullable Client client) {
+        if (client == null) {
+            return 0;
+        }
+
+        long last = Math.max(0, client.floor() - 1);
+        CallRecord record = new CallRecord();
+        long[] cells = client.copyRecords();
+        for (int at = 0; at < cells.length; at += CallRecord.CELLS) {
+            record.readFrom(cells, at);
+            last = Math.max(last, record.sequence);
+        }
+        return last;
     }
 
     /** As {@link Client#of}, for any kind that a snapshot or a backup may hold. */

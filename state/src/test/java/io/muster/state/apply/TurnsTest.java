@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TurnsTest {
     private static final byte[] ADA = "ada".getBytes(StandardCharsets.UTF_8);
@@ -118,13 +117,43 @@ class TurnsTest {
     }
 
     @Test
-    @ExpectedToFail("a checkpoint of 0.1.0 is taken to cover none of its worker's records")
-    void oneThatEndedWithACheckpointGoesOn() {
+    void oneThatEndedWithACheckpointGoesOnFromThereOnly() {
+        long next = resumeFromFirstRelease();
+
+        assertThat(halfDoneWorkers()).isEmpty();
+        assertThat(draw(1)).isEqualTo(Status.SUPERSEDED);
+        assertThat(store(1, 1, "without a resume")).isEqualTo(false);
+        assertThat(takeOver(next)).isEqualTo(0L);
+        assertThat(group.call(Run.of("ada", 2).add(next, "n"))).isEqualTo(2L);
+        group.reload();
+        assertThat(group.call(LOOKING.add(next, "n"))).isEqualTo(2L);
+    }
+
+    @Test
+    void soDoesOneThatTheFifthReleaseRefused() {
+        long next = resumeFromFirstRelease();
+        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_5));
+        assertThat(takeOver(1)).isEqualTo(Status.EXPIRED);
+        group.state.allow(Room.UNLIMITED);
+
+        assertThat(takeOver(next)).isEqualTo(0L);
+    }
+
+    @Test
+    void oneThatWentPastItsCheckpointIsRefusedEvenIfItsRerunSavesAnother() {
+        long next = resumeFromFirstRelease();
+        asRelease4(Caller.namedInVersion1("ada", 3).add("n"));
+
+        assertThat(store(next, 1, "again")).isEqualTo(true);
+        assertThat(halfDoneWorkers()).containsExactly("'ada'");
+        assertThat(takeOver(next)).isEqualTo(Status.EXPIRED);
+    }
+
+    private long resumeFromFirstRelease() {
         asRelease4(
                 Caller.namedInVersion1("ada", 1).add("n"),
-                Caller.namedInVersion1("ada", 2).call("checkpoint", "$checkpoint/ada", "save", 2, new byte[1]));
-
-        assertThat(takeOver(1)).isEqualTo(0L);
+                Caller.namedInVersion1("ada", 2).call("checkpoint", "$checkpoint/ada", "save", 3, new byte[1]));
+        return (Long) ((List<?>) load()).getFirst();
     }
 
     private List<String> halfDoneWorkers() {
