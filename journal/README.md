@@ -137,7 +137,6 @@ bug whose cause teaches something.
 - [The simulator, and what it found](simulator.md)
 - [The fault suite](fault-suite.md)
 - [Planted bugs](planted-bugs.md)
-- [Gaps in Python's standby](gaps-in-the-standby.md)
 - [What the fixes of 0.6.0 cost](cost-of-correctness.md)
 - [Which story reaches each counter-example](counter-examples.md)
 - [Known hazards and their tests](hazards.md)

@@ -242,7 +242,6 @@ def test_a_runs_workers_are_replaced_when_the_drivers_token_is(secured, worker, 
         assert run.executor.submit(os.getpid).result(90) != first
 
 
-@pytest.mark.xfail(strict=True, reason="the standby keeps the token with which it began")
 def test_the_standby_follows_a_replaced_token(secured, worker, tmp_path):
     tokens = secured.folder / "credentials/node/worker.tokens"
     before, old = tokens.read_text(), uuid.uuid4().hex * 2

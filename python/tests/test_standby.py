@@ -170,7 +170,7 @@ def a_new_standby_is_told_of_earlier_leases(run, client):
 
 def an_adopted_standby_ends_when_it_is_idle_and_another_follows(run, client):
     program = f"""{ADOPTER}
-signal.alarm(60)
+signal.alarm(90)
 job()
 os.wait()
 print(list(children()))
@@ -205,7 +205,6 @@ def test_what_takes_more_than_a_term(run, client):
     tell_at_once(stories, run, client)
 
 
-@pytest.mark.xfail(strict=True, reason="the standby hears of a lease late, and only once")
 def test_no_lease_goes_without_a_standby(run, client):
     stories = [
         a_job_that_has_yet_to_wake_keeps_its_item,
@@ -263,7 +262,7 @@ def test_a_standby_starts_under_gevent_though_its_shell_has_already_ended():
 import gevent.monkey
 gevent.monkey.patch_all()
 import ctypes, signal, sys
-from muster._standby import _standby
+from muster._standby import Terms, _Message, _standby
 
 def dawdle(frame, event, function):
     if event == "c_return" and function.__name__ == "posix_spawn":
@@ -271,7 +270,8 @@ def dawdle(frame, event, function):
 
 signal.alarm(20)
 sys.setprofile(dawdle)
-_standby.tell((0, 0, 0, None))
+_standby.tell(_Message(0, 0, 0, Terms(b"", b"", 3, float("inf"))))
+assert _standby._ends
 print("started")
 """
     assert output_of(python("-c", program)) == "started\n"

@@ -24,6 +24,8 @@ Sent = namedtuple("Sent", "channel request_id words stamp limit")
 class ScriptedNode:
     """Stands in for a client's driver. It welcomes each connection, and keeps the calls that it gets."""
 
+    blocks = True
+
     def __init__(self, engine, _tls):
         self.engine, self.connections, self.calls = engine, [], deque()
         self.now = 0
@@ -32,6 +34,7 @@ class ScriptedNode:
         """A trace takes every turn itself."""
 
     def run(self, request):
+        request.keep_lease = None  # No thread renews in simulated time.
         self.engine.submit(request, self.now)
         return request
 

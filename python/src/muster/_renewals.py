@@ -74,7 +74,7 @@ class LeaseKeeper:
         #: The thread that does the work, under None.
         self._claim: dict[None, object] = {}
 
-    def keeping(self, operation: bytes, grant: Any) -> Any:
+    def keeping(self, operation: bytes, is_kept: bool, grant: Any) -> Any:
         """Passes on a grant, whose lease is held by now."""
         number = grant._lease if isinstance(grant, Delivery) else grant[0] if isinstance(grant, list) else grant
         name, program = LeaseName(frames.target_of(operation), number), self._own.engine.tracker.program
@@ -83,11 +83,15 @@ class LeaseKeeper:
             for held in lease, None if program is None else program.items.get(name):
                 if held is not None:
                     held.is_left = partial(grant._custody.is_over, weakref.ref(grant))
-        if self._held and not self._claim:
-            _thread.start_new_thread(self._run, ())  # Unlike a `Thread`, it starts in one step.
-        if lease is not None:
-            self._cover.add(lease, lease.operation("renew"), RENEW_EVERY, lease.renews_at)
+        if lease is not None and not is_kept:
+            self.keep(lease)
         return grant
+
+    def keep(self, lease: Lease) -> None:
+        """May come in the turn that finds the grant, since other work may keep the GIL before the caller wakes."""
+        if not self._claim:
+            _thread.start_new_thread(self._run, ())  # Unlike a `Thread`, it starts in one step.
+        self._cover.add(lease, lease.operation("renew"), RENEW_EVERY, lease.renews_at)
 
     def _run(self) -> None:
         own_claim = object()
@@ -105,7 +109,8 @@ class LeaseKeeper:
             self._cover.keep_only(lambda lease: lease.name() in self._held)
 
     def _is_needed(self) -> bool:
-        return bool(self._held) and self._own.pid == os.getpid()  # A green thread lives on in a forked child.
+        has_work = bool(self._held) or not self._cover.is_empty()
+        return has_work and self._own.pid == os.getpid()  # A green thread lives on in a forked child.
 
     def _renew_those_due(self, courier: _Courier) -> None:
         now = monotonic()

@@ -51,7 +51,11 @@ class Session:
     def run(self, request: Request[Any]) -> Any:
         driver = self.driver()
         if request.effect in HANDS_OUT_LEASE:
-            request.then(partial(self._lease_keeper().keeping, request.operation))
+            keeper = self._lease_keeper()
+            # An unnamed coroutine's grant is left to expire while its loop is busy, and is then asked for again.
+            is_kept_at_once = driver.blocks or driver.engine.tracker.program is not None
+            request.keep_lease = keeper.keep if is_kept_at_once else None
+            request.then(partial(keeper.keeping, request.operation, is_kept_at_once))
         try:
             return driver.run(request)
         except BaseException:

@@ -12,13 +12,15 @@ import posix  # Likewise. Gevent's `waitpid` waits for ever for a child that end
 import struct
 import sys
 from contextlib import suppress
+from io import BytesIO
 from itertools import count
 from time import CLOCK_MONOTONIC, clock_gettime, monotonic
 from weakref import ref
 
 from ._engine.settings import numpy_finder
 from ._engine.timing import NEVER
-from ._typing import TYPE_CHECKING, Any, Callable
+from ._followed_file import Followed
+from ._typing import TYPE_CHECKING, Any, Callable, NamedTuple
 
 if TYPE_CHECKING:
     from ._net.driver import Driver
@@ -26,18 +28,36 @@ if TYPE_CHECKING:
 MOST_MESSAGE_BYTES = 1 << 20
 #: The standby's descriptors. It ends when the lifeline does.
 INBOX, LIFELINE = 3, 4
+#: A scheduler may send these to all of a job's processes, and the program may survive them.
+_IGNORING_SIGNALS = "trap '' HUP INT QUIT TERM USR1 USR2 ALRM XCPU"
 #: Through a shell that exits, so that the program has no child of which it does not know.
-_IN_BACKGROUND = f'exec {INBOX}<&0 {LIFELINE}<&1; "$@" </dev/null >/dev/null 2>&1 &'
+_IN_BACKGROUND = f'{_IGNORING_SIGNALS}; exec {INBOX}<&0 {LIFELINE}<&1; "$@" </dev/null >/dev/null 2>&1 &'
 _PROGRAM = """import sys
 sys.path[:] = *filter(None, sys.path), sys.argv[1]
 from muster._standby_process import serve
 serve()"""
-_SECONDS_BETWEEN_STARTS = 3.0
+SECONDS_BETWEEN_STARTS = 3.0
 #: A `timeval`, for a standby that has stopped reading.
 _PATIENCE = struct.pack("ll", 2, 0)
 _SETTINGS_LIFE = 1.0
 
 _numbers = count()
+
+
+class Terms(NamedTuple):
+    settings: bytes
+    renewal: bytes
+    period: float
+    due: float
+
+
+class _Message(NamedTuple):
+    client: int
+    holder: int
+    #: The standby heeds only a holder's highest.
+    number: int
+    #: None for a withdrawal.
+    terms: Terms | None
 
 
 class Cover:
@@ -46,32 +66,41 @@ class Cover:
     def __init__(self, own: Driver) -> None:
         self._own = own
         self._number = next(_numbers)
-        #: The holder of each lease that the standby has, by the number of the message that told of it.
-        self._told: dict[int, tuple[int, ref[Any]]] = {}
+        #: By its number, the message that told the standby of each lease, and the holder.
+        self._told: dict[int, tuple[_Message, ref[Any]]] = {}
+        #: Those that `keep_only` last kept, by the holder's id.
+        self._latest: dict[int, _Message] = {}
         self._settings, self._settings_at = b"", -NEVER
+
+    def is_empty(self) -> bool:
+        return not self._told
 
     def add(self, holder: object, renewal: bytes, period: float, due: float) -> None:
         """The standby takes over half a period after a renewal was due."""
         if settings := self._pickled_settings():
-            number = next(_numbers)
-            self._told[number] = id(holder), ref(holder)
-            _standby.tell((self._number, id(holder), number, (settings, renewal, period, _by_shared_clock(due))))
+            terms = Terms(settings, renewal, period, _by_shared_clock(due))
+            message = _Message(self._number, id(holder), next(_numbers), terms)
+            self._told[message.number] = message, ref(holder)
+            _standby.tell(message)
 
     def postpone(self, holder: object, due: float) -> None:
         """Only after a renewal has succeeded: a thread that gets the GIL now and then may never finish one."""
-        if self._told:
-            _standby.tell((self._number, id(holder), next(_numbers), _by_shared_clock(due)))
+        if (message := self._latest.get(id(holder))) is not None and message.terms is not None:
+            terms = message.terms._replace(settings=self._pickled_settings(), due=_by_shared_clock(due))
+            _standby.tell(message._replace(terms=terms))
 
     def keep_only(self, is_held: Callable[[Any], bool]) -> None:
         """A withdrawal names the message that it ends, so that it cannot end one which a caller sends meanwhile."""
-        told = self._told.copy()
-        latest = {told[number][0]: number for number in sorted(told)}
-        for number, (key, holder) in told.items():
-            if number == latest[key]:
-                if (living := holder()) is not None and is_held(living):
-                    continue
-                _standby.tell((self._number, key, number, None))
-            self._told.pop(number, None)
+        told = [entry for _, entry in sorted(self._told.copy().items())]
+        self._latest = {message.holder: message for message, _ in told}
+        for message, holder in told:
+            if message is not self._latest[message.holder]:
+                _standby.told.pop(message.number, None)
+            elif (living := holder()) is not None and is_held(living):
+                continue
+            else:
+                _standby.tell(self._latest.pop(message.holder)._replace(terms=None))
+            self._told.pop(message.number, None)
 
     def _pickled_settings(self) -> bytes:
         own, now = self._own, monotonic()
@@ -83,7 +112,11 @@ class Cover:
                     return b""
             settings = own.engine.settings_for_copy()
             settings = settings._replace(client_name=None, numpy=numpy_finder("array"), seen_eras=None)
-            self._settings, self._settings_at = pickle.dumps((settings, own.tls)), now
+            pickler = pickle.Pickler(pickled := BytesIO())
+            # Unlike other copies, the standby sees the same files.
+            pickler.dispatch_table = {Followed: lambda followed: (Followed, (followed(), followed.path))}
+            pickler.dump((settings, own.tls))
+            self._settings, self._settings_at = pickled.getvalue(), now
         return self._settings
 
 
@@ -103,31 +136,62 @@ class _Standby:
         #: This process's ends of the inbox and the lifeline, under None.
         self._ends: dict[None, tuple[_socket.socket, _socket.socket]] = {}
         self._may_start_at = -NEVER
+        #: By their numbers, the messages that a new standby must be given.
+        self.told: dict[int, _Message] = {}
+        #: The process groups of the standbys that this process may have adopted, as a container's first one does.
+        self._groups: set[int] = set()
 
-    def tell(self, message: object) -> None:
-        for _ in range(2):
-            try:
-                if not self._ends and monotonic() >= self._may_start_at:
-                    self._start()
-                if (ends := self._ends.get(None)) is not None:
-                    ends[0].send(pickle.dumps(message))
-                return
-            except OSError as error:
-                if error.errno is None:  # A signal's handler has raised it.
-                    raise
-                import logging
-
-                logging.getLogger("muster").warning("The process that stands by to renew leases failed: %s", error)
-                self._close()
+    def tell(self, message: _Message) -> None:
+        if message.terms is None:
+            self.told.pop(message.number, None)
+        else:
+            self.told[message.number] = message
+        if (failed := self._try_to_tell(message)) is not None:
+            # One that has stopped listening stands by until the next has been told.
+            for end in (*(self._try_to_tell(message) or ()), *failed):
+                end.close()
 
     def forget(self) -> None:
         """A forked child must not keep its parent's standby alive."""
-        self._close()
-        self._may_start_at = -NEVER
-
-    def _close(self) -> None:
         for end in self._ends.pop(None, ()):
             end.close()
+        self.told.clear()
+        self._groups.clear()
+        self._may_start_at = -NEVER
+
+    def _try_to_tell(self, message: _Message) -> tuple[_socket.socket, ...] | None:
+        """After a failure, returns the ends that are to be closed."""
+        ends = None
+        try:
+            starts = not self._ends and bool(self.told) and monotonic() >= self._may_start_at
+            if starts:
+                self._start()
+            if (ends := self._ends.get(None)) is not None:
+                ends[0].send(pickle.dumps(message))
+                if starts:
+                    self._tell_all(ends[0])
+            return None
+        except OSError as error:
+            if error.errno is None:  # A signal's handler has raised it.
+                raise
+            if not isinstance(error, ConnectionError) or monotonic() < self._may_start_at:
+                import logging
+
+                logging.getLogger("muster").warning("The process that stands by to renew leases failed: %s", error)
+            return self._ends.pop(None, ()) if self._ends.get(None) is ends else ()
+
+    def _tell_all(self, outbox: _socket.socket) -> None:
+        for number, message in self.told.copy().items():
+            outbox.send(pickle.dumps(message))
+            if number not in self.told:  # Its withdrawal may have come first.
+                outbox.send(pickle.dumps(message._replace(terms=None)))
+
+    def _reap(self) -> None:
+        for group in self._groups.copy():
+            with suppress(ChildProcessError):
+                if posix.waitpid(-group, os.WNOHANG)[0] == 0:
+                    continue
+            self._groups.discard(group)
 
     def _start(self) -> None:
         if getattr(sys, "frozen", False) or not sys.executable:  # A frozen program would start itself again.
@@ -140,23 +204,30 @@ class _Standby:
             outbox.setsockopt(_socket.SOL_SOCKET, _socket.SO_SNDTIMEO, _PATIENCE)
             outbox.setsockopt(_socket.SOL_SOCKET, _socket.SO_SNDBUF, MOST_MESSAGE_BYTES)
             inbox.setsockopt(_socket.SOL_SOCKET, _socket.SO_RCVBUF, MOST_MESSAGE_BYTES)
-            if self._ends.setdefault(None, (outbox, held_end))[0] is outbox:
-                self._may_start_at = monotonic() + _SECONDS_BETWEEN_STARTS
-                _spawn(inbox.fileno(), lifeline.fileno())
+            if not self._ends:
+                # The ends are shared only once it runs, since a thread that has used them may then keep the GIL.
+                shell = _spawn(inbox.fileno(), lifeline.fileno())
+                self._ends.setdefault(None, (outbox, held_end))
+                with suppress(ChildProcessError):  # The program may reap all its children.
+                    posix.waitpid(shell, 0)
+                self._groups.add(shell)
+                self._may_start_at = monotonic() + SECONDS_BETWEEN_STARTS
+        except OSError:
+            self._may_start_at = monotonic() + SECONDS_BETWEEN_STARTS
+            raise
         finally:
-            inbox.close()
-            lifeline.close()
+            for end in {inbox, lifeline, outbox, held_end}.difference(self._ends.get(None, ())):
+                end.close()
+        self._reap()
 
 
-def _spawn(inbox: int, lifeline: int) -> None:
+def _spawn(inbox: int, lifeline: int) -> int:
     sources = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
     command = ["sh", "-c", _IN_BACKGROUND, "sh", sys.executable, "-S", "-c", _PROGRAM, sources, str(os.getpid())]
     files = [(os.POSIX_SPAWN_DUP2, inbox, 0), (os.POSIX_SPAWN_DUP2, lifeline, 1)]
     environment = {**os.environ, "PYTHONPATH": ""}
     # In a group of its own, since the program may survive a signal to its group.
-    shell = posix.posix_spawn("/bin/sh", command, environment, file_actions=files, setpgroup=0)
-    with suppress(ChildProcessError):  # The program may reap all its children.
-        posix.waitpid(shell, 0)
+    return posix.posix_spawn("/bin/sh", command, environment, file_actions=files, setpgroup=0)
 
 
 _standby = _Standby()

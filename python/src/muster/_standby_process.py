@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import os
 import pickle
+import select
+import socket
 import sys
 import threading
 import time
@@ -13,22 +15,21 @@ from ._engine.request import Options, Request
 from ._errors import Status
 from ._net.blocking import BlockingDriver
 from ._renewals import send_together
-from ._standby import INBOX, LIFELINE, MOST_MESSAGE_BYTES, shared_clock
+from ._standby import INBOX, LIFELINE, MOST_MESSAGE_BYTES, SECONDS_BETWEEN_STARTS, Terms, shared_clock
 from ._typing import Any
 
 _TICK = 0.1
+#: By then its holder may start another.
+_IDLE_SECONDS = SECONDS_BETWEEN_STARTS + 1
 _MOST_DESCRIPTORS = 1 << 16
 _ENDS = (Status.LEASE_LOST, Status.NO_NAMESPACE, Status.WRONG_TYPE, Status.ABORTED, Status.DELETED)
 
 
 class _Lease:
-    def __init__(self, message: int, settings: bytes, renewal: bytes, period: float, due: float) -> None:
+    def __init__(self, message: int, terms: Terms) -> None:
         self.message = message
-        self.settings, self.renewal, self.period = settings, renewal, period
-        self.expect_renewal(due)
-
-    def expect_renewal(self, due: float) -> None:
-        self.holders_due, self.due = due, due + self.period / 2
+        self.settings, self.renewal, self.period = terms.settings, terms.renewal, terms.period
+        self.due = terms.due + terms.period / 2
 
 
 class _Client:
@@ -49,10 +50,9 @@ class _Client:
     def _stand_in(self, first: _Lease, holder: int) -> None:
         """Until the holder has spoken of that lease again."""
         settings, tls = pickle.loads(first.settings)
-        missed = first.holders_due
         driver = BlockingDriver(Engine(settings), tls)
         try:
-            while first.holders_due == missed and first in self.leases.copy().values():
+            while first in self.leases.copy().values():
                 if (due := self._due()) and _is_running(holder):
                     _renew(due, driver)
                 time.sleep(_TICK)
@@ -96,22 +96,40 @@ def _watch(clients: dict[int, _Client], holder: int) -> None:
             client.review(holder)
 
 
+def _has_message(within: float) -> bool:
+    return bool(select.select([INBOX], [], [], within)[0])
+
+
+def _stop_listening() -> None:
+    """Every later send fails, so that the holder starts another standby."""
+    with socket.socket(fileno=os.dup(INBOX)) as inbox:
+        inbox.shutdown(socket.SHUT_RD)
+
+
 def serve() -> None:
     os.closerange(LIFELINE + 1, _MOST_DESCRIPTORS)
     clients: dict[int, _Client] = {}
+    holder = int(sys.argv[2])
     threading.Thread(target=_end_with_holder, daemon=True).start()
-    threading.Thread(target=_watch, args=(clients, int(sys.argv[2])), daemon=True).start()
+    threading.Thread(target=_watch, args=(clients, holder), daemon=True).start()
     buffer = memoryview(bytearray(MOST_MESSAGE_BYTES))
+    is_listening = True
     while True:
-        number, lease, message, terms = pickle.loads(buffer[: os.readv(INBOX, [buffer])])
+        # A program that has adopted it may be waiting for all its children.
+        if is_listening and not clients and not _has_message(_IDLE_SECONDS) and os.getppid() == holder:
+            _stop_listening()
+            is_listening = False
+        if not (size := os.readv(INBOX, [buffer])):
+            if clients:
+                _end_with_holder()
+            os._exit(0)
+        number, lease, message, terms = pickle.loads(buffer[:size])
         leases = clients.setdefault(number, _Client()).leases
         if lease in leases and leases[lease].message > message:
             continue
         if terms is None:
             leases.pop(lease, None)
-        elif isinstance(terms, tuple):
-            leases[lease] = _Lease(message, *terms)
-        elif lease in leases:
-            leases[lease].expect_renewal(terms)
+        else:
+            leases[lease] = _Lease(message, terms)
         if not leases:
             del clients[number]

@@ -11,6 +11,7 @@ from .channel import Channel
 from .debts import Errand, report_of
 from .eras import SeenEras
 from .home import Home
+from .leases import TERM
 from .procedures import Procedures
 from .receipts import LEAST_BYTES, Receipts
 from .renewal import Renewal
@@ -27,7 +28,7 @@ _NO_TIME = 1 << 62
 _LATE = 0.05
 #: How often closing looks whether a caller has taken what it was given.
 _CALLER_POLL = 0.001
-#: How long closing waits when no item is at stake.
+#: How long closing waits when no item or lease is at stake.
 _SHORT_CLOSING = 1.0
 _CLOSED = Result(Status.NOT_SENT, "the client is closed")
 
@@ -157,8 +158,8 @@ class Engine:
 
     def _advance_closing(self, now: float) -> float:
         """Returns when it next needs a turn."""
-        patience = self.procedures.default_deadline if self.tracker.may_lose_item() else 0
-        limit = self._closing_since + max(_SHORT_CLOSING, patience)
+        of_use_for = NEVER if self.tracker.may_lose_item() else TERM if self.tracker.is_giving_back() else 0
+        limit = self._closing_since + max(_SHORT_CLOSING, min(of_use_for, self.procedures.default_deadline))
         if now < limit and self.calls.by_request_id:
             return limit
         if now < limit and any(asked.procedure and asked.procedure.may_remove_item() for asked in self.callers):

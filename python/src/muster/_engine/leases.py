@@ -10,7 +10,7 @@ from .._errors import DidNotHappenError, Status
 from .._typing import Any, Callable, NamedTuple
 from .._wire import frames
 from .._wire.primitives import bad_argument
-from .calls import Call
+from .calls import UNANSWERED, UNSENT, Call
 from .debts import Debtor
 from .outcomes import had_no_effect
 from .procedures import Course, Debt, Procedures, RequestFailedError
@@ -132,6 +132,7 @@ class Leasing(Debtor):
     """Renews its lease for as long as its caller waits."""
 
     lease: Lease | None = None
+    _held: HeldLeases
     #: The number of the latest grant that it has lost, by which its object's delete is told from an expiry.
     _lost: tuple[int | None, ...] = ()
 
@@ -236,10 +237,23 @@ class Leasing(Debtor):
         return renewal
 
     def _make_sure(self, lease: Lease) -> Course[bool]:
-        while not self._is_sure(lease.renewals, TERM - RENEW_EVERY):
-            if not (yield from self._is_renewed_by(self._renew(lease).call)):
+        while not self._try_to_keep(lease):
+            renewal = self._renew(lease).call
+            result = yield from self.make(renewal)
+            was_dropped = result is UNANSWERED or result is UNSENT  # By a later renewal, after a pause.
+            if not was_dropped and (result.status in _LOST or not self.value_of(renewal)):
                 return False
         return True
+
+    def _try_to_keep(self, lease: Lease) -> bool:
+        """The check comes last, since this thread may be held up at any point before the standby has been told."""
+        self._held.hand_out(lease)
+        if self.request.keep_lease is not None:
+            self.request.keep_lease(lease)
+        if self._is_sure(lease.renewals, TERM - RENEW_EVERY):
+            return True
+        self._held.forget(lease.name())
+        return False
 
     def _give_term(self, lease: Lease, ttl_millis: int) -> Course[bool]:
         lease.renews_at, lease.has_long_term = NEVER, ttl_millis > 1000 * TERM

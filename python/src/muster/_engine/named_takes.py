@@ -89,6 +89,7 @@ class _NamedTake(Recorded, Leasing):
         elif self.is_abandoned and (debt := self._item_at_stake() or self._paid) is not None:
             owed[place] = debt
         if self.lease is not None and not (has_outcome and self.lease.name() == self._given):
+            self._held.pop(self.lease.name(), None)
             yield from self.release()
             if self.lease.is_released and (debt := owed.get(place)) and debt.call is self.lease.confirm:
                 del owed[place]

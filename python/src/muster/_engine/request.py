@@ -51,6 +51,8 @@ class Request(Generic[T]):
     wait_limit_at = NEVER
     #: From then on, the grant that is its value may have expired.
     good_until = NEVER
+    #: Has the lease that it is granted renewed from then on.
+    keep_lease: Callable[[Any], None] | None = None
     done = False
     value: Any = None
     error: Exception | None = None

@@ -34,7 +34,7 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
     /** A busy client moves a tick that it no longer needs by this much at least. To take it would cost far more. */
     private static final long LEAST_POSTPONEMENT = 100 * MILLIS;
 
-    /** How long a client that closes waits for its releases and receipts, whose loss only costs time and memory. */
+    /** How long a client that closes waits for its receipts, whose loss only costs memory. */
     private static final long TIDYING_LIMIT = 1 * SECONDS;
 
     private static final Result CLOSED = new Result(Status.NOT_SENT, "the client is closed");
@@ -261,13 +261,14 @@ public final class Engine implements Request.Owner, SpareConnection.Carrier, Cli
         calls.all().stream().filter(call -> !call.outlastsClose).forEach(calls::remove);
     }
 
-    /** An item or a long lease may be lost then, so that gets as long as any call. */
+    /** An item or a long lease may be lost then, so that gets as long as any call. Any other lease ends within a term. */
     private long closingLimit() {
         if (closed == null) {
             return NEVER;
         }
         boolean holdsItem = open.size() > 0 || owed.isInsisting() || (leasing != null && leasing.isGivingBack());
-        return closingSince + Math.max(TIDYING_LIMIT, holdsItem ? open.defaultDeadline : 0);
+        long ofUseFor = holdsItem ? NEVER : leasing != null ? OwnLeases.TERM : 0;
+        return closingSince + Math.max(TIDYING_LIMIT, Math.min(ofUseFor, open.defaultDeadline));
     }
 
     private void finishClosing(long now) {
