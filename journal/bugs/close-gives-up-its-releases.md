@@ -14,3 +14,4 @@ Each time `close` had taken 1.0 s, and the item came back 9 to 12 s later.
 **Cost.** A client that holds a lease takes ten seconds to close if its cluster is away.
 
 **Tests.** The trace "closing waits for a release for as long as its lease could last" in `docs/protocol-traces.txt`, which both clients play.
+`LeasesTest.closingReleasesHeldLeasesButWaitsOnlyATermForThat` replaces a test that pinned the one second.

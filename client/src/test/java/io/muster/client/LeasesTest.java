@@ -144,10 +144,12 @@ class LeasesTest {
     }
 
     @Test
-    void closingReleasesHeldLeasesButDoesNotWaitLongForThat() {
+    void closingReleasesHeldLeasesButWaitsOnlyATermForThat() {
         holdLease(7);
         muster.close();
         next("let-go");
+        cluster.run(9000);
+        assertThat(cluster.connections).anyMatch(connection -> !connection.closed);
         cluster.run(1000);
         assertThat(cluster.connections).allMatch(connection -> connection.closed);
         assertThat(cluster.reported).isEmpty();
