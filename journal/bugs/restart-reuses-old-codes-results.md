@@ -9,10 +9,9 @@
 **Fix.** Each outcome names the digests of the modules that its worker had imported, which covers helpers and late imports. An earlier driver's result
 is reused only if those files are unchanged. A new result fails with `ImportError` if the worker had another version of one of the program's modules
 than the driver has imported. Installed packages with compiled parts differ between platforms, so they are compared only if the driver has them in the
-same folder. A module that only workers have is not compared, which a test that is expected to fail shows. To close that, a new worker would have to
-judge the old one's digests.
+same folder. [A worker compares the rest](restart-misses-workers-own-modules.md).
 
-**Cost.** Any edit to such a module redoes every call. An edit during a run fails the calls of workers that start after it. A worker hashes each
+**Cost.** Any edit to such a module redoes every call. An edit during a run [fails calls that use the module](edited-module-fails-unrelated-calls.md) until the driver reloads it. A worker hashes each
 module that it imports once.
 
 **Tests.** `test_a_result_is_reused_unless_a_module_that_its_worker_imported_has_changed` and

@@ -1,4 +1,5 @@
 import concurrent.futures
+import contextlib
 import os
 import random
 import signal
@@ -318,6 +319,21 @@ def test_one_call_that_outlasted_its_worker_does_not_fail_the_next(name):
         night.client.map("run/durations").set("count", 500.0)
         assert night.executor.submit(count, "quick").result() == 1
         assert night.client.map("run/durations").get("count") < 500
+
+
+def test_a_call_for_which_no_worker_has_time_fails(name):
+    def outlast_the_worker():
+        count("slow")
+        raise KeyboardInterrupt  # As a platform does at its time limit.
+
+    def launch(event):
+        with contextlib.suppress(KeyboardInterrupt):
+            in_thread({**event, "seconds": 100})
+
+    with muster.Run(name, workers=1, launch=launch) as night:
+        night.client.map("run/durations").set(outlast_the_worker.__qualname__, 500.0)
+        assert f"{serving.MAX_ATTEMPTS} workers died" in str(night.executor.submit(outlast_the_worker).exception(200))
+        assert night.client.counter("slow").get() == serving.MAX_ATTEMPTS
 
 
 def test_a_launch_that_raises_is_repeated_and_at_last_fails_the_futures(name, monkeypatch):

@@ -21,7 +21,7 @@ from proxy import Proxy
 
 import muster
 import muster.worker
-from muster._run import results, storage
+from muster._run import results, storage, stranding
 
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
 
@@ -170,7 +170,6 @@ def test_a_result_is_not_reused_after_a_compiled_package_is_installed_again(prog
         assert program(VERSIONED, package.parent) == version
 
 
-@pytest.mark.xfail(strict=True, reason="a driver cannot see that a module which only its workers have has changed")
 def test_a_result_is_not_reused_after_a_module_that_only_workers_have_has_changed(program, tmp_path):
     text = VERSIONED.replace("sys.path.append(sys.argv[1])", "folder = sys.argv[1]")
     text = text.replace("lambda:", "lambda: sys.path.append(folder) or")
@@ -180,6 +179,24 @@ def test_a_result_is_not_reused_after_a_module_that_only_workers_have_has_change
         (tmp_path / "elsewhere/fast.py").write_text(f"VERSION = {version}")
         seen.append(program(text, tmp_path / "elsewhere"))
     assert seen == ["1", "2"]
+
+
+def test_a_result_is_reused_while_a_module_that_only_workers_have_stays_the_same(program, tmp_path):
+    (tmp_path / "elsewhere").mkdir()
+    (tmp_path / "elsewhere/fast.py").touch()
+    text = """
+def call(folder):
+    sys.path.append(folder)
+    import fast
+    return muster.worker.client().counter("made").add()
+
+with muster.Run(NAME, workers=int(sys.argv[2])) as run:
+    futures = [run.executor.submit(call, sys.argv[1]) for _ in range(3)]
+    print(*[future.result() for future in futures] if run.workers else (futures[2].running(), futures[2].cancel()))
+    os.kill(os.getpid(), 9)
+"""
+    printed = [program(text, tmp_path / "elsewhere", workers) for workers in (1, 1, 0, 1)]
+    assert printed == ["1 2 3", "1 2 3", "False True", "1 2 4"]
 
 
 def test_a_restart_redoes_nothing_though_only_its_workers_import_large_packages(program):
@@ -398,7 +415,6 @@ def test_the_results_of_drivers_that_keep_failing_do_not_pile_up(name, monkeypat
             night.executor.submit(bytes, night.share(bytes(400_000 + number))).result()
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="a worker waits for its cluster without limit")
 def test_a_worker_whose_cluster_has_gone_leaves_at_its_time_limit(name, cluster):
     with muster.Run(name, workers=0) as night, contextlib.ExitStack() as ending:
         future = night.executor.submit(int)
@@ -411,6 +427,22 @@ def test_a_worker_whose_cluster_has_gone_leaves_at_its_time_limit(name, cluster)
         worker.wait(12)
 
 
+def test_a_launched_worker_whose_cluster_has_gone_leaves_without_a_time_limit_too(name, cluster, monkeypatch):
+    def launch(event):
+        muster.worker.handler({**event, "cluster": proxy.address, "nodes": "only-given", "idle": 600})
+        if is_gone.is_set():
+            has_left.set()
+
+    monkeypatch.setattr(muster.worker, "SECONDS_WITHOUT_CLUSTER", 0)
+    monkeypatch.setattr(stranding, "_LONGEST_PAUSE_SECONDS", 0.1)
+    is_gone, has_left = threading.Event(), threading.Event()
+    with muster.Run(name, workers=1, launch=launch) as night:
+        with Proxy(cluster.nodes[0]) as proxy:
+            night.executor.submit(int).result()
+            is_gone.set()
+        assert has_left.wait(60)
+
+
 def test_joblib_uses_the_only_open_run_on_a_thread_whose_own_is_closed(name):
     muster.Run(f"{name}-earlier", workers=0).close()
     with (
@@ -421,7 +453,6 @@ def test_joblib_uses_the_only_open_run_on_a_thread_whose_own_is_closed(name):
         assert joblib.Parallel()([joblib.delayed(count)()]) == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="a worker is judged by all that it has imported, and nothing replaces it")
 def test_an_edited_module_does_not_fail_calls_that_never_use_it(program, tmp_path):
     (tmp_path / "pricing.py").write_text("def price(): return 1")
     text = """
@@ -435,3 +466,42 @@ with muster.Run(NAME, workers=1) as run:
     print(square.exception() or square.result())
 """
     assert program(text) == "9"
+
+
+@pytest.mark.xfail(strict=True, raises=ImportError, reason="nothing replaces a worker that no driver has started")
+def test_nor_does_an_edit_fail_other_calls_on_a_worker_that_the_user_started(name, tmp_path, monkeypatch):
+    (tmp_path / "edited_by_hand.py").write_text("def price(): return 1")
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.chdir(tmp_path)
+    pricing = importlib.import_module("edited_by_hand")
+    with muster.Run(name, workers=0) as night, contextlib.ExitStack() as ending:
+        event = {**night.event, "idle": 600}
+        worker = ending.enter_context(python("-c", f"import muster.worker; muster.worker.handler({event})"))
+        ending.callback(worker.kill)
+        assert night.executor.submit(pricing.price).exception() is None
+        (tmp_path / "edited_by_hand.py").write_text("def price(): return 20")
+        importlib.reload(pricing)
+        assert night.executor.submit(pow, 3, 2).result() == 9
+
+
+def test_workers_follow_an_edit_once_the_driver_has_reloaded_the_module(program, tmp_path):
+    (tmp_path / "pricing.py").write_text("def price(): return 1")
+    text = """
+import importlib, pathlib, pricing, threading
+
+def show(function):
+    future = run.executor.submit(function)
+    print(type(future.exception()).__name__ if future.exception() else future.result())
+
+with muster.Run(NAME, workers=1) as run:
+    run.executor.submit(lambda: threading.Thread(target=time.sleep, args=[600]).start()).result()
+    pathlib.Path(pricing.__file__).write_text("def price(): return 20")
+    show(pricing.price)
+    show(int)
+    importlib.reload(pricing)
+    show(pricing.price)
+    pathlib.Path(pricing.__file__).write_text("def price(): return 300")
+    importlib.reload(pricing)
+    show(pricing.price)
+"""
+    assert program(text).split() == ["ImportError", "0", "20", "300"]

@@ -17,9 +17,9 @@ from .._run_token import without_signatures
 from .board import Board, Call, Outcome, patiently, persistently
 from .cache import Cache
 from .cancelling import RunCancelled
-from .code import Imports, current_folders
+from .code import Code, Imports, current_folders
 from .data import Store
-from .pickling import Classes, Loader, Parts, Pickle, ResultPickler, digest_of
+from .pickling import Classes, Loader, Parts, Pickle, ResultPickler
 
 _LONGEST_TRACEBACK = 20_000
 
@@ -43,28 +43,33 @@ class Attempts:
         self._classes = Classes()
         self._cache = Cache()
         self._imports = Imports(with_installed=True)
+        self._first_modules = set(sys.modules)
+        self._drivers_codes: dict[str, Code] = {}
         self._stored_code = ""
         self._inputs = Store(board, None, driver)
 
+    def is_outdated_for(self, call: Call) -> bool:
+        """Whether earlier calls have left it with other versions of modules, which a new worker would be without."""
+        names = self._other_versions(call)
+        return bool(names) and self._first_modules.isdisjoint(names)
+
     def make(self, call: Call) -> Answer:
-        self._inputs = Store(self._board, call.folder, self.driver)
-        read_shared = partial(self._cache.read, self._inputs.read)
-        loader = Loader(self._classes, self._inputs.read, read_shared, call.tracking_ids)
-        began = time.time()
-        try:
-            try:
-                self._enter_folders(call.drivers_folders or self._first_folders)
-                function, arguments, keywords = loader.load(call.pickled)
-                self._imports.look(began)
-                result = ResultPickler(self._classes).pickle(function(*arguments, **keywords))
-            finally:
-                self._imports.look(began)
-            loader.require_no_lost_writes()
-            return Answer(result, None)
-        except (KeyboardInterrupt, RunCancelled):
-            raise
-        except BaseException as error:
-            return self.fail(error)
+        """Nothing shows which of the imported modules a call has used, so all of them count."""
+        answer = self._call(call)
+        if names := self._other_versions(call):
+            message = (
+                f"the call's worker has another version of the module {names[0]} than the driver has imported: "
+                "give both the same, and start them again"
+            )
+            return self.fail(ImportError(message, name=names[0]))
+        return answer
+
+    def judge(self, outcome: Outcome) -> None:
+        """Tells the driver whether an earlier one's outcome was made with the modules that this worker would use."""
+        codes, key = self._board.codes(self.driver), outcome.verdict_key(self.driver)
+        is_wanted = outcome.driver < self.driver and patiently(codes.get, key) is None
+        if is_wanted and (packed := patiently(codes.get, outcome.code)):
+            patiently(codes.put_if_absent, key, Code.unpack(packed).is_on_workers_disk())
 
     def fail(self, error: BaseException) -> Answer:
         text = "".join(traceback.format_exception(type(error), error, error.__traceback__))
@@ -84,6 +89,34 @@ class Attempts:
     def fetch(self, shared: Parts) -> Any:
         """For the call that is being made: a shared value that is not among its arguments, and is not cached."""
         return Loader(self._classes, self._inputs.read).load(shared)
+
+    def _other_versions(self, call: Call) -> list[str]:
+        if call.code not in self._drivers_codes:
+            packed = patiently(self._board.codes(self.driver).get, call.code)
+            if packed is None:  # The run has ended, so nobody wants the call.
+                return []
+            self._drivers_codes[call.code] = Code.unpack(packed)
+        return self._imports.look().other_versions(self._drivers_codes[call.code])
+
+    def _call(self, call: Call) -> Answer:
+        self._inputs = Store(self._board, call.folder, self.driver)
+        read_shared = partial(self._cache.read, self._inputs.read)
+        loader = Loader(self._classes, self._inputs.read, read_shared, call.tracking_ids)
+        began = time.time()
+        try:
+            try:
+                self._enter_folders(call.drivers_folders or self._first_folders)
+                function, arguments, keywords = loader.load(call.pickled)
+                self._imports.look(began)
+                result = ResultPickler(self._classes).pickle(function(*arguments, **keywords))
+            finally:
+                self._imports.look(began)
+            loader.require_no_lost_writes()
+            return Answer(result, None)
+        except (KeyboardInterrupt, RunCancelled):
+            raise
+        except BaseException as error:
+            return self.fail(error)
 
     def _enter_folders(self, folders: list[bytes]) -> None:
         if self._is_local and folders and (folders != self._folders or self._folder_was_gone):
@@ -112,12 +145,12 @@ class Attempts:
 
     def _store(self, call: Call, answer: Answer, state: Any) -> None:
         """Gives the answer's room back if it is refused, since other workers may be waiting for just that."""
-        packed, attempt = self._imports.packed(), uuid.uuid4().hex[:16]
-        if (code := digest_of(packed)) != self._stored_code:
-            persistently(self._board.codes(self.driver).set, code, packed)
-            self._stored_code = code
+        code, attempt = self._imports.look(), uuid.uuid4().hex[:16]
+        if code.key != self._stored_code:
+            persistently(self._board.codes(self.driver).set, code.key, code.packed)
+            self._stored_code = code.key
         store, states = Store(self._board, call.folder, self.driver, attempt), self._board.states(self.driver)
-        outcome = list(Outcome(answer.made.parts, answer.traceback, self.driver, call.folder, attempt, code))
+        outcome = list(Outcome(answer.made.parts, answer.traceback, self.driver, call.folder, attempt, code.key))
 
         def free_unless_stored() -> None:
             if answer.made.data and patiently(states.get, call.key) != outcome:

@@ -40,6 +40,8 @@ class Call(NamedTuple):
     drivers_folders: list[bytes]
     #: cloudpickle's ids of its classes, by their names.
     tracking_ids: dict[str, str]
+    #: The key, among the run's codes, of the program's modules as the driver had them when it submitted the call.
+    code: str
 
 
 class Outcome(NamedTuple):
@@ -52,6 +54,10 @@ class Outcome(NamedTuple):
     attempt: str = ""
     #: The key, among the run's codes, of the modules that its worker had imported.
     code: str = ""
+
+    def verdict_key(self, driver: int) -> str:
+        """Where, among the run's codes, a worker of a later driver says whether it has the same modules."""
+        return f"{self.code}/{driver}"
 
 
 def last_of_generation(driver: int) -> int:

@@ -10,14 +10,11 @@ import sys
 import sysconfig
 import zlib
 from contextlib import suppress
+from functools import cached_property
 from importlib.machinery import ExtensionFileLoader, ModuleSpec, PathFinder
-from typing import Any
+from typing import Any, NamedTuple
 
 from .pickling import digest_of
-
-#: By module: the digest of its file and, if it is in an installed package with compiled parts, where that is
-#: installed. Such packages differ between platforms, so only a copy in the same place can be compared.
-Manifest = dict[str, tuple[str, str]]
 
 #: For a file that changed about when it was imported.
 _UNKNOWN = "unknown"
@@ -27,62 +24,76 @@ _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 _seen: dict[str, tuple[ModuleSpec, str | None]] = {}
 
 
+class Module(NamedTuple):
+    digest: str
+    #: Where it is installed, if in a package with compiled parts. Those differ between platforms.
+    installation: str
+    path: str
+
+
+class Code:
+    """The modules that a process had imported at some time."""
+
+    def __init__(self, modules: dict[str, Module]) -> None:
+        self.modules = modules
+
+    @staticmethod
+    def unpack(packed: bytes) -> Code:
+        return Code({name: Module(*fields) for name, fields in json.loads(zlib.decompress(packed)).items()})
+
+    @cached_property
+    def packed(self) -> bytes:
+        return zlib.compress(json.dumps(self.modules, sort_keys=True).encode())
+
+    @cached_property
+    def key(self) -> str:
+        return digest_of(self.packed)
+
+    @cached_property
+    def is_on_drivers_disk(self) -> bool | None:
+        """Whether a new worker would import the same as the one whose code this is. None if only a worker can tell."""
+        verdicts = {_matches_drivers_copy(_find(name), used) for name, used in self.modules.items()}
+        return False if False in verdicts else None if None in verdicts else True
+
+    def is_on_workers_disk(self) -> bool:
+        return all(_matches_workers_copies(_find(name), used) for name, used in self.modules.items())
+
+    def other_versions(self, drivers: Code) -> list[str]:
+        """A platform may have its own versions of installed packages, so a driver's code lacks those."""
+        return [
+            name
+            for name, wanted in drivers.modules.items()
+            if (used := self.modules.get(name))
+            and not used.installation
+            and used.digest not in (wanted.digest, _UNKNOWN)
+        ]
+
+
 class Imports:
     """Leaves out Python's own modules."""
 
     def __init__(self, with_installed: bool) -> None:
         self._with_installed = with_installed
-        self._count = 0
-        self._manifest: Manifest = {}
-        self._packed: bytes | None = None
+        #: How many modules there were, and the specs of the program's own. Threads replace all three at once.
+        self._latest: tuple[Code, int, list[ModuleSpec]] = Code({}), 0, []
         self.look()
 
-    def look(self, imported_since: float = math.inf) -> None:
-        if len(sys.modules) == self._count:
-            return
+    def look(self, imported_since: float = math.inf) -> Code:
+        code, count, own = self._latest
+        if len(sys.modules) == count and all(_spec_if_imported(spec.name) is spec for spec in own):
+            return code
         names = list(sys.modules)
         specs = [spec for spec in map(_spec_if_imported, names) if spec and not _is_standard(spec)]
+        own = [spec for spec in specs if not _installation(spec)]
         compiled = {_package(each) for each in specs if isinstance(each.loader, ExtensionFileLoader)}
-        self._manifest = {
-            spec.name: (digest, _installation(spec) if _package(spec) in compiled else "")
-            for spec in specs
-            if (self._with_installed or not _installation(spec)) and (digest := _as_imported(spec, imported_since))
+        modules = {
+            spec.name: Module(digest, _installation(spec) if _package(spec) in compiled else "", str(spec.origin))
+            for spec in (specs if self._with_installed else own)
+            if (digest := _as_imported(spec, imported_since))
         }
-        self._count, self._packed = len(names), None
-
-    def packed(self) -> bytes:
-        if self._packed is None:
-            self._packed = zlib.compress(json.dumps(self._manifest, sort_keys=True).encode())
-        return self._packed
-
-
-class WorkersCode:
-    """What a worker had imported when it ended a call, as the driver judges it."""
-
-    def __init__(self, packed: bytes) -> None:
-        self._manifest: Manifest = json.loads(zlib.decompress(packed))
-        #: Those that are not yet known to be installed, since each result is checked against them.
-        self._own = {name: digest for name, (digest, installation) in self._manifest.items() if not installation}
-        self._is_on_disk: bool | None = None
-
-    def is_on_disk(self) -> bool:
-        """Whether a new worker would import the same. A module that only workers have cannot be judged."""
-        if self._is_on_disk is None:
-            self._is_on_disk = not any(_has_changed(_find(name), *used) for name, used in self._manifest.items())
-        return self._is_on_disk
-
-    def require_drivers(self) -> None:
-        """A platform may have its own versions of installed packages, so only the program's own modules count."""
-        for name, used in self._own.copy().items():
-            spec = _spec_if_imported(name)
-            if spec and _installation(spec):
-                self._own.pop(name, None)
-            elif spec and len({used, _as_imported(spec)} - {None, _UNKNOWN}) > 1:
-                raise ImportError(
-                    f"the call's worker has another version of the module {name} than the driver has imported: "
-                    "give both the same, and start them again",
-                    name=name,
-                )
+        code = Code(modules)
+        self._latest = code, len(names), own
+        return code
 
 
 def current_folders() -> list[bytes]:
@@ -114,8 +125,17 @@ def _find(name: str) -> ModuleSpec | None:
     return PathFinder.find_spec(inner[-1], folders)
 
 
-def _has_changed(spec: ModuleSpec | None, digest: str, installation: str) -> bool:
-    return spec is not None and installation in ("", _installation(spec)) and _on_disk(spec) not in (None, digest)
+def _matches_drivers_copy(spec: ModuleSpec | None, used: Module) -> bool | None:
+    digest = _on_disk(spec) if spec is not None and used.installation in ("", _installation(spec)) else None
+    return None if digest is None else digest == used.digest
+
+
+def _matches_workers_copies(spec: ModuleSpec | None, used: Module) -> bool:
+    """It also looks where the module was, since the call itself may add that folder to the path."""
+    digests = {_on_disk(spec)}
+    if spec is None or spec.origin != used.path:
+        digests.add(_on_disk(importlib.util.spec_from_file_location("module", used.path)))
+    return digests - {None} == {used.digest}
 
 
 def _as_imported(spec: ModuleSpec, imported_since: float = math.inf) -> str | None:

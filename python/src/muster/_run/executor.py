@@ -15,7 +15,7 @@ from weakref import WeakValueDictionary
 
 from .._errors import MusterError, Status
 from .board import NOT_BEGUN, Board, Call, Outcome, follows_unfinished, patiently
-from .code import Imports, current_folders
+from .code import Code, Imports, current_folders
 from .data import Inputs
 from .intake import Intake, Load
 from .pickling import Access, CallPickler, Classes, Pickle, digest_of
@@ -46,7 +46,7 @@ class RemoteFuture(Future[T]):
         return self.cancelled()
 
     def running(self) -> bool:
-        return self._is_posted and not self.done() and bool(patiently(self._executor._states.get, self._key))
+        return self._is_posted and not self.done() and bool(self._executor._own_state(self._key))
 
     def add_done_callback(self, fn: Callable[[Future[T]], object]) -> None:
         """A callback may wait for another future, so it must not hold up the thread that collects results."""
@@ -64,9 +64,11 @@ class Executor(concurrent.futures.Executor):
         self._states = board.states(driver)
         self._classes = Classes()
         self._imports = Imports(with_installed=False)
+        #: By key, those that calls have been submitted with, or None for one that is in the cluster.
+        self._codes: dict[str, Code | None] = {}
         self._first_folders = current_folders()
         self._intake = Intake(board, inputs, self._is_taken, lambda: self._results.kept_bytes)
-        self._results: Results = Results(board, driver, self._classes, self._intake.room)
+        self._results: Results = Results(board, driver, self._classes, self._imports, self._intake.room)
         self._callbacks = Threads("muster-callbacks")
         self._freeing = Threads("muster-freeing")
         self._lock = threading.Condition()
@@ -100,12 +102,13 @@ class Executor(concurrent.futures.Executor):
         return CallPickler(self._classes, access_by_size).pickle(call)
 
     def _submit(self, function: str, made: Pickle) -> Future[Any]:
-        self._imports.look()
+        code = self._imports.look()
+        self._codes.setdefault(code.key, code)
         store, folders = self._inputs.store, current_folders()
         store.require_within_quota(made.data)
         key = self._numbered(digest_of(pickle.dumps(made.parts)))
         changed_folders = [] if folders == self._first_folders else folders
-        call = Call(key, function, made.parts, store.folder, changed_folders, made.tracking_ids)
+        call = Call(key, function, made.parts, store.folder, changed_folders, made.tracking_ids, code.key)
         future: RemoteFuture[Any] = RemoteFuture(self, key)
         try:
             with self._lock:
@@ -148,6 +151,9 @@ class Executor(concurrent.futures.Executor):
         if earlier and self._end_or_reset(future, earlier):
             return
         self._inputs.write(data)
+        if (code := self._codes[call.code]) is not None:
+            patiently(self._board.codes(self._driver).set, code.key, code.packed)
+            self._codes[code.key] = None
         with self._lock:
             if not future._is_decided:
                 future._is_posted, self._posted[call.key] = True, (future, call)
@@ -157,14 +163,16 @@ class Executor(concurrent.futures.Executor):
             self._abandon(future)
 
     def _end_or_reset(self, future: RemoteFuture[Any], state: Any) -> bool:
-        """Says whether the state has ended the future. If not, the call is to be made afresh."""
+        """Says whether the state has ended the future. If not, the call is to be given to a worker."""
         outcome = Outcome(*state) if isinstance(state, list) else None
+        if outcome is not None and self._results.awaits_verdict(outcome):
+            return False
         ending = None if outcome is None else self._results.read(outcome)
         if ending is None or ending.failure is not None:
             self._require_latest()  # Or it may be a successor's state, or have failed for the data that it cleared.
         if outcome is None or ending is None:
             if patiently(self._states.compare_and_set, future._key, state, NOT_BEGUN) and outcome:
-                self._results.store_of(outcome).free(outcome.pickled)
+                self._results.free_data(outcome)
             return False
         is_mine = self._decide(future)
         try:
@@ -226,6 +234,9 @@ class Executor(concurrent.futures.Executor):
             is_withdrawn = not is_posted and self._decide(future)
         if is_posted:
             with future._withdrawing:
+                state = patiently(states.get, key)
+                if self._is_inherited(state) and patiently(states.compare_and_set, key, state, None):
+                    self._results.free_data(Outcome(*state))
                 gone = patiently(states.compare_and_set, key, NOT_BEGUN, None) or patiently(states.get, key) is None
                 is_withdrawn = gone and self._decide(future)
         if is_withdrawn:
@@ -235,7 +246,15 @@ class Executor(concurrent.futures.Executor):
         return is_withdrawn
 
     def _is_taken(self, key: str) -> bool:
-        return key in self._posted and patiently(self._states.get, key) != NOT_BEGUN
+        return key in self._posted and self._own_state(key) != NOT_BEGUN
+
+    def _own_state(self, key: str) -> Any:
+        """A call that has only an earlier driver's outcome may still be in the queue."""
+        state = patiently(self._states.get, key)
+        return NOT_BEGUN if self._is_inherited(state) else state
+
+    def _is_inherited(self, state: Any) -> bool:
+        return isinstance(state, list) and Outcome(*state).driver < self._driver
 
     def _require_open(self) -> None:
         if self._refusal is not None:

@@ -8,7 +8,7 @@ from collections import deque
 from typing import Any, Callable, NamedTuple
 
 from .board import Board, Outcome, patiently
-from .code import WorkersCode
+from .code import Code, Imports
 from .data import Store
 from .pickling import Classes, Loader, size_of
 
@@ -40,13 +40,16 @@ class _Kept(NamedTuple):
 
 
 class Results:
-    def __init__(self, board: Board, driver: int, classes: Classes, room: Callable[[], float]) -> None:
+    def __init__(
+        self, board: Board, driver: int, classes: Classes, imports: Imports, room: Callable[[], float]
+    ) -> None:
         self._board = board
         self._driver = driver
         self._states = board.states(driver)
         self._classes = classes
         self._room = room
-        self._codes: dict[str, WorkersCode] = {}
+        self._imports = imports
+        self._codes: dict[str, Code] = {}
         self._kept: deque[_Kept] = deque()
         self.kept_bytes = 0
         self._keeping = threading.Lock()
@@ -69,11 +72,15 @@ class Results:
             "The run is carrying on from an earlier driver, which did not end: equal calls get the results that it left"
         )
 
+    def awaits_verdict(self, outcome: Outcome) -> bool:
+        """Whether a worker must first be given the call, to say if the outcome's code has changed."""
+        return outcome.driver != self._driver and self._may_reuse(outcome) is None
+
     def read(self, outcome: Outcome) -> Ending | None:
         """Returns None if the call must be made again. Whatever failed for an earlier driver may have been mended."""
         if outcome.driver == self._driver:
             return self._load(outcome)
-        if outcome.traceback is not None or not outcome.code or not self._code_of(outcome).is_on_disk():
+        if not self._may_reuse(outcome):
             return None
         ending = self._load(outcome)
         return ending if ending.failure is None else None
@@ -91,7 +98,10 @@ class Results:
                 self.kept_bytes -= self._kept[0].size
                 self._free(self._kept.popleft())
 
-    def store_of(self, outcome: Outcome) -> Store:
+    def free_data(self, outcome: Outcome) -> None:
+        self._store_of(outcome).free(outcome.pickled)
+
+    def _store_of(self, outcome: Outcome) -> Store:
         return Store(self._board, outcome.folder, outcome.driver, outcome.attempt)
 
     def _bound(self) -> float:
@@ -99,13 +109,11 @@ class Results:
 
     def _free(self, kept: _Kept) -> None:
         patiently(self._states.remove, kept.key)
-        self.store_of(kept.outcome).free(kept.outcome.pickled)
+        self.free_data(kept.outcome)
 
     def _load(self, outcome: Outcome) -> Ending:
-        code = self._code_of(outcome)
         try:
-            code.require_drivers()
-            value = Loader(self._classes, self.store_of(outcome).read).load(outcome.pickled)
+            value = Loader(self._classes, self._store_of(outcome).read).load(outcome.pickled)
             if outcome.traceback is None:
                 return Ending(value)
             failure = value if isinstance(value, BaseException) else RuntimeError(f"the call raised {value!r}")
@@ -118,7 +126,12 @@ class Results:
             BaseException.__setattr__(failure, "__cause__", cause)  # Its own class may forbid assignments.
         return Ending(failure=failure)
 
-    def _code_of(self, outcome: Outcome) -> WorkersCode:
+    def _may_reuse(self, outcome: Outcome) -> bool | None:
+        if outcome.traceback is not None or not outcome.code:
+            return False
+        codes = self._board.codes(self._driver)
         if outcome.code not in self._codes:
-            self._codes[outcome.code] = WorkersCode(patiently(self._board.codes(self._driver).get, outcome.code))
-        return self._codes[outcome.code]
+            self._codes[outcome.code] = Code.unpack(patiently(codes.get, outcome.code))
+        code = self._codes[outcome.code]
+        verdict = not code.other_versions(self._imports.look()) and code.is_on_drivers_disk
+        return patiently(codes.get, outcome.verdict_key(self._driver)) if verdict is None else verdict

@@ -13,7 +13,7 @@ from typing import Callable
 from .._errors import MusterError, Status
 from .._leased import Delivery
 from .attempts import Answer, Attempts
-from .board import Board, Call, patiently
+from .board import Board, Call, Outcome, patiently
 from .cancelling import GONE, RunCancelled, interrupted_by_cancelling
 
 MAX_ATTEMPTS = 10
@@ -69,7 +69,7 @@ class Worker:
                     return
                 while delivery := self._receive(idle_seconds):
                     call = Call(*delivery.value)
-                    if not (self._has_time_for(call) and has_place()):
+                    if self._makes_way_for_new_worker(call) or not (self._has_time_for(call) and has_place()):
                         with suppress(MusterError):  # Closing its client gives the call back too.
                             self.board.calls(self.attempts.driver).release(delivery.lease or 0)
                         return
@@ -106,6 +106,10 @@ class Worker:
                 break
         return None
 
+    def _makes_way_for_new_worker(self, call: Call) -> bool:
+        """A driver replaces only the workers that it has started."""
+        return self._only_driver is not None and self._calls_made > 0 and self.attempts.is_outdated_for(call)
+
     def _has_time_for(self, call: Call) -> bool:
         if math.isinf(self._end):
             return True
@@ -129,6 +133,8 @@ class Worker:
             self.attempts.store(call, answer, state + 1)
             if not math.isinf(self._end):
                 patiently(self.board.durations.merge, call.function, time.monotonic() - start, "max")
+        elif state is not None:
+            self.attempts.judge(Outcome(*state))
         patiently(self.board.finished(driver).put, call.key)
 
     def _run(self, call: Call) -> Answer:

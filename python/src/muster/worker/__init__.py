@@ -10,6 +10,7 @@ from .._client import Client
 from .._run.board import Board, patiently
 from .._run.fleet import Place
 from .._run.serving import Worker, current_worker
+from .._run.stranding import SECONDS_WITHOUT_CLUSTER, closed_if_stranded
 
 __all__ = ["client", "handler", "seconds_left"]
 
@@ -35,12 +36,13 @@ def handler(event: Mapping[str, Any], context: Any = None) -> dict[str, int]:
         board = Board(own)
         driver = int(event["driver"]) if "driver" in event else None
         worker = Worker(board, event["namespace"], seconds, driver, is_local="parent" in event)
-        patiently(own.ready)
         idle = float(event.get("idle", IDLE_SECONDS))
-        if "ticket" not in event:
-            return {"calls": worker.serve(idle, lambda: True)}
-        place = Place(board, int(event["workers"]), event["ticket"])
-        return {"calls": 0 if place.lease is None else worker.serve(idle, place.keep)}
+        with closed_if_stranded(board, worker.seconds_left, SECONDS_WITHOUT_CLUSTER if "ticket" in event else math.inf):
+            patiently(own.ready)
+            if "ticket" not in event:
+                return {"calls": worker.serve(idle, lambda: True)}
+            place = Place(board, int(event["workers"]), event["ticket"])
+            return {"calls": 0 if place.lease is None else worker.serve(idle, place.keep)}
 
 
 def client() -> Client:

@@ -68,6 +68,8 @@ def _main() -> None:
     finally:
         with _ending:
             pass
+    if "parent" in options:
+        os._exit(0)  # A thread that a call has left must not keep the worker from being replaced.
 
 
 if __name__ == "__main__":
