@@ -17,8 +17,10 @@ Each change was tried alone on 31de2fe4, where the seeds replay. The figures are
 | Both | 141 | 167 | 217 |
 | No renewals at all, as a bound | 127 | 151 | 178 |
 
-The Python client sends one round of renewals at a time, and is unchanged. It was not measured with such leases.
+The Python client gave each renewal up after a third of the lease and sent the next, which made 999 in ten simulated seconds with a lease of 30 ms and no answers.
+It and its standby now rest in the same way, once renewals have waited as long as the lease. Such a renewal is then given a second, since it still brings news of an abort. The client's other tasks' renewals
+wait for it, or are left to the standby.
 
 **Cost.** A lease of under a second that has lapsed once may stay lapsed for a second, so its task is more likely to be attempted again. Longer leases are renewed as before.
 
-**Tests.** `TasksTest.aShortLeaseInASlowClusterIsNotRenewedAsFastAsItCanBe`. `aSlowClusterHasOneRenewalAtATimeOnEachOfTwoConnections` pinned the old pace with a lease of 300 ms, so its times are now four times as long.
+**Tests.** `TasksTest.aShortLeaseInASlowClusterIsNotRenewedAsFastAsItCanBe`, and its namesake in `python/tests/test_task_leases.py`. `aSlowClusterHasOneRenewalAtATimeOnEachOfTwoConnections` pinned the old pace with a lease of 300 ms, so its times are now four times as long.

@@ -11,3 +11,4 @@
 **Cost.** The holder keeps one message for each lease.
 
 **Tests.** `test_no_lease_goes_without_a_standby` in `python/tests/test_standby.py` sends the standby SIGTERM and SIGKILL.
+`test_a_lease_outlasts_a_standby_that_is_killed_while_the_gil_is_held` is expected to fail.

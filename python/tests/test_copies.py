@@ -74,6 +74,7 @@ def test_an_abort_that_got_no_answer_is_seen_through_or_reported(run, client, do
     if heals:
         door.cut()
         eventually(lambda: "aborted" in client.tasks("t", 1).status())
+        eventually(lambda: not worker._session.driver().engine.is_winding_up())
         worker.close()
     else:
         with pytest.raises(muster.OutcomeUnknownError, match="abort"):

@@ -5,6 +5,7 @@ import os
 import pickle
 import shutil
 import socket
+import ssl
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,6 +15,7 @@ from conftest import command, eventually, fails_with, output_of, python, running
 
 import muster
 from muster import _run_token
+from muster._net import tls
 
 
 @pytest.fixture(scope="module")
@@ -274,3 +276,27 @@ with lock.hold():
     finally:
         (tmp_path / "replaced").touch()
     assert output_of(holder) == ""
+
+
+def test_a_client_that_was_given_a_context_has_a_standby(secured, worker):
+    program = """
+import ctypes, muster, pathlib, ssl, sys
+context = ssl.create_default_context()
+context.load_verify_locations(sys.argv[2] + "/ca.pem")
+context.check_hostname = False
+lock = muster.Client(sys.argv[1], tls=context, token=pathlib.Path(sys.argv[2], "token").read_text()).semaphore("given")
+lock.init(1)
+with lock.hold():
+    ctypes.PyDLL(None).sleep(14)
+"""
+    assert output_of(python("-c", program, ",".join(secured.nodes), worker)) == ""
+
+
+def test_the_standbys_context_trusts_no_more_than_the_clients(worker):
+    context = ssl.create_default_context(cafile=worker / "ca.pem")
+    context.minimum_version, context.verify_flags = ssl.TLSVersion.TLSv1_3, ssl.VERIFY_CRL_CHECK_LEAF
+    copy = pickle.loads(pickle.dumps(tls.for_standby(context)))
+    assert (copy.check_hostname, copy.verify_mode) == (True, ssl.CERT_REQUIRED)
+    assert (copy.minimum_version, copy.verify_flags) == (context.minimum_version, context.verify_flags)
+    assert copy.get_ca_certs() == context.get_ca_certs()
+    assert tls.for_standby(type("OwnChecks", (ssl.SSLContext,), {})(ssl.PROTOCOL_TLS_CLIENT)) is None

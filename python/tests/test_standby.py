@@ -192,6 +192,24 @@ print(len(list(children())))
     assert output_of(python("-c", program, run)) == "0\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a thread that has the GIL starts a new standby")
+def test_a_lease_outlasts_a_standby_that_is_killed_while_the_gil_is_held(run, client):
+    program = f"""{ADOPTER}
+sys.setswitchinterval(600)
+with lock.hold():
+    print(flush=True)
+    libc = ctypes.PyDLL(None)
+    libc.kill(next(children()), signal.SIGKILL)
+    libc.sleep(600)
+"""
+    with python("-c", program, run) as holder:
+        try:
+            holder.stdout.readline()
+            assert client.semaphore(str(holder.pid)).try_acquire(limit=30) is None
+        finally:
+            holder.kill()
+
+
 def test_what_takes_more_than_a_term(run, client):
     """They only wait, so they run at once."""
     stories = [
@@ -245,13 +263,13 @@ sys.frozen = {is_frozen}
 def compute(_task):
     print(flush=True)
     ctypes.PyDLL(None).sleep(600)
-muster.Client(namespace={run!r}).tasks("t", 1, lease=5).run(compute)
+muster.Client(namespace={run!r}).tasks("{{t}}", 1, lease=5).run(compute)
 """
     with python("-c", program) as holder:
         try:
             holder.stdout.readline()
-            client.value("never").wait(limit=7)
-            assert client.tasks("t", 1).status()["lapsed"] == 0
+            client.value("{t}never").wait(limit=7)  # In the lease's own group, since a busy group's clock runs slow.
+            assert client.tasks("{t}", 1).status()["lapsed"] == 0
         finally:
             holder.kill()
 

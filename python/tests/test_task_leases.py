@@ -6,12 +6,16 @@ import threading
 import time
 from array import array
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from conftest import eventually
 from proxy import Proxy
 
 import muster
+from muster import _renewals
+from muster._engine.request import Options
+from muster._task_worker import Terms, Worker
 
 
 class SlowProxy(Proxy):
@@ -147,3 +151,26 @@ def test_one_renewal_that_throws_stops_no_others(client, caplog):
             task._loop._renewals.discard(broken)
             assert tasks.status()["lapsed"] == 0
     assert "A lease could not be renewed" in caplog.text
+
+
+def test_a_short_lease_in_a_slow_cluster_is_not_renewed_as_fast_as_it_can_be(monkeypatch):
+    """Its renewals go unanswered, in simulated time."""
+    clock = SimpleNamespace(now=0.0, renewals=0)
+
+    def pass_time(seconds):
+        clock.now += max(seconds, 1e-6)
+
+    def time_out(requests):
+        for request in requests:
+            clock.renewals += 1
+            pass_time(request.options.deadline)
+            request.finish(None, muster.OutcomeUnknownError(muster.Status.NO_ANSWER, "the deadline passed"))
+
+    monkeypatch.setattr(_renewals, "monotonic", lambda: clock.now if threading.get_ident() == own else time.monotonic())
+    own, renewals = threading.get_ident(), _renewals.Renewals(None, None)
+    renewals._wakes_at, renewals._changed.wait = 0.0, pass_time  # So it starts no thread.
+    renewals.add(Worker("t", Terms(1, 30, 1, True, 0, "", False), Options(), None))
+    next(iter(renewals._due))._held = (0,)
+    while clock.now < 10:
+        renewals._renew(renewals._await_due(), SimpleNamespace(send=time_out))
+    assert 5 <= clock.renewals <= 15

@@ -8,7 +8,7 @@ import threading
 import time
 import weakref
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 from time import monotonic
 
@@ -16,6 +16,7 @@ from ._engine.leases import RENEW_EVERY, RENEWAL_TICK, Lease, LeaseName
 from ._engine.request import Options, Request
 from ._errors import MusterError, Status
 from ._leased import Delivery
+from ._pace import Pace, is_unanswered
 from ._standby import Cover
 from ._typing import TYPE_CHECKING, Any, Callable, Protocol
 from ._wire import frames
@@ -31,6 +32,7 @@ _LEASE_IS_GONE = (Status.LEASE_LOST, Status.NO_NAMESPACE, Status.WRONG_TYPE)
 class Holder(Protocol):
     #: Seconds between renewals.
     period: float
+    pace: Pace
 
     def renewal(self) -> Request[Any] | None: ...
     def holds_tasks(self) -> bool: ...
@@ -181,9 +183,17 @@ class Renewals:
                     renewals[holder] = renewal
         self._cover.keep_only(self._is_renewed)
         courier.send(list(renewals.values()))
+        ended = monotonic()
         for holder, renewal in renewals.items():
+            due = began + holder.period
+            holder.pace.note(renewal, ended - began)
+            if rest := holder.pace.rest():
+                due = ended + rest
+                with self._changed:
+                    if holder in self._due:
+                        self._due[holder] = due
             if renewal.value:
-                self._cover.postpone(holder, began + holder.period)
+                self._cover.postpone(holder, due)
 
     def _await_due(self) -> list[Holder] | None:
         with self._changed:
@@ -202,18 +212,15 @@ class Renewals:
 
 def send_together(renewals: list[Request[Any]], driver: Driver) -> bool:
     """Returns whether any went unanswered."""
-    late = False
     caller = _Round()
     try:
         driver.send_ahead(renewals, caller)
         for renewal in renewals:
-            try:
+            with suppress(MusterError):
                 driver.run(renewal)
-            except MusterError as error:
-                late |= error.status in (Status.NO_ANSWER, Status.NOT_SENT)
     finally:
         caller.ended = True
-    return late
+    return any(map(is_unanswered, renewals))
 
 
 @contextmanager

@@ -105,17 +105,18 @@ class Cover:
     def _pickled_settings(self) -> bytes:
         own, now = self._own, monotonic()
         if now >= self._settings_at + _SETTINGS_LIFE:
+            tls = None
             if own.tls is not None:
-                from ._net.tls import can_be_pickled
+                from ._net.tls import for_standby
 
-                if not can_be_pickled(own.tls):
+                if (tls := for_standby(own.tls)) is None:
                     return b""
             settings = own.engine.settings_for_copy()
             settings = settings._replace(client_name=None, numpy=numpy_finder("array"), seen_eras=None)
             pickler = pickle.Pickler(pickled := BytesIO())
             # Unlike other copies, the standby sees the same files.
             pickler.dispatch_table = {Followed: lambda followed: (Followed, (followed(), followed.path))}
-            pickler.dump((settings, own.tls))
+            pickler.dump((settings, tls))
             self._settings, self._settings_at = pickled.getvalue(), now
         return self._settings
 

@@ -14,6 +14,7 @@ from ._engine.engine import Engine
 from ._engine.request import Options, Request
 from ._errors import Status
 from ._net.blocking import BlockingDriver
+from ._pace import Pace
 from ._renewals import send_together
 from ._standby import INBOX, LIFELINE, MOST_MESSAGE_BYTES, SECONDS_BETWEEN_STARTS, Terms, shared_clock
 from ._typing import Any
@@ -26,10 +27,11 @@ _ENDS = (Status.LEASE_LOST, Status.NO_NAMESPACE, Status.WRONG_TYPE, Status.ABORT
 
 
 class _Lease:
-    def __init__(self, message: int, terms: Terms) -> None:
+    def __init__(self, message: int, terms: Terms, earlier: _Lease | None) -> None:
         self.message = message
         self.settings, self.renewal, self.period = terms.settings, terms.renewal, terms.period
         self.due = terms.due + terms.period / 2
+        self.pace: Pace = earlier.pace if earlier is not None and earlier.period == self.period else Pace(self.period)
 
 
 class _Client:
@@ -62,11 +64,15 @@ class _Client:
 
 def _renew(leases: list[_Lease], driver: BlockingDriver) -> None:
     began = shared_clock()
-    renewals: list[Request[Any]] = [Request("change", Options(deadline=each.period), each.renewal) for each in leases]
+    renewals: list[Request[Any]] = [
+        Request("change", Options(deadline=each.pace.deadline()), each.renewal) for each in leases
+    ]
     send_together(renewals, driver)
+    ended = shared_clock()
     for lease, renewal in zip(leases, renewals):
+        lease.pace.note(renewal, ended - began)
         has_ended = renewal.value is False or getattr(renewal.error, "status", None) in _ENDS
-        lease.due = float("inf") if has_ended else began + lease.period
+        lease.due = float("inf") if has_ended else max(began + lease.period, ended + lease.pace.rest())
 
 
 def _is_running(pid: int) -> bool:
@@ -130,6 +136,6 @@ def serve() -> None:
         if terms is None:
             leases.pop(lease, None)
         else:
-            leases[lease] = _Lease(message, terms)
+            leases[lease] = _Lease(message, terms, leases.get(lease))
         if not leases:
             del clients[number]

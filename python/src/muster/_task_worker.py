@@ -11,6 +11,7 @@ from ._engine.effect import effect_of
 from ._engine.keys import digest_of
 from ._engine.request import Kind, Options, Request
 from ._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status, without_secrets
+from ._pace import Pace
 from ._task_history import Trail
 from ._typing import Any, Callable, NamedTuple
 from ._wire import frames
@@ -54,6 +55,7 @@ class Worker:
         self.has_failed = False
         #: Seconds between renewals.
         self.period = terms.lease_millis / 3000
+        self.pace = Pace(self.period)
         self.trail = trail
         #: The map and key that it asks to be sent when all tasks are done, and their value in a list if it came.
         self.final_read: tuple[str, ...] = ()
@@ -170,7 +172,7 @@ class Worker:
                 self._ended_grant = grant
 
         request = self._renewal = self._about_lease("renew", array("q", held))
-        request.options = Options(deadline=self.period)  # So that the next can still go another way.
+        request.options = Options(deadline=self.pace.deadline())
         return request.then(renewed)
 
     def abort(self, reason: str) -> Request[Any]:

@@ -7,12 +7,18 @@ import contextlib
 import os
 import re
 import ssl
+from functools import cache
 
 from .._errors import without_secrets
 from .._followed_file import Followed
 
 #: In every node's certificate, wherever the node runs.
 NODE_NAME = "node.muster.internal"
+#: The standby is sent them with every grant and renewal.
+_MOST_COPIED_BYTES = 32 << 10
+#: In an order in which they can be set.
+_POLICY = ("check_hostname", "verify_mode", "verify_flags", "hostname_checks_common_name", "options")
+_VERSIONS = ("minimum_version", "maximum_version")
 
 
 class _ClusterTrust(ssl.SSLContext):
@@ -61,6 +67,49 @@ def _trusting(source: Followed) -> ssl.SSLContext:
 
 def can_be_pickled(context: ssl.SSLContext) -> bool:
     return isinstance(context, _ClusterTrust)
+
+
+class _Likeness:
+    """Is unpickled as a context with all that a user's own reveals. That leaves out a certificate for the client."""
+
+    def __init__(self, context: ssl.SSLContext) -> None:
+        authorities = set(context.get_ca_certs(binary_form=True))
+        self._file = None
+        if sum(map(len, authorities)) > _MOST_COPIED_BYTES:
+            file = ssl.get_default_verify_paths().cafile
+            if file and _authorities_in(file) <= authorities:
+                self._file, authorities = file, authorities - _authorities_in(file)
+        self.authorities = b"".join(authorities)
+        self._policy = {name: getattr(context, name) for name in (*_POLICY, *_VERSIONS)}
+        self._ciphers = ":".join(cipher["name"] for cipher in context.get_ciphers())
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return _context_with, (self._file, self.authorities, self._policy, self._ciphers)
+
+
+def for_standby(context: ssl.SSLContext) -> object | None:
+    """What to pickle in its place, if anything. A subclass may make checks of its own, which a copy would skip."""
+    if can_be_pickled(context):
+        return context
+    if type(context) not in ssl.SSLContext.__mro__:  # Eventlet and gevent replace the class with their subclasses.
+        return None
+    likeness = _Likeness(context)
+    return likeness if len(likeness.authorities) <= _MOST_COPIED_BYTES else None
+
+
+@cache
+def _authorities_in(file: str) -> frozenset[bytes]:
+    return frozenset(ssl.create_default_context(cafile=file).get_ca_certs(binary_form=True))
+
+
+def _context_with(file: str | None, authorities: bytes, policy: dict[str, object], ciphers: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    if file or authorities:
+        context.load_verify_locations(cafile=file, cadata=authorities or None)
+    for name, value in policy.items():
+        setattr(context, name, value)
+    context.set_ciphers(ciphers)
+    return context
 
 
 def certificates_of(context: ssl.SSLContext) -> str:
