@@ -51,6 +51,14 @@ def nodes_of(model):
 
 
 @each_growth
+def test_a_share_of_the_rows_is_the_same_share_of_heavy_ones(growth):
+    X, y = table(RandomForestClassifier, 1000)
+    model = RandomForestClassifier(1, min_samples_leaf=0.05, bootstrap=False, growth=growth, random_state=0)
+    (tree,) = model.fit(X, y, numpy.full(1000, 100)).estimators_
+    assert 50 <= numpy.unique(tree.apply(X.to_numpy()), return_counts=True)[1].min() < 100
+
+
+@each_growth
 @each_kind
 def test_scikit_learns_own_checks(kind, growth):
     check_estimator(kind(10, growth=growth), on_skip=None)

@@ -120,6 +120,14 @@ def test_partitions_that_tell_shards_apart_are_columns(tmp_path, partitions):
     numpy.testing.assert_array_equal(rows.features, table[["x", "year"]])
 
 
+def test_partitions_around_archives_are_columns(tmp_path):
+    for year in 2023, 2024:
+        (tmp_path / f"year={year}").mkdir()
+        pandas.DataFrame({"x": [0], "label": [year]}).to_csv(tmp_path / f"year={year}/0.csv.zip", index=False)
+    model = fit(*(f"zip://0.csv::{archive}" for archive in tmp_path.rglob("*.zip")))
+    assert model.feature_names_in_.tolist() == ["x", "year"]
+
+
 def test_partitions_that_cannot_be_features_are_named(tmp_path):
     TABLE.assign(day=["2024-01-01", "2024-01-02"] * 3).to_parquet(tmp_path, partition_cols=["day"])
     with pytest.warns(UserWarning, match=r"\['day'\] are left out"):

@@ -60,6 +60,8 @@ def test_namibia_is_a_class_among_countries(tmp_path):
 
 
 DAY = datetime.date(2024, 1, 2)
+NOON = datetime.datetime(2024, 1, 2, 12)
+WEEK = datetime.timedelta(7)
 
 
 @pytest.mark.parametrize(
@@ -82,6 +84,10 @@ DAY = datetime.date(2024, 1, 2)
         ([pyarrow.array(["oak", "ash"]).dictionary_encode(), "ash"], ["oak", "ash", "ash"]),
         ([[DAY]], [DAY]),
         ([[DAY], "2024-01-02"], ["2024-01-02"] * 2),
+        ([numpy.array([NOON], "M8[ms]"), [NOON], [DAY]], [NOON, NOON, NOON.replace(hour=0)]),
+        ([numpy.array([WEEK], "m8[s]"), [WEEK, -WEEK]], [WEEK, WEEK, -WEEK]),
+        ([f"{2**63 + 1}|3"], [2**63 + 1, 3]),
+        (["13E345|700001"], ["13E345", "700001"]),
     ],
 )
 def test_labels_get_one_type_for_all_shards(tmp_path, shards, expected):
@@ -98,6 +104,11 @@ def test_labels_get_one_type_for_all_shards(tmp_path, shards, expected):
         ([[b"\xff"]], "must hold numbers or text"),
         ([[[1], [2]]], "must hold numbers or text"),
         ([[1], "1|01"], "has the number 1 in one shard, but '01' and '1' in others"),
+        ([[NOON], "2024-01-02 12:00:00"], "must hold times of one kind"),
+        ([[NOON], [WEEK]], "must hold times of one kind"),
+        ([[datetime.datetime.max], numpy.array([NOON], "M8[ns]")], "has a time in .* that does not fit"),
+        ([[NOON.time()]], "must hold numbers, text, dates"),
+        ([pandas.period_range("2024-01", periods=2, freq="M").array], "must hold numbers, text, dates"),
     ],
 )
 def test_labels_that_are_no_classes_are_refused(tmp_path, shards, cause):

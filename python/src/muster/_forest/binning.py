@@ -27,6 +27,7 @@ LARGEST_TARGET = 1e140
 
 class Summary(NamedTuple):
     row_count: int
+    copy_count: int
     total_weight: float
     #: How many rows have any weight, and the least that one of them has.
     weighted_count: int
@@ -48,6 +49,7 @@ class Summary(NamedTuple):
             chosen = weighted[numpy.sort(places)]
         return Summary(
             count,
+            int(rows.copies().sum()),
             float(count if rows.weights is None else rows.weights.sum()),
             len(weighted),
             1.0 if rows.weights is None else float(rows.weights[weighted].min(initial=numpy.inf)),
@@ -72,6 +74,7 @@ class Summary(NamedTuple):
         samples = [_thinned(part.sample, share) for part, share in zip(parts, Summary.shares_of_sample(parts))]
         return Summary(
             sum(part.row_count for part in parts),
+            sum(part.copy_count for part in parts),
             sum(part.total_weight for part in parts),
             sum(part.weighted_count for part in parts),
             min(part.lightest_weight for part in parts),

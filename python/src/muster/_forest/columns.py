@@ -14,6 +14,8 @@ from .labels import Labels
 from .rows import Array, Rows
 from .tables import UNDECLARED
 
+_EXTENSION = b"ARROW:extension:name"
+
 
 class Columns(NamedTuple):
     label: str
@@ -56,11 +58,18 @@ def _labels(table: Any, name: str) -> tuple[Labels, Array]:
     if kinds.is_dictionary(column.type):
         column = column.cast(column.type.value_type)
     _refuse_any(column.is_null(nan_is_null=True).to_numpy(), name, "is missing")
-    is_plain = (kinds.is_boolean, kinds.is_integer, kinds.is_floating, kinds.is_date, kinds.is_timestamp)
+    # PyArrow reads an extension, such as pandas's periods, as bare numbers where nobody has registered it.
+    is_extension = isinstance(column.type, pyarrow.BaseExtensionType) or _EXTENSION in (
+        table.field(name).metadata or {}
+    )
+    if is_extension or kinds.is_time(column.type):
+        raise ValueError(f"column {name!r} must hold numbers, text, dates, timestamps or durations: save it as text")
+    is_plain = (kinds.is_boolean, kinds.is_integer, kinds.is_floating, kinds.is_temporal)
     if any(is_kind(column.type) for is_kind in is_plain):
         values = column.to_numpy()
         _refuse_any(numpy.isinf(values), name, "is infinite")
         distinct, first_rows, targets = numpy.unique(values, return_index=True, return_inverse=True)
+        distinct = distinct.view(numpy.int64) if values.dtype.kind == "m" else distinct
         texts = [
             str(Decimal(float(value)) if values.dtype.kind == "f" and value % 1 == 0 else value) for value in distinct
         ]

@@ -27,12 +27,13 @@ _CODE = re.compile(r"[+-]?(0[0-9].*|[0-9]+e[0-9]+)", re.IGNORECASE)
 _DECORATION = re.compile(r"</?[a-z]+>|&nbsp;|\*\*|\x1b\[[0-9;]*m|(?<=[a-z])[\u0300-\u036f]+")
 #: Unicode's dashes, quotes, spaces and invisible characters.
 _PLAIN_BY_CATEGORY = {"Pd": "-", "Pi": "'", "Pf": "'", "Zs": "", "Cc": "", "Cf": ""}
+_DATE = numpy.dtype("datetime64[D]")
 
 
 class Labels(NamedTuple):
     """One shard's distinct labels."""
 
-    #: Numbers and truths are spelt as Python spells them.
+    #: Numbers and truths are spelt as Python spells them, and durations as counts of their unit.
     texts: list[str]
     first_rows: list[int]
     #: What the file says that they are, or None if it cannot say, as with CSV. Decimals are objects.
@@ -41,6 +42,11 @@ class Labels(NamedTuple):
     @property
     def are_declared_numbers(self) -> bool:
         return self.dtype is not None and self.dtype.kind in "biufO"
+
+    @property
+    def are_times(self) -> bool:
+        """Unlike a date, a timestamp or a duration has many spellings."""
+        return self.dtype is not None and self.dtype.kind in "Mm" and self.dtype != _DATE
 
 
 def number_in(text: str) -> Decimal | None:
@@ -60,8 +66,8 @@ def classes_of(shards: Sequence[Labels], urls: Sequence[str], column: str) -> tu
     may_be_numbers = all(shard.dtype is None or shard.are_declared_numbers for shard in shards)
     if may_be_numbers and not words and not _would_merge_codes(numbers):
         typed = _as_numbers(shards, numbers, dtypes, column)
-    elif len(dtypes) == 1 and shards[0].dtype is not None and shards[0].dtype.kind == "M":
-        typed = [numpy.array(shard.texts, shard.dtype) for shard in shards]
+    elif dtypes == {_DATE.str} or any(shard.are_times for shard in shards):
+        typed = _as_times(shards, urls, column)
     else:
         typed = _as_text(shards, numbers, column)
     classes = numpy.unique(numpy.concatenate(typed))
@@ -101,9 +107,28 @@ def _as_numbers(
         dtype = shards[0].dtype
     elif all(text.lower() in _TRUTHS for text in numbers):
         dtype = bool
+    elif all(-(2**63) <= value < 2**63 for value in numbers.values()):
+        dtype = numpy.int64
+    elif all(0 <= value < 2**64 for value in numbers.values()):
+        dtype = numpy.uint64
     else:
-        dtype = numpy.int64 if all(-(2**63) <= value < 2**63 for value in numbers.values()) else str
+        return _as_text(shards, numbers, column)
     return [numpy.array([int(numbers[text]) for text in shard.texts], dtype) for shard in shards]
+
+
+def _as_times(shards: Sequence[Labels], urls: Sequence[str], column: str) -> list[Array]:
+    times = [numpy.array(shard.texts, shard.dtype) for shard in shards]
+    for own, url in zip(times, urls):
+        if own.dtype.kind != times[0].dtype.kind:
+            raise ValueError(
+                f"column {column!r} must hold times of one kind in both {urls[0]} and {url}, or in neither"
+            )
+    finest = numpy.result_type(*{own.dtype for own in times})
+    for own, url in zip(times, urls):
+        unit = int(numpy.ones(1, numpy.int64).view(own.dtype).astype(finest).view(numpy.int64)[0])
+        if int(abs(own.view(numpy.int64)).max()) * unit >= 2**63:
+            raise ValueError(f"column {column!r} has a time in {url} that does not fit another shard's {finest}")
+    return [own.astype(finest) for own in times]
 
 
 def _as_text(shards: Sequence[Labels], numbers: dict[str, Decimal], column: str) -> list[Array]:

@@ -26,6 +26,11 @@ class Rows(NamedTuple):
     targets: Array
     weights: Array | None
 
+    def copies(self) -> Array:
+        weights = numpy.ones(len(self.targets)) if self.weights is None else self.weights
+        copies: Array = numpy.minimum(numpy.ceil(weights), MOST_COPIES).astype(numpy.uint8)
+        return copies
+
 
 class Lots(NamedTuple):
     """What decides how often a tree draws each row. It depends on the rows' contents, and not on where they are."""
@@ -35,9 +40,7 @@ class Lots(NamedTuple):
 
     @staticmethod
     def of(rows: Rows, salt: int = 0) -> Lots:
-        count = len(rows.targets)
-        weights = numpy.ones(count) if rows.weights is None else rows.weights
-        copies = numpy.minimum(numpy.ceil(weights), MOST_COPIES).astype(numpy.uint8)
+        copies = rows.copies()
         factors = scramble(numpy.arange(1, rows.features.shape[1] + 1, dtype=numpy.uint64))
         hashes = numpy.einsum("ij,j->i", rows.features.view(numpy.uint32), factors)
         hashes = scramble(scramble(hashes + numpy.uint64(salt)) + rows.targets.astype(float).view(numpy.uint64))

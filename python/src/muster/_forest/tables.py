@@ -44,7 +44,7 @@ def partitions_among(urls: Sequence[str], special: Sequence[str]) -> tuple[tuple
 
 def read_table(url: str, special: Sequence[str], text: str | None, partitions: Sequence[str]) -> Any:
     """The special columns are kept even if they are an index. The one named `text` gets no type by guessing."""
-    name = _path_in(url).lower()
+    name = _paths_in(url)[0].lower()
     with _opened(url, fsspec.utils.infer_compression(name)) as file:
         if name.endswith((".parquet", ".parq", ".pq")):
             table = pyarrow.parquet.read_table(file, partitioning=None)
@@ -61,14 +61,17 @@ def read_table(url: str, special: Sequence[str], text: str | None, partitions: S
     return table
 
 
-def _path_in(url: str) -> str:
-    """Of the file itself, in a chain such as `simplecache::zip://0.csv::https://lab/all.zip?version=2`."""
-    link = next((link for link in url.split("::") if link.partition("://")[2]), url)
-    return unquote(urlsplit(link).path) if link.startswith(("http://", "https://")) else link.split("://", 1)[-1]
+def _paths_in(url: str) -> list[str]:
+    """The file's and then its archives', in a chain such as `simplecache::zip://0.csv::https://lab/all.zip?v=2`."""
+    *chain, last = url.split("::")
+    return [
+        unquote(urlsplit(link).path) if link.startswith(("http://", "https://")) else link.split("://", 1)[-1]
+        for link in [*(link for link in chain if link.partition("://")[2]), last]
+    ]
 
 
 def _partitions_of(url: str) -> dict[str, str]:
-    folders = (folder.partition("=") for folder in _path_in(url).split("/")[:-1])
+    folders = (folder.partition("=") for path in reversed(_paths_in(url)) for folder in path.split("/")[:-1])
     return {
         unquote(name): "" if value == _NULL_PARTITION else unquote(value)
         for name, _, value in folders

@@ -21,7 +21,7 @@ from .._forest.crew import Crew
 from .._forest.recipe import Recipe
 from .._forest.rows import Array, Rows
 from .._run.run import Run
-from ._training import Training
+from ._training import Training, growth_for
 
 _OWN_PARAMETERS = ("growth", "max_bins", "run")
 _OUT_OF_BAG = ("oob_score_", "oob_prediction_", "oob_decision_function_")
@@ -117,7 +117,10 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             raise ValueError("all sample weights are zero")
         if abs(largest := max(summary.lowest_target, summary.highest_target, key=abs)) > LARGEST_TARGET:
             raise ValueError(f"the target {largest:g} is too large for squared errors: the limit is {LARGEST_TARGET:g}")
-        training = Training(Crew(self.run), self._recipe(summary.row_count), self.growth, summary, data)
+        growth = growth_for(summary) if self.growth == "auto" else self.growth
+        # Levels count each copy of a heavy row against the limits on samples.
+        samples = max(summary.row_count, summary.copy_count) if growth == "levels" else summary.row_count
+        training = Training(Crew(self.run), self._recipe(samples), growth, summary, data)
         self.estimators_, self.growth_ = training.grow(), training.growth
         if self.oob_score:
             self._score_out_of_bag(*training.out_of_bag(self.estimators_))

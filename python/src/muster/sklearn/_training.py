@@ -27,13 +27,16 @@ _CELLS_PER_CALL = 2_000_000
 _MOST_CELLS_FOR_THREAD = 200_000_000
 
 
+def growth_for(summary: Summary) -> str:
+    return "levels" if summary.row_count * summary.sample.features.shape[1] > _MOST_CELLS_FOR_TREES else "trees"
+
+
 class Training:
     def __init__(self, crew: Crew, recipe: Recipe, growth: str, summary: Summary, data: Rows | list[File]) -> None:
         self._crew = crew
         self._recipe = recipe
         self._summary = summary
-        is_large = summary.row_count * summary.sample.features.shape[1] > _MOST_CELLS_FOR_TREES
-        self.growth = growth if growth != "auto" else "levels" if is_large else "trees"
+        self.growth = growth
         if isinstance(data, list) and self.growth == "trees":
             data = joined([file.rows() for file in data])
         self._files = data if isinstance(data, list) else []

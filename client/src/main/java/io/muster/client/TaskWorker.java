@@ -122,6 +122,9 @@ final class TaskWorker {
 
     private @Nullable Task awaitNext() {
         try {
+            if (Thread.interrupted()) { // A body cannot throw that exception, so it may have returned half done.
+                throw new InterruptedException();
+            }
             return next().get();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

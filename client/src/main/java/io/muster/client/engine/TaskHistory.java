@@ -20,7 +20,7 @@ public final class TaskHistory {
 
     private final Map<Integer, Deque<Trail>> byCount = new LinkedHashMap<>();
 
-    /** One loop's tasks. It belongs to that loop until it is given back. */
+    /** One loop's tasks. A loop that was stopped may still be getting an answer after it has given this back. */
     public static final class Trail {
         private String set;
         private List<Integer> done = new ArrayList<>();
@@ -31,7 +31,7 @@ public final class TaskHistory {
         }
 
         /** For a claim of so many tasks, or null in a loop's first set. */
-        public long @Nullable [] hint(int tasks) {
+        public synchronized long @Nullable [] hint(int tasks) {
             return wanted == null
                     ? null
                     : wanted.stream()
@@ -41,16 +41,25 @@ public final class TaskHistory {
         }
 
         /** The set takes a hint's tasks in order, so those that it passed over have gone to others. */
-        public void granted(long @Nullable [] hint, long[] tasks) {
+        public synchronized void granted(long @Nullable [] hint, long[] tasks) {
             if (wanted != null && hint != null) {
                 long last = tasks.length == 0 ? -1 : tasks[tasks.length - 1];
                 int passed = (int)
                         Arrays.stream(hint).takeWhile(task -> task != last).count();
-                wanted.subList(0, Math.min(passed + 1, hint.length)).clear();
+                wanted.subList(0, Math.min(Math.min(passed + 1, hint.length), wanted.size()))
+                        .clear();
             }
         }
 
-        public void did(int task) {
+        private synchronized void begin(String next) {
+            if (!set.equals(next)) {
+                set = next;
+                wanted = done;
+                done = new ArrayList<>();
+            }
+        }
+
+        public synchronized void did(int task) {
             if (done.size() < MOST_TASKS) {
                 done.add(task);
             }
@@ -60,11 +69,7 @@ public final class TaskHistory {
     public synchronized Trail take(String set, int count) {
         Deque<Trail> trails = byCount.get(count);
         Trail trail = trails == null || trails.isEmpty() ? new Trail(set) : trails.pop();
-        if (!trail.set.equals(set)) {
-            trail.set = set;
-            trail.wanted = trail.done;
-            trail.done = new ArrayList<>();
-        }
+        trail.begin(set);
         return trail;
     }
 

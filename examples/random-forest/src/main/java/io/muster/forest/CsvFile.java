@@ -148,12 +148,18 @@ public final class CsvFile {
         }
     }
 
-    /** Two stray quotes among the labels, such as ditto marks, make one cell of all that lies between them. */
+    /** Two stray quotes, such as ditto marks, make one cell of all that lies between them. */
     private void requireOneRow(CSVRecord record, String separator, long lastLine) {
-        String label = labelColumn < record.size() ? record.get(labelColumn) : "";
-        long breaks = (label + separator).lines().count() - 1;
-        if (breaks > 0 && label.contains(separator)) {
-            throw new IllegalArgumentException("line " + (lastLine - breaks) + " has a quote that is not closed on it");
+        for (int column = 0; column < record.size(); column++) {
+            String cell = record.get(column);
+            long breaks = (cell + separator).lines().count() - 1;
+            // A note may have lines and commas of its own, but a cell that has swallowed a row has all of that row's.
+            int telling = column == labelColumn ? 1 : cellsNeeded - 1;
+            if (breaks > 0
+                    && cell.chars().filter(each -> each == separator.charAt(0)).count() >= telling) {
+                throw new IllegalArgumentException(
+                        "line " + (lastLine - breaks) + " has a quote that is not closed on it");
+            }
         }
     }
 

@@ -104,6 +104,7 @@ class CsvFileTest {
     @Test
     void quotesThatSwallowRowsAreRefused() {
         assertThatThrownBy(() -> read("a,kind\n1,x\n2,\"\n3,y\n4,\"\n")).hasMessageContaining("line 3 has a quote");
+        assertThatThrownBy(() -> read("a,kind,\n1,x,\"\n2,y,z\n3,y,\"\n")).hasMessageContaining("line 2 has a quote");
     }
 
     @Test

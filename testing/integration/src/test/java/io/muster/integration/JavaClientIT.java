@@ -88,6 +88,20 @@ class JavaClientIT {
         assertRefused(muster.tasks("late", 1)::await, Status.ABORTED);
     }
 
+    @Test
+    void aTaskWhoseBodyWasInterruptedIsDoneAgain() {
+        assertThatThrownBy(() -> muster.tasks("interrupted", 1).run(task -> {
+                    task.counter("interrupted-sum").add(1);
+                    Thread.currentThread().interrupt();
+                }))
+                .hasMessageContaining("interrupted");
+        assertThat(Thread.interrupted()).isTrue();
+
+        muster.tasks("interrupted", 1)
+                .run(task -> task.counter("interrupted-sum").add(10));
+        assertThat(muster.counter("interrupted-sum").get()).isEqualTo(10);
+    }
+
     private static void assertRefused(ThrowingCallable call, Status status) {
         assertThatThrownBy(call)
                 .isInstanceOfSatisfying(
