@@ -51,6 +51,26 @@ def nodes_of(model):
 
 
 @each_growth
+@pytest.mark.parametrize("is_in_files", [False, True])
+@pytest.mark.parametrize("decay", [0.99, 0.9])
+def test_light_rows_do_not_outvote_heavy_ones(tmp_path, growth, is_in_files, decay):
+    """The truth turns half a circle from the oldest row to the latest."""
+    X, latest = numpy.random.default_rng(0).standard_normal((2, 5000, 2))
+    age = numpy.arange(5000)
+    y = X[:, 0] * numpy.cos(age / 1600) + X[:, 1] * numpy.sin(age / 1600) > 0
+    rows = pandas.DataFrame(X, columns=["a", "b"])
+    model = RandomForestClassifier(20, growth=growth, random_state=0)
+    if is_in_files:
+        for k in range(2):
+            rows.assign(y=y, weight=decay**age)[2500 * k :][:2500].to_parquet(tmp_path / f"{k}.parquet")
+        model.fit(sorted(tmp_path.iterdir()), "y", "weight")
+    else:
+        model.fit(rows, y, decay**age)
+    assert model.score(pandas.DataFrame(latest, columns=rows.columns), latest[:, 0] > 0) > 0.93
+    assert model.feature_importances_[0] > 0.8
+
+
+@each_growth
 def test_a_share_of_the_rows_is_the_same_share_of_heavy_ones(growth):
     X, y = table(RandomForestClassifier, 1000)
     model = RandomForestClassifier(1, min_samples_leaf=0.05, bootstrap=False, growth=growth, random_state=0)

@@ -86,6 +86,10 @@ class Summary(NamedTuple):
             joined(samples),
         )
 
+    def usual_weight(self) -> float:
+        """At most 1, so that a whole weight means the same as repeating its row."""
+        return min(1.0, _power_of_two_above(self.total_weight / self.weighted_count) / 2)
+
     def renumbered(self, class_numbers: Array) -> Summary:
         return self._replace(sample=self.sample._replace(targets=class_numbers[self.sample.targets]))
 
@@ -107,6 +111,7 @@ class Binning:
 
     def __init__(self, recipe: Recipe, summary: Summary) -> None:
         self.classes = recipe.classes
+        self.least_weight = recipe.least_weight
         self.has_gaps = summary.has_gaps
         columns = zip(summary.sample.features.T, summary.lowest_features, summary.highest_features)
         edges = [edges_of(sample, lowest, highest, recipe.max_bins) for sample, lowest, highest in columns]

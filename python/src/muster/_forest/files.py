@@ -44,7 +44,7 @@ class File(NamedTuple):
 
     def binned(self, binning: Binning) -> Binned:
         rows = self.rows()
-        return binning.apply(rows, Lots.of(rows, self.number))
+        return binning.apply(rows, Lots.of(rows, binning.least_weight, self.number))
 
 
 class Files:

@@ -154,7 +154,7 @@ def _run_while_there_is_time(tasks: Tasks[Blocking], body: Callable[[Task], None
 def load_kernels(recipe: Recipe, binning: Binning, rows: Rows) -> None:
     """Has a worker load or compile its loops while the driver prepares the shards."""
     sapling = Sapling(recipe, binning, 0, 1, 1)
-    sapling.decide(sapling.count(0, binning.apply(rows, Lots.of(rows))))
+    sapling.decide(sapling.count(0, binning.apply(rows, Lots.of(rows, binning.least_weight))))
 
 
 def fetch(pickled: list[Any]) -> Binned:

@@ -42,12 +42,12 @@ class Levels:
         if run is not None:
             for _ in range(min(count, run.workers)):
                 run.executor.submit(grove.load_kernels, self._recipe, self._binning, part_of(rows, slice(2)))
-        lots = Lots.of(rows)
+        lots = Lots.of(rows, self._binning.least_weight)
         shares: list[Shared] = []
 
         def prepare(number: int) -> Callable[[], Binned]:
             part = slice(total * number // count, total * (number + 1) // count)
-            binned = self._binning.apply(part_of(rows, part), Lots(lots.tickets[part], lots.copies[part]))
+            binned = self._binning.apply(part_of(rows, part), lots.part(part))
             if run is None:
                 return lambda: binned
             shares.append(shared := run.share(binned))

@@ -16,3 +16,5 @@ class Recipe(NamedTuple):
     min_samples_split: int
     min_samples_leaf: int
     max_bins: int
+    #: A lighter row is drawn less often, and then has this weight.
+    least_weight: float

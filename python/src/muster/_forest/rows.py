@@ -37,9 +37,11 @@ class Lots(NamedTuple):
 
     tickets: Array
     copies: Array
+    #: That a tree considers the row at all. A deep tree would give a light row a leaf as readily as a heavy one.
+    chances: Array | None
 
     @staticmethod
-    def of(rows: Rows, salt: int = 0) -> Lots:
+    def of(rows: Rows, least_weight: float, salt: int = 0) -> Lots:
         copies = rows.copies()
         factors = scramble(numpy.arange(1, rows.features.shape[1] + 1, dtype=numpy.uint64))
         hashes = numpy.einsum("ij,j->i", rows.features.view(numpy.uint32), factors)
@@ -49,7 +51,12 @@ class Lots(NamedTuple):
         before = copies[order].cumsum(dtype=numpy.uint64) - copies[order]
         begins_run = numpy.diff(hashes[order], prepend=hashes[order[:1]]) != 0
         hashes[order] += before - numpy.maximum.accumulate(before * begins_run)
-        return Lots(hashes, copies)
+        if rows.weights is None or not least_weight:
+            return Lots(hashes, copies, None)
+        return Lots(hashes, copies, numpy.where(copies, numpy.minimum(rows.weights, least_weight) / least_weight, 1))
+
+    def part(self, which: slice) -> Lots:
+        return Lots(self.tickets[which], self.copies[which], None if self.chances is None else self.chances[which])
 
     def draws(self, seed: int) -> Array:
         """A Poisson sample, which needs no knowledge of other shards."""
@@ -57,10 +64,13 @@ class Lots(NamedTuple):
         drawn = numpy.zeros(len(tickets), numpy.uint8)
         for copy in range(self.copies.max()):
             drawn += _POISSON[(scramble(tickets + numpy.uint64(copy)) >> 52).view(numpy.int64)] * (self.copies > copy)
+        if self.chances is not None:
+            drawn *= (scramble(~tickets) >> 11) < self.chances * 2.0**53
         return drawn
 
     def weight_of_a_copy(self, weights: Array | None) -> Array:
-        return numpy.ones(len(self.copies)) if weights is None else weights / numpy.maximum(self.copies, 1)
+        shares = numpy.ones(len(self.copies)) if weights is None else weights / numpy.maximum(self.copies, 1)
+        return shares if self.chances is None else shares / self.chances
 
 
 def scramble(numbers: Array) -> Array:

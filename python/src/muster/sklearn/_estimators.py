@@ -118,9 +118,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
         if abs(largest := max(summary.lowest_target, summary.highest_target, key=abs)) > LARGEST_TARGET:
             raise ValueError(f"the target {largest:g} is too large for squared errors: the limit is {LARGEST_TARGET:g}")
         growth = growth_for(summary) if self.growth == "auto" else self.growth
-        # Levels count each copy of a heavy row against the limits on samples.
-        samples = max(summary.row_count, summary.copy_count) if growth == "levels" else summary.row_count
-        training = Training(Crew(self.run), self._recipe(samples), growth, summary, data)
+        training = Training(Crew(self.run), self._recipe(summary, growth), growth, summary, data)
         self.estimators_, self.growth_ = training.grow(), training.growth
         if self.oob_score:
             self._score_out_of_bag(*training.out_of_bag(self.estimators_))
@@ -151,7 +149,10 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             self.classes_, self.n_classes_ = files.classes, len(files.classes)
         return files.summary, files.shards
 
-    def _recipe(self, rows: int) -> Recipe:
+    def _recipe(self, summary: Summary, growth: str) -> Recipe:
+        # Levels count each copy of a heavy row against the limits on samples.
+        rows = max(summary.row_count, summary.copy_count) if growth == "levels" else summary.row_count
+
         def of_rows(limit: float) -> int:
             return int(limit) if isinstance(limit, Integral) else math.ceil(limit * rows)
 
@@ -169,6 +170,7 @@ class _Forest(BaseEstimator):  # type: ignore[misc]
             max(2, of_rows(self.min_samples_split)),
             of_rows(self.min_samples_leaf),
             self.max_bins,
+            summary.usual_weight() if self.bootstrap else 0.0,
         )
 
     def _score_out_of_bag(self, predictions: Array, targets: Array) -> None:

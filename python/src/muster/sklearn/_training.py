@@ -56,19 +56,21 @@ class Training:
     def out_of_bag(self, trees: list[Any]) -> tuple[Array, Array]:
         """The rows' predictions, and their targets."""
         if self._held is not None:
-            return _trees.out_of_bag(trees, self._held, Lots.of(self._held)), self._held.targets
-        predictions, targets = zip(*self._crew.map(_trees.out_of_bag_in_file, trees, self._files))
+            return _trees.out_of_bag(
+                trees, self._held, Lots.of(self._held, self._recipe.least_weight)
+            ), self._held.targets
+        predictions, targets = zip(*self._crew.map(_trees.out_of_bag_in_file, (self._recipe, trees), self._files))
         return numpy.concatenate(predictions), numpy.concatenate(targets)
 
     def _whole(self) -> Iterator[Any]:
         assert self._held is not None
         seeds = self._recipe.seeds
         if self._cells_looked_at() <= _MOST_CELLS_FOR_THREAD * self._crew.local_cores:
-            job = self._recipe, self._held, Lots.of(self._held)
+            job = self._recipe, self._held, Lots.of(self._held, self._recipe.least_weight)
             grown = self._crew.map_on_threads(_trees.grow_whole, job, ([seed] for seed in seeds))
         else:
             self._crew.begin_importing(_trees.__name__, len(seeds))
-            job = self._recipe, self._held, Lots.of(self._held)
+            job = self._recipe, self._held, Lots.of(self._held, self._recipe.least_weight)
             grown = self._crew.map(_trees.grow_whole, job, self._batches(seeds))
         return chain.from_iterable(grown)
 

@@ -59,9 +59,10 @@ def out_of_bag(trees: Sequence[Any], rows: Rows, lots: Lots) -> Array:
     return means
 
 
-def out_of_bag_in_file(trees: Sequence[Any], file: File) -> tuple[Array, Array]:
+def out_of_bag_in_file(forest: tuple[Recipe, Sequence[Any]], file: File) -> tuple[Array, Array]:
+    recipe, trees = forest
     rows = file.rows()
-    return out_of_bag(trees, rows, Lots.of(rows, file.number)), rows.targets
+    return out_of_bag(trees, rows, Lots.of(rows, recipe.least_weight, file.number)), rows.targets
 
 
 def _stump(recipe: Recipe, seed: int, rows: Rows) -> Any:
