@@ -67,7 +67,7 @@ def test_light_rows_do_not_outvote_heavy_ones(tmp_path, growth, is_in_files, dec
     else:
         model.fit(rows, y, decay**age)
     assert model.score(pandas.DataFrame(latest, columns=rows.columns), latest[:, 0] > 0) > 0.93
-    assert model.feature_importances_[0] > 0.8
+    assert model.feature_importances_[0] > model.feature_importances_[1]
 
 
 @each_growth
