@@ -505,3 +505,76 @@ with muster.Run(NAME, workers=1) as run:
     show(pricing.price)
 """
     assert program(text).split() == ["ImportError", "0", "20", "300"]
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is left of the code that set a constant")
+
+
+@pytest.mark.parametrize(
+    ("source", "has_bytecode"),
+    [
+        ("def price(): return 1", False),
+        ("class Shop:\n    def price(self): return 1\nprice = Shop().price", False),
+        ("RATE = 1\ndef price(): return RATE", True),
+        pytest.param("RATE = 1\ndef price(): return RATE", False, marks=UNSEEN),
+    ],
+    ids=["function", "method", "constant", "constant without bytecode"],
+)
+def test_an_edit_before_the_run_opens_is_noticed(program, tmp_path, source, has_bytecode):
+    (tmp_path / "pricing.py").write_text(source)
+    text = f"""
+sys.dont_write_bytecode = {not has_bytecode}
+import pathlib, pricing
+pathlib.Path(pricing.__file__).write_text({source.replace("1", "20")!r})
+with muster.Run(NAME, workers=1) as run:
+    print(run.executor.submit(pricing.price).exception())
+"""
+    assert "another version of the module pricing" in program(text)
+
+
+def test_a_module_that_was_reloaded_before_the_run_opens_is_up_to_date(program, tmp_path):
+    (tmp_path / "pricing.py").write_text("def price(): return 1\nclass Old:\n    def price(self): return 2")
+    text = """
+import importlib, pathlib, pricing
+pathlib.Path(pricing.__file__).write_text("def price(): return 20")
+importlib.reload(pricing)
+with muster.Run(NAME, workers=1) as run:
+    print(run.executor.submit(pricing.price).result())
+"""
+    assert program(text) == "20"
+
+
+def test_a_result_is_not_reused_in_another_folder(program, tmp_path):
+    text = """
+with muster.Run(NAME, workers=1) as run:
+    os.chdir(sys.argv[1])
+    print(run.executor.submit(os.getcwd).result())
+    os.kill(os.getpid(), 9)
+"""
+    for folder in tmp_path, tmp_path.parent:
+        assert program(text, folder) == str(folder)
+
+
+def test_a_call_does_not_see_an_attribute_that_its_class_has_lost(program):
+    text = """
+class Model:
+    rate = 1
+class Tuned(Model):
+    rate = 50
+with muster.Run(NAME, workers=1) as run:
+    print(run.executor.submit(getattr, Tuned(), "rate").result())
+    del Tuned.rate
+    print(run.executor.submit(getattr, Tuned(), "rate").result())
+"""
+    assert program(text).split() == ["50", "1"]
+
+
+@pytest.mark.parametrize("is_in_config", [False, True])
+def test_joblibs_initializer_is_refused(name, is_in_config):
+    for_config, for_parallel = ({"initializer": int}, {}) if is_in_config else ({}, {"initializer": int})
+    with (
+        muster.Run(name, workers=1),
+        joblib.parallel_config(backend="muster", **for_config),
+        pytest.raises(ValueError, match="initializer"),
+    ):
+        joblib.Parallel(**for_parallel)([joblib.delayed(int)()])

@@ -1,6 +1,7 @@
 """A holder keeps its leases through a call that holds the GIL, unless it is killed or stopped meanwhile."""
 
 import signal
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -293,3 +294,23 @@ assert _standby._ends
 print("started")
 """
     assert output_of(python("-c", program)) == "started\n"
+
+
+def test_a_short_lease_is_kept_though_the_standby_is_slow_to_start(run, client, tmp_path):
+    (tmp_path / "python").write_text(f'#!/bin/sh\nsleep 12\nexec "{sys.executable}" "$@"')
+    (tmp_path / "python").chmod(0o755)
+    program = f"""
+import ctypes, muster, sys
+sys.executable = {str(tmp_path / "python")!r}
+def compute(_task):
+    print(flush=True)
+    ctypes.PyDLL(None).sleep(600)
+muster.Client(namespace={run!r}).tasks("{{t}}", 1, lease=8).run(compute)
+"""
+    with python("-c", program) as holder:
+        try:
+            holder.stdout.readline()
+            client.value("{t}never").wait(limit=10)
+            assert client.tasks("{t}", 1).status()["lapsed"] == 0
+        finally:
+            holder.kill()

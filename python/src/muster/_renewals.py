@@ -17,7 +17,7 @@ from ._engine.request import Options, Request
 from ._errors import MusterError, Status
 from ._leased import Delivery
 from ._pace import Pace, is_unanswered
-from ._standby import Cover
+from ._standby import Cover, await_standby
 from ._typing import TYPE_CHECKING, Any, Callable, Protocol
 from ._wire import frames
 
@@ -146,6 +146,9 @@ class Renewals:
         self._wakes_at: float | None = None
 
     def add(self, holder: Holder) -> None:
+        """Comes before its first claim."""
+        if holder.period < RENEW_EVERY:
+            await_standby()
         with self._changed:
             due = self._due[holder] = monotonic() + holder.period
             if self._wakes_at is None:

@@ -11,6 +11,7 @@ import pickle
 import posix  # Likewise. Gevent's `waitpid` waits for ever for a child that ended before it was watched.
 import struct
 import sys
+import time  # Its `sleep` is looked up late, since eventlet and gevent may replace it after this import.
 from contextlib import suppress
 from io import BytesIO
 from itertools import count
@@ -20,6 +21,7 @@ from weakref import ref
 from ._engine.settings import numpy_finder
 from ._engine.timing import NEVER
 from ._followed_file import Followed
+from ._net.interrupts import is_from_system
 from ._typing import TYPE_CHECKING, Any, Callable, NamedTuple
 
 if TYPE_CHECKING:
@@ -40,6 +42,7 @@ SECONDS_BETWEEN_STARTS = 3.0
 #: A `timeval`, for a standby that has stopped reading.
 _PATIENCE = struct.pack("ll", 2, 0)
 _SETTINGS_LIFE = 1.0
+_LONGEST_START = 30.0
 
 _numbers = count()
 
@@ -121,13 +124,27 @@ class Cover:
         return self._settings
 
 
+def await_standby() -> None:
+    """Starts it, by telling it of a lease that is never due. On a busy machine that takes longer than a short lease."""
+    if _standby.has_spoken():
+        return
+    message = _Message(-1, number := next(_numbers), number, Terms(b"", b"", NEVER, NEVER))
+    try:
+        _standby.tell(message)
+        end = monotonic() + _LONGEST_START
+        while _standby.has_spoken() is False and monotonic() < end:
+            time.sleep(0.005)
+    finally:
+        _standby.tell(message._replace(terms=None))
+
+
 def shared_clock() -> float:
     """Unlike `monotonic`, it is the same in all processes on every system."""
     return clock_gettime(CLOCK_MONOTONIC)
 
 
-def _by_shared_clock(time: float) -> float:
-    return shared_clock() + time - monotonic()
+def _by_shared_clock(moment: float) -> float:
+    return shared_clock() + moment - monotonic()
 
 
 class _Standby:
@@ -151,6 +168,18 @@ class _Standby:
             # One that has stopped listening stands by until the next has been told.
             for end in (*(self._try_to_tell(message) or ()), *failed):
                 end.close()
+
+    def has_spoken(self) -> bool | None:
+        """Whether it has said that it is ready, or has ended. None if there is no standby."""
+        if (ends := self._ends.get(None)) is None:
+            return None
+        try:
+            ends[1].recv(1, _socket.MSG_PEEK)
+        except OSError as error:
+            if not is_from_system(error):
+                raise
+            return not isinstance(error, BlockingIOError)
+        return True
 
     def forget(self) -> None:
         """A forked child must not keep its parent's standby alive."""
@@ -202,6 +231,7 @@ class _Standby:
         try:
             for end in outbox, inbox, lifeline:
                 end.setblocking(True)
+            held_end.setblocking(False)
             outbox.setsockopt(_socket.SOL_SOCKET, _socket.SO_SNDTIMEO, _PATIENCE)
             outbox.setsockopt(_socket.SOL_SOCKET, _socket.SO_SNDBUF, MOST_MESSAGE_BYTES)
             inbox.setsockopt(_socket.SOL_SOCKET, _socket.SO_RCVBUF, MOST_MESSAGE_BYTES)

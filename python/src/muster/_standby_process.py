@@ -9,6 +9,7 @@ import socket
 import sys
 import threading
 import time
+from contextlib import suppress
 
 from ._engine.engine import Engine
 from ._engine.request import Options, Request
@@ -91,7 +92,10 @@ def _is_running(pid: int) -> bool:
 
 
 def _end_with_holder() -> None:
-    os.read(LIFELINE, 1)
+    """First says that it is ready. The holder leaves that unread, so its end resets the connection."""
+    with suppress(OSError):
+        os.write(LIFELINE, b"!")
+        os.read(LIFELINE, 1)
     os._exit(0)
 
 

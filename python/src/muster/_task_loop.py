@@ -34,11 +34,11 @@ class Loop:
         self.worker = worker
         self._session = session
         self._pid = os.getpid()
+        self._renewals = session.renewals()
+        self._renewals.add(worker)
         self._program = session.driver().engine.tracker.program
         if self._program is not None:
             self._program.loops.add(worker)
-        self._renewals = session.renewals()
-        self._renewals.add(worker)
         self._lock = threading.Lock()
         self._current: Task | None = None
         self._lost_write: str | None = None

@@ -60,6 +60,8 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
 
     def configure(self, n_jobs: int = 1, parallel: Any = None, **options: Any) -> Any:
         """All the `Parallel`s of a block are given one backend, but must not hold up or cancel each other's calls."""
+        if options.get("initializer") or getattr(self, "backend_kwargs", {}).get("initializer"):
+            raise ValueError('the backend "muster" shares its workers, so it runs no initializer: set up in each call')
         raise FallbackToBackend(_BackendOfOneParallel(self._run, nesting_level=self.nesting_level))
 
 

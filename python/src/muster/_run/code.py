@@ -14,10 +14,13 @@ from functools import cached_property
 from importlib.machinery import ExtensionFileLoader, ModuleSpec, PathFinder
 from typing import Any, NamedTuple
 
+from .edits import was_edited_since_import
 from .pickling import digest_of
 
 #: For a file that changed about when it was imported.
 _UNKNOWN = "unknown"
+#: For a version that is no longer in its file.
+_OUTDATED = "outdated"
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 
 #: Each file as it was when its module was first seen. Reloading gives a module another spec.
@@ -141,7 +144,7 @@ def _matches_workers_copies(spec: ModuleSpec | None, used: Module) -> bool:
 def _as_imported(spec: ModuleSpec, imported_since: float = math.inf) -> str | None:
     seen, digest = _seen.get(spec.name, (None, None))
     if seen is not spec:
-        digest = _on_disk(spec)
+        digest = _OUTDATED if not _installation(spec) and was_edited_since_import(spec) else _on_disk(spec)
         with suppress(OSError):  # It may be in an archive.
             if os.stat(str(spec.origin)).st_ctime > imported_since:
                 digest = _UNKNOWN

@@ -57,7 +57,8 @@ class RemoteFuture(Future[T]):
 class Executor(concurrent.futures.Executor):
     """A call is run again if its worker dies, and the first outcome that is stored is its only one."""
 
-    def __init__(self, board: Board, inputs: Inputs, driver: int) -> None:
+    def __init__(self, board: Board, inputs: Inputs, driver: int, has_local_workers: bool) -> None:
+        self._has_local_workers = has_local_workers
         self._board = board
         self._inputs = inputs
         self._driver = driver
@@ -106,7 +107,8 @@ class Executor(concurrent.futures.Executor):
         self._codes.setdefault(code.key, code)
         store, folders = self._inputs.store, current_folders()
         store.require_within_quota(made.data)
-        key = self._numbered(digest_of(pickle.dumps(made.parts)))
+        calls_folder = folders[:1] if self._has_local_workers else []
+        key = self._numbered(digest_of(pickle.dumps([*made.parts, *calls_folder])))
         changed_folders = [] if folders == self._first_folders else folders
         call = Call(key, function, made.parts, store.folder, changed_folders, made.tracking_ids, code.key)
         future: RemoteFuture[Any] = RemoteFuture(self, key)

@@ -12,9 +12,10 @@ import threading
 from abc import ABCMeta
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import suppress
 from contextvars import ContextVar
 from typing import Any, Callable, Literal, NamedTuple, TypeVar
-from weakref import WeakValueDictionary
+from weakref import WeakKeyDictionary, WeakValueDictionary
 
 import cloudpickle
 
@@ -31,6 +32,8 @@ Read = Callable[[str, int], memoryview]
 
 #: The classes that calls were pickled with, by process id and tracking id.
 _sent: WeakValueDictionary[tuple[int, str], type] = WeakValueDictionary()
+#: The attributes with which each copy of a driver's class last came.
+_filled: WeakKeyDictionary[type, set[str]] = WeakKeyDictionary()
 
 
 class Shared:
@@ -278,4 +281,8 @@ def _define_class(name: str, make: Callable[..., type], arguments: tuple[Any, ..
 def _fill_class(kind: type, filling: tuple[Callable[[type, Any], object], Any]) -> None:
     fill, state = filling
     if id(kind) not in _loading.get()[0].classes.originals:
+        for lost in _filled.get(kind, set()).difference(state[0]):
+            with suppress(AttributeError, TypeError):  # A call has removed it, or no class can be without it.
+                type.__delattr__(kind, lost)
+        _filled[kind] = set(state[0])
         fill(kind, state)

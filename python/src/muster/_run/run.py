@@ -68,7 +68,7 @@ class Run:
         self._driver = patiently(self._board.drivers.add)
         self._clear_before(self._driver, self._driver - 1)
         self._inputs = Inputs(Store(self._board, self._folder, self._driver))
-        self.executor = Executor(self._board, self._inputs, self._driver)
+        self.executor = Executor(self._board, self._inputs, self._driver, has_local_workers=launch is None)
         self._event = partial(_event_for, self.client, self.namespace)
 
         def own_event() -> Event:
