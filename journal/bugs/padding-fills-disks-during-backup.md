@@ -6,7 +6,11 @@
 
 **Cause.** A backup pins the log, and the throttle's slowest pace counts entries' bytes. Each sync took 4 KiB whatever it held.
 
-**Fix.** A segment that is begun with under 1 GiB free is not padded. Such a disk is as exposed to spoiled blocks as under 0.5.0. On a roomy one,
-padding can still take the log past its limit until the backup ends. Both would go if a slow backup no longer pinned the log.
+**The first fix** left a segment unpadded if it was begun with under 1 GiB free. That exposed such a disk to spoiled blocks again, and is gone.
 
-**Tests.** `SpoiledBlocksTest.aLowDiskIsNotSpentOnPadding`.
+**Fix.** A slow backup [no longer pins the log](slow-backup-stalls-writers.md) if the disk has room to spool it. If not, it is given up once the log is over its limit
+and only a quarter of the reserve is left beside the next snapshots. And a paced group is charged a block for each entry of small calls, so the throttle slows the padding too.
+
+**Cost.** At the slowest pace a group logs eight entries a second, each with all the calls that have waited. A slow backup of a busy node with a low disk can fail.
+
+**Tests.** `DiskPressureStoriesTest.smallCallsBesideASlowBackupDoNotFillALowDiskWithPadding`.

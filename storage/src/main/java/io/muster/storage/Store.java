@@ -95,9 +95,30 @@ public interface Store {
     /** Free space on the disk, as of a recent look. */
     long freeBytes();
 
+    /** What a sync may add to the log beside the writes that it holds. */
+    default int mostPaddingBytes() {
+        return 0;
+    }
+
     /** See {@link Disk#startNote}. Unlike all else here, a write to it may wait for the disk. */
     default ByteBuffer startNote() {
         return ByteBuffer.allocate(Disk.START_NOTE_BYTES);
+    }
+
+    Spool beginSpool();
+
+    /** A queue of chunks on the disk, for a reader that is too slow to have them kept in memory. */
+    interface Spool {
+        /** The array is never changed. */
+        void add(byte[] chunk);
+
+        /** What has been added and is still in memory. */
+        long backlogBytes();
+
+        /** Later gives the oldest chunk to the taker, on the calling thread. There must be one. */
+        void take(Consumer<byte[]> taker);
+
+        void delete();
     }
 
     /** Writes one snapshot in the background. */

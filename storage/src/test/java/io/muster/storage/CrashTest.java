@@ -70,7 +70,7 @@ public class CrashTest {
     }
 
     public static void startHalfway(Machine machine) {
-        machine.disk.haltAfter(machine.random.nextInt(20));
+        machine.disk.haltAfter(machine.random.nextInt(28));
         try {
             machine.start();
         } catch (UncheckedIOException e) {

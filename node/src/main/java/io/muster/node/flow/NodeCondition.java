@@ -83,6 +83,15 @@ public final class NodeCondition {
         return freeDiskBytes - settings.diskReserveBytes() / 4 * 3 - unsavedBytes - largestSnapshot;
     }
 
+    /** Whether a copy of all the state could be written without making the disk low. */
+    public boolean hasDiskToCopyState() {
+        return freeDiskBytes - stateBytes >= settings.diskReserveBytes() + unsavedBytes + largestSnapshot;
+    }
+
+    public boolean isReserveNearlyGone() {
+        return freeDiskBytes < settings.diskReserveBytes() / 4 + unsavedBytes + largestSnapshot;
+    }
+
     /**
      * By how much the state could grow and still be saved. A byte takes two, as each snapshot is written beside the last.
      * Half of the reserve is left for the log, and a quarter for checkpoints, which may go past this.

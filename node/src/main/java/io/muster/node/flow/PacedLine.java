@@ -68,8 +68,12 @@ public final class PacedLine {
             next = new Stretch(next.bytes.slice(0, pieceBytes), next.beginsRun, false, null);
         }
         bytes -= next.bytes.length();
-        allowance -= pace == ANY_PACE ? 0 : next.bytes.length();
+        charge(next.bytes.length());
         return next;
+    }
+
+    public void charge(int logBytes) {
+        allowance -= pace == ANY_PACE ? 0 : logBytes;
     }
 
     /** Comes at every tick. */

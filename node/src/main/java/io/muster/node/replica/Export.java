@@ -1,6 +1,7 @@
 package io.muster.node.replica;
 
 import io.muster.protocol.MalformedException;
+import io.muster.storage.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Holds a few of a snapshot's {@link SnapshotSlices} for a backup command to fetch. */
 final class Export extends SnapshotJob {
     private static final int HELD_BYTES = 2 * SnapshotSlices.SLICE_BYTES;
-    /** The group saves no snapshot meanwhile, so a command that has died is not waited for. */
+    /** It takes memory or disk meanwhile, so a command that has died is not waited for. */
     private static final long GIVE_UP_MILLIS = 10_000;
 
     final long backup;
@@ -22,6 +23,9 @@ final class Export extends SnapshotJob {
     private long heldBytes;
     private long fetchedAt;
     private boolean delivered;
+    private Store.@Nullable Spool spool;
+    private long spooledSlices;
+    private boolean readsSpool;
 
     Export(GroupReplica group, long backup, NodeView view) {
         super(group);
@@ -40,7 +44,8 @@ final class Export extends SnapshotJob {
         if (taken != count) {
             throw new MalformedException("the next slice is " + taken + ", not " + count);
         }
-        delivered = isDrained() && slices.isEmpty();
+        readSpool();
+        delivered = isDrained() && slices.isEmpty() && spooledSlices == 0;
         List<byte[]> next = new ArrayList<>();
         long bytes = 0;
         for (Iterator<byte[]> held = slices.iterator(); held.hasNext() && bytes < SnapshotSlices.SLICE_BYTES; ) {
@@ -50,17 +55,50 @@ final class Export extends SnapshotJob {
         return delivered ? null : next;
     }
 
+    /** Sends the rest through the disk, so that the snapshot can end however slowly it is fetched. */
+    void spoolTo(Store store) {
+        if (spool == null && !isDrained()) {
+            spool = store.beginSpool();
+        }
+    }
+
+    boolean hasSpool() {
+        return spool != null;
+    }
+
+    private void readSpool() {
+        if (spool != null && spooledSlices > 0 && !readsSpool && heldBytes < HELD_BYTES) {
+            readsSpool = true;
+            spool.take(slice -> {
+                readsSpool = false;
+                spooledSlices--;
+                hold(slice);
+                readSpool();
+            });
+        }
+    }
+
+    private void hold(byte[] slice) {
+        slices.add(slice);
+        heldBytes += slice.length;
+    }
+
     @Override
     boolean hasRoom() {
-        return heldBytes < HELD_BYTES;
+        return spool == null ? heldBytes < HELD_BYTES : spool.backlogBytes() < HELD_BYTES;
     }
 
     @Override
     void write(byte[] chunk) {
         for (byte[] slice : pastHeader ? SnapshotSlices.of(chunk) : List.<byte[]>of()) {
-            slices.add(slice);
-            heldBytes += slice.length;
+            if (spool == null) {
+                hold(slice);
+            } else {
+                spool.add(slice);
+                spooledSlices++;
+            }
         }
+        readSpool();
         pastHeader = true; // The first chunk is the replica's place in its log, which means nothing elsewhere.
     }
 
@@ -69,10 +107,18 @@ final class Export extends SnapshotJob {
 
     @Override
     boolean isOver() {
-        boolean forsaken = view.now() - fetchedAt > GIVE_UP_MILLIS;
-        if (forsaken) {
+        boolean over = delivered || view.now() - fetchedAt > GIVE_UP_MILLIS;
+        if (over) {
             cancel();
         }
-        return delivered || forsaken;
+        return over;
+    }
+
+    @Override
+    void cancel() {
+        super.cancel();
+        if (spool != null) {
+            spool.delete();
+        }
     }
 }

@@ -22,9 +22,10 @@ public record Exports(Replicas groups) {
     public byte[] fetch(ByteReader arguments) {
         GroupReplica group = groups.find((int) number(arguments));
         long backup = number(arguments);
-        return group != null && groups.snapshots.jobOf(group) instanceof Export export && export.backup == backup
+        return group != null && groups.snapshots.exportOf(group) instanceof Export export && export.backup == backup
                 ? Values.result(export.fetch(number(arguments)))
-                : Status.FAILED.result("a group has split or moved, or another backup has begun");
+                : Status.FAILED.result(
+                        "a group has split or moved, its node is short of room, or another backup has begun");
     }
 
     private static long number(ByteReader arguments) {

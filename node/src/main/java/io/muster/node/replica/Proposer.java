@@ -28,6 +28,9 @@ final class Proposer implements BulkWindow.Source {
     private final EntryBatch gathered = new EntryBatch();
     private final PacedLine bulk = new PacedLine();
 
+    /** An entry may get a sync to itself, whose padding would far outweigh a few small calls. */
+    private int paddingBytes;
+
     private final BatchesInFlight inFlight = new BatchesInFlight();
 
     /** The entries that are bulk or awaited, until they are known to be applied. */
@@ -94,7 +97,8 @@ final class Proposer implements BulkWindow.Source {
     }
 
     /** Each class keeps to the pace by itself, so that small calls never wait for bulk's share. */
-    void setPace(long pace, long now) {
+    void setPace(long pace, int mostPaddingBytes, long now) {
+        paddingBytes = mostPaddingBytes;
         small.setPace(pace, now);
         bulk.setPace(pace, now);
         gatherSmall();
@@ -211,6 +215,7 @@ final class Proposer implements BulkWindow.Source {
     /** Even if nothing has gathered, as an empty entry moves the group's clock. */
     void proposeGathered() {
         Room offered = room.get();
+        small.charge(gathered.isEmpty() ? 0 : paddingBytes);
         gathered.drainTo(run -> leader.propose(entryOf(offered, run)));
         long end = group.raft().log().lastIndex();
         inFlight.onProposed(end, view.clock().nanos());

@@ -45,7 +45,7 @@ final class Snapshots {
     private final ReplicaOutbox outbox;
     private final NodeBudget budget;
     private final ReplicaKeeper groups;
-    /** A group has one job at most, besides an upload that has closed its snapshot. */
+    /** A group has one job at most, besides an upload and an export that have closed their snapshots. */
     private final List<SnapshotJob> jobs = new ArrayList<>();
 
     private final List<SnapshotDownload> downloads = new ArrayList<>();
@@ -113,12 +113,14 @@ final class Snapshots {
 
     /** A backup cannot wait, as the whole cluster is paused for it. What it displaces is started again later. */
     void export(GroupReplica group, long backup) {
+        cancel(exportOf(group));
         start(group, () -> new Export(group, backup, view));
     }
 
     void cancel(GroupReplica group) {
         cancel(jobOf(group));
         cancel(uploadOf(group));
+        cancel(exportOf(group));
     }
 
     /** The node's new process has had no start of these, so they could only keep its refill waiting until they stall. */
@@ -182,7 +184,7 @@ final class Snapshots {
 
     /** Whether saves, or the uploads that they wait for, are getting on. An export that is not will soon be given up. */
     boolean isAdvancing() {
-        return view.now() < advancingUntil || jobs.stream().anyMatch(Export.class::isInstance);
+        return view.now() < advancingUntil || jobs.stream().anyMatch(job -> job instanceof Export && !job.isDrained());
     }
 
     /** What the open snapshots keep of values that have changed since. */
@@ -326,7 +328,11 @@ final class Snapshots {
     }
 
     private static boolean isAwaited(SnapshotJob job) {
-        return (job instanceof SnapshotUpload && !job.isDrained()) || job instanceof Export;
+        return isSent(job) && !job.isDrained();
+    }
+
+    private static boolean isSent(SnapshotJob job) {
+        return job instanceof SnapshotUpload || job instanceof Export;
     }
 
     private @Nullable SnapshotJob nextReadyJob() {
@@ -342,6 +348,7 @@ final class Snapshots {
     private void planSave() {
         policy.review();
         uploads().forEach(this::makeWayForSave);
+        jobsOfKind(Export.class).forEach(this::makeWayForSave);
         GroupReplica group =
                 jobs.stream().anyMatch(SnapshotJob.Save.class::isInstance) ? null : policy.next(this::maySave);
         if (group != null) {
@@ -361,6 +368,19 @@ final class Snapshots {
                         : 0);
         if (upload.waitsForPeer() && policy.isOverdue(upload.group, upload.isStuck() ? 1 : 2)) {
             cancel(upload);
+        }
+    }
+
+    /** Nor must a slow backup. Without the disk to spool it, calls are slowed, and it ends before the log fills the disk. */
+    private void makeWayForSave(Export export) {
+        if (budget.condition().hasDiskToCopyState()) {
+            if (pressed || callsMaySoonWait || policy.isOverdue(export.group, 0.5)) {
+                export.spoolTo(store);
+            }
+        } else if (budget.condition().isReserveNearlyGone()
+                && (export.hasSpool() || (!export.isDrained() && policy.isOverdue(export.group, 1)))) {
+            LOG.warn("Group {}: giving up a slow backup, which would fill the disk", export.group.id);
+            cancel(export);
         }
     }
 
@@ -399,16 +419,25 @@ final class Snapshots {
     @Nullable
     SnapshotJob jobOf(GroupReplica group) {
         return jobs.stream()
-                .filter(job -> job.group == group && !(job instanceof SnapshotUpload && job.isDrained()))
+                .filter(job -> job.group == group && !(isSent(job) && job.isDrained()))
                 .findFirst()
                 .orElse(null);
     }
 
     private List<SnapshotUpload> uploads() {
-        return jobs.stream()
-                .filter(SnapshotUpload.class::isInstance)
-                .map(SnapshotUpload.class::cast)
-                .toList();
+        return jobsOfKind(SnapshotUpload.class);
+    }
+
+    private <T> List<T> jobsOfKind(Class<T> kind) {
+        return jobs.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    @Nullable
+    Export exportOf(GroupReplica group) {
+        return jobsOfKind(Export.class).stream()
+                .filter(export -> export.group == group)
+                .findFirst()
+                .orElse(null);
     }
 
     private @Nullable SnapshotUpload uploadOf(GroupReplica group) {

@@ -125,7 +125,7 @@ final class Throttle {
                 if (refillPace != ANY_PACE && primary.lags.owedBytes() > 0) {
                     pace = Math.min(pace, (long) ((double) refillPace * primary.lags.owedBytes() / owedBytes));
                 }
-                primary.proposer.setPace(Math.max(pace, SLOWEST_PACE), now);
+                primary.proposer.setPace(Math.max(pace, SLOWEST_PACE), store.mostPaddingBytes(), now);
             }
         }
         return refillPace != ANY_PACE && snapshotBytes > 0;

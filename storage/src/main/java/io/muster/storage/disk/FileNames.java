@@ -7,6 +7,8 @@ import java.util.regex.Pattern;
 public final class FileNames {
     public static final String IDENTITY = "identity";
     public static final String NEXT_IDENTITY = "identity.new";
+    public static final String LAST_FRAME = "last-frame";
+    public static final String NEXT_LAST_FRAME = "last-frame.new";
     public static final String START_NOTE = "failed-starts";
 
     private static final String SEGMENT_PREFIX = "log-";
@@ -14,7 +16,7 @@ public final class FileNames {
     private static final String OUTVOTED_PREFIX = "outvoted-";
     private static final Pattern SEGMENT = Pattern.compile("log-[0-9]{12}");
     private static final Pattern NEWEST = Pattern.compile("newest-[0-9]+");
-    private static final Pattern SPARE = Pattern.compile("spare-[0-9]+");
+    private static final Pattern SPARE_OR_SPOOL = Pattern.compile("(spare|spool)-[0-9]+");
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot--?[0-9]+-[0-9a-f]{16}");
 
     private static final Pattern SHELF = Pattern.compile("entries-[0-9]+-[0-9a-f]{16}");
@@ -45,6 +47,10 @@ public final class FileNames {
 
     public static String spare(long number) {
         return "spare-" + number;
+    }
+
+    public static String spool(long number) {
+        return "spool-" + number;
     }
 
     public static String snapshot(int group, long salt) {
@@ -102,7 +108,7 @@ public final class FileNames {
     }
 
     public static boolean isScratch(String name) {
-        return SPARE.matcher(name).matches() || name.equals(NEXT_IDENTITY);
+        return SPARE_OR_SPOOL.matcher(name).matches() || name.equals(NEXT_IDENTITY) || name.equals(NEXT_LAST_FRAME);
     }
 
     public static boolean isSetAside(String name) {

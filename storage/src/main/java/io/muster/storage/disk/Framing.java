@@ -36,7 +36,7 @@ public final class Framing {
         return random.nextLong(1, Long.MAX_VALUE);
     }
 
-    static int checksum(byte[] bytes, int offset, int length) {
+    public static int checksum(byte[] bytes, int offset, int length) {
         var crc = new CRC32C();
         crc.update(bytes, offset, length);
         return (int) crc.getValue();

@@ -100,6 +100,11 @@ public final class FrozenStore implements Store {
     public void rollLog() {}
 
     @Override
+    public Spool beginSpool() {
+        throw new UnsupportedOperationException("a frozen store writes nothing");
+    }
+
+    @Override
     public long freeBytes() {
         return Long.MAX_VALUE;
     }

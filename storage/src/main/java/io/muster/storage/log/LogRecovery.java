@@ -90,18 +90,24 @@ final class LogRecovery {
             disk.syncDirectory();
         }
         if (scan.newestSegment() > 0) {
-            var newest = disk.open(FileNames.segment(scan.newestSegment()));
             if (!endsAtMark) {
-                persistLastFrame(newest);
+                LastFrame.read(
+                                disk,
+                                scan.newestSegment(),
+                                scan.lastFrameOffset(),
+                                state.end().offset())
+                        .persist(disk);
             }
-            if (scan.endsInEarlierFormat()) {
-                newest.close(); // A seal would tell its own release that the next segment is missing.
-            } else {
-                segments.sealLater(new FrameWriter(newest, state.end()));
+            // A seal would tell an earlier release that the next segment is missing.
+            if (!scan.endsInEarlierFormat()) {
+                segments.sealLater(new FrameWriter(disk.open(FileNames.segment(scan.newestSegment())), state.end()));
             }
         }
         if (behindMark) {
-            LOG.warn("The data folder is an old copy: this machine has since synced more to it, or to a copy of it");
+            // A recycled segment holds other bytes past its end, so a spoiled block cannot be told from an unwritten
+            // one.
+            LOG.warn("The log lacks writes that this machine has synced. Either the drive has spoiled its end, or the"
+                    + " data folder is an old copy. Its replicas count as having lost data");
             state.logIndex().markDamaged();
         }
         if (state.logIndex().damaged()) {
@@ -110,14 +116,6 @@ final class LogRecovery {
             deleteAll(this::isUnneeded);
         }
         startSegment(segments);
-    }
-
-    /** Writes the frame again before syncing it: after a failed sync, pages can be readable and yet never be written. */
-    private void persistLastFrame(Disk.Handle segment) throws IOException {
-        var frame = new byte[Math.toIntExact(state.end().offset() - scan.lastFrameOffset())];
-        segment.read(scan.lastFrameOffset(), frame, 0, frame.length);
-        segment.write(scan.lastFrameOffset(), frame, frame.length);
-        segment.sync();
     }
 
     private void resumeDamaged(Segments segments) throws IOException {

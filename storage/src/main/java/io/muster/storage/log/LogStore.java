@@ -8,6 +8,7 @@ import io.muster.storage.Store;
 import io.muster.storage.StoreSettings;
 import io.muster.storage.StoreThreads;
 import io.muster.storage.disk.Disk;
+import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FilePosition;
 import io.muster.storage.disk.Framing;
 import io.muster.storage.disk.FreeSpace;
@@ -45,6 +46,7 @@ public final class LogStore implements Store {
     /** Once a later write is synced, all segments but the newest have been sealed. */
     private long writtenAtRoll;
 
+    private long spools;
     private boolean shelving;
     private long refusedShelfBytes;
     private Progress synced = new Progress(0, 0);
@@ -64,6 +66,7 @@ public final class LogStore implements Store {
     public Contents load() {
         invariant(writer == null, "a store is loaded once");
         try {
+            LastFrame.finishPersisting(disk);
             var recovery = new LogRecovery(disk);
             lineage = recovery.lineageOr(Framing.randomNonZero(random));
             logIndex = recovery.logIndex();
@@ -112,6 +115,11 @@ public final class LogStore implements Store {
     @Override
     public List<String> outvotedCopies() {
         return outvoted.names();
+    }
+
+    @Override
+    public Spool beginSpool() {
+        return new SpoolFile(disk, workers, freeSpace, FileNames.spool(++spools));
     }
 
     private SnapshotFile newSnapshot(int group) {
@@ -263,6 +271,11 @@ public final class LogStore implements Store {
         }
         writtenAtLastLook = written;
         return freeSpace.bytes();
+    }
+
+    @Override
+    public int mostPaddingBytes() {
+        return disk.blockBytes() - 1;
     }
 
     @Override

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * adds zeros for the next ones to replace. Large frames are not, since zeros would double the traffic just when it is heavy.
  */
 final class Segments {
-    /** Slowing the callers hardly slows their padding, which must not fill a disk while something pins the log. */
-    private static final long LEAST_FREE_BYTES_TO_PAD = 1L << 30;
-
     private static final int SMALL_FRAME_BYTES = 16 << 10;
 
     /** Spares are kept only while the free space is this many times what they may take. */
@@ -43,7 +40,6 @@ final class Segments {
     private final Deque<Long> live = new ArrayDeque<>();
     private final Deque<String> spares = new ArrayDeque<>();
     private @Nullable FrameWriter current;
-    private int blockBytes = 1;
     private FilePosition syncedEnd = FilePosition.NOWHERE;
     private long timesCopied;
 
@@ -88,8 +84,7 @@ final class Segments {
         FileOrigin origin = FileOrigin.begin(disk, checkpoint.segment(), scratch, timesCopied);
         new SegmentHead(lineage, syncedEnd, checkpoint, origin, shelves).encode(head);
         next.write(head.takePayload());
-        blockBytes = disk.freeBytes() < LEAST_FREE_BYTES_TO_PAD ? 1 : disk.blockBytes();
-        if (next.end().offset() % blockBytes != 0) {
+        if (next.end().offset() % disk.blockBytes() != 0) {
             next.write(filled(next, new Change.Padding(1).encoded())); // An empty frame would be a seal.
         }
         next.sync();
@@ -120,7 +115,7 @@ final class Segments {
 
     /** Pads a frame to the end of its last block, which a power loss could otherwise spoil while the next is written. */
     private Payload filled(FrameWriter file, Payload frame) {
-        int gap = Math.floorMod(-file.endAfter(frame), blockBytes);
+        int gap = Math.floorMod(-file.endAfter(frame), disk.blockBytes());
         return gap == 0 ? frame : Payload.join(frame, new Change.Padding(gap).encoded());
     }
 

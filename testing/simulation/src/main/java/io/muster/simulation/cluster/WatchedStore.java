@@ -186,6 +186,16 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public Spool beginSpool() {
+        return store.beginSpool();
+    }
+
+    @Override
+    public int mostPaddingBytes() {
+        return store.mostPaddingBytes();
+    }
+
+    @Override
     public ByteBuffer startNote() {
         return store.startNote();
     }

@@ -2,6 +2,7 @@ package io.muster.simulation.scenario;
 
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.Operation;
@@ -9,6 +10,7 @@ import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,6 +23,7 @@ class DiskPressureStoriesTest extends Story {
     private static final long MEBIBYTE = 1 << 20;
 
     private final Random random = new Random(1);
+    private long backups;
     private int writes;
     private boolean isRefused;
 
@@ -37,13 +40,16 @@ class DiskPressureStoriesTest extends Story {
     void aBackupThatStopsFetchingDoesNotLetTheLogOutgrowItsLimit() {
         openBackupBesideWriter();
 
-        world.runFor(9 * SECOND);
+        long longestLog = 0;
+        for (int i = 0; i < 900; i++) {
+            world.runFor(10 * MILLISECOND);
+            longestLog = Math.max(longestLog, primary().running().store().logBytes());
+        }
 
-        assertThat(primary().running().status().logBytes()).isBetween(8 * MEBIBYTE, 32 * MEBIBYTE);
+        assertThat(longestLog).isBetween(8 * MEBIBYTE, 32 * MEBIBYTE);
     }
 
     @Test
-    @ExpectedToFail("a backup's open snapshot keeps the log from being freed")
     void writersKeepAQuarterOfTheirPaceBesideASlowBackup() {
         SimulatedClient backup = openBackupBesideWriter();
         int usual = writes;
@@ -55,6 +61,46 @@ class DiskPressureStoriesTest extends Story {
         }
 
         assertThat(writes).isGreaterThan(usual / 4);
+    }
+
+    @Test
+    void aBackupThatWentThroughTheDiskHoldsEveryValueAsItWas() {
+        SimulatedClient writer = cluster.connect("writer", null);
+        for (int i = 0; i < 30; i++) {
+            assertThat(resultOf(write(writer, 30)).isOk()).isTrue();
+        }
+        SimulatedClient backup = openBackup();
+        keepWriting(writer, 30);
+
+        within(5 * SECOND, this::hasSpool);
+
+        String fetched = fetchAll(backup);
+        assertThat(fetched.length() / VALUE_BYTES).isEqualTo(30);
+        Random again = new Random(1);
+        for (int i = 0; i < 30; i++) {
+            assertThat(fetched.indexOf(new String(nextValue(again), ISO_8859_1)))
+                    .isNotNegative();
+        }
+        within(SECOND, () -> !hasSpool());
+    }
+
+    @Test
+    void smallCallsBesideASlowBackupDoNotFillALowDiskWithPadding() {
+        SimulatedClient writer = cluster.connect("writer", null);
+        for (int i = 0; i < 15; i++) {
+            assertThat(resultOf(write(writer, 15)).isOk()).isTrue();
+        }
+        world.runFor(5 * SECOND);
+        Machine source = primary();
+        source.drive().disk().spoilWholeBlocksOf(4096);
+        source.drive().disk().setCapacity(source.drive().disk().usedBytes() + 7 * MEBIBYTE);
+        SimulatedClient backup = openBackup();
+
+        for (int i = 0; i < 30; i++) {
+            fetch(backup, 0);
+            add(100);
+            assertThat(source.drive().disk().freeBytes()).isGreaterThan(MEBIBYTE / 4);
+        }
     }
 
     @Test
@@ -84,25 +130,56 @@ class DiskPressureStoriesTest extends Story {
     private SimulatedClient openBackupBesideWriter() {
         keepWriting(cluster.connect("writer", null), 30);
         world.runFor(SECOND);
+        return openBackup();
+    }
+
+    private boolean hasSpool() {
+        return primary().drive().disk().list().stream().anyMatch(name -> name.startsWith("spool-"));
+    }
+
+    private Object fetch(SimulatedClient backup, int taken) {
+        return valueOf(backup.muster()
+                .readAsync(Operation.NODE_TYPE, "node", "backup-fetch", GROUP, backups, taken)
+                .exceptionally(refusal -> refusal));
+    }
+
+    private String fetchAll(SimulatedClient backup) {
+        List<String> all = new ArrayList<>();
+        while (fetch(backup, all.size()) instanceof List<?> slices) {
+            slices.forEach(slice -> all.add(new String((byte[]) slice, ISO_8859_1)));
+        }
+        return String.join("", all);
+    }
+
+    private static byte[] nextValue(Random random) {
+        byte[] bytes = new byte[VALUE_BYTES];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+
+    private SimulatedClient openBackup() {
         AtomicBoolean isPaused = new AtomicBoolean();
-        cluster.operator().changeEveryGroup("pause", List.of(1L), () -> isPaused.set(true));
+        cluster.operator().changeEveryGroup("pause", List.of(++backups), () -> isPaused.set(true));
         within(SECOND, isPaused::get);
         SimulatedClient backup = clientOnlyOf(primary());
-        Answer opened = backup.follow(backup.muster().readAsync(Operation.NODE_TYPE, "node", "backup-open", GROUP, 1));
+        Answer opened =
+                backup.follow(backup.muster().readAsync(Operation.NODE_TYPE, "node", "backup-open", GROUP, backups));
         assertThat(resultOf(opened).isOk()).isTrue();
-        cluster.operator().changeEveryGroup("resume", List.of(1L), () -> {});
+        cluster.operator().changeEveryGroup("resume", List.of(backups), () -> {});
         return backup;
     }
 
+    private Answer write(SimulatedClient writer, int values) {
+        byte[] value = nextValue(random);
+        return writer.follow(writer.muster().callAsync("value", TAG + writes++ % values, "set", (Object) value));
+    }
+
     private void keepWriting(SimulatedClient writer, int values) {
-        byte[] value = new byte[VALUE_BYTES];
-        random.nextBytes(value);
-        writer.follow(writer.muster().callAsync("value", TAG + writes++ % values, "set", (Object) value))
-                .then(result -> {
-                    isRefused = !result.isOk();
-                    if (!isRefused) {
-                        world.after(10 * MILLISECOND, () -> keepWriting(writer, values));
-                    }
-                });
+        write(writer, values).then(result -> {
+            isRefused = !result.isOk();
+            if (!isRefused) {
+                world.after(10 * MILLISECOND, () -> keepWriting(writer, values));
+            }
+        });
     }
 }
