@@ -9,7 +9,7 @@ throttle took the saves for hung, and stopped slowing the writers.
 
 **Fix.** An open export counts as progress, since it either goes on or is given up.
 
-**Cost.** Bulk writers are slow for up to 10 s after a backup is interrupted. They are also slow throughout a backup over a thin link, which is still open:
-the export would have to be spooled to the disk.
+**Cost.** Bulk writers are slow for up to 10 s after a backup is interrupted. They were also slow throughout a backup over a thin link. Both now take a low disk, since
+the export is [spooled](slow-backup-stalls-writers.md).
 
 **Tests.** `DiskPressureStoriesTest.aBackupThatStopsFetchingDoesNotLetTheLogOutgrowItsLimit`.

@@ -95,6 +95,14 @@ public interface Store {
     /** Free space on the disk, as of a recent look. */
     long freeBytes();
 
+    /** Keeps others on the disk from taking the room that later snapshots need, as far as that leaves {@code unheld} free. */
+    default void holdRoom(long needed, long unheld) {}
+
+    /** Whether a write has met a full disk, and waits for room. */
+    default boolean isOutOfRoom() {
+        return false;
+    }
+
     /** What a sync may add to the log beside the writes that it holds. */
     default int mostPaddingBytes() {
         return 0;

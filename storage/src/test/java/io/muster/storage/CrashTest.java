@@ -8,10 +8,13 @@ import io.muster.protocol.Payload;
 import io.muster.storage.Store.Contents;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 public class CrashTest {
     @Property(tries = 25, seed = "1", shrinking = ShrinkingMode.OFF)
@@ -58,6 +61,28 @@ public class CrashTest {
             assertThat(machine.store.lineage() != lineage).isEqualTo(lostPower);
             assertThat(machine.files("snapshot-")).hasSize(found.snapshots().size());
         }
+    }
+
+    @Property(tries = 300, seed = "1", shrinking = ShrinkingMode.OFF)
+    void aDiskThatIsFullNowAndThenLosesNoWrite(@ForAll long seed, @ForAll boolean settles) {
+        var machine = new Machine(seed, 300);
+        machine.start();
+        machine.disk.fillToTheBrim();
+        var workload = new Workload(machine, new Model());
+        for (int i = 0; i < 60; i++) {
+            machine.disk.setCapacity(machine.disk.usedBytes() + machine.random.nextInt(150));
+            machine.store.freeBytes();
+            workload.run(8);
+        }
+        machine.disk.setCapacity(1 << 20);
+        machine.store.freeBytes();
+        var allowed = settles ? List.of(workload.settle()) : workload.allowedStates();
+        assertThat(machine.failures).isEmpty();
+
+        Contents contents = machine.reboot();
+
+        assertThat(contents.damaged()).isFalse();
+        assertThat(Model.of(contents)).isIn(allowed);
     }
 
     private static boolean crash(Machine machine) {
@@ -117,8 +142,9 @@ public class CrashTest {
         assertThat(Model.of(machine.reboot())).isEqualTo(expected).isNotEqualTo(new Model());
     }
 
-    @Test
-    void aFullDiskStopsTheStoreAndLosesNothing() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFullDiskHoldsUpTheStoreAndLosesNothing(boolean roomComesBack) {
         var machine = new Machine(1, 4096);
         machine.start();
         machine.commit(0, 1, "kept");
@@ -126,7 +152,14 @@ public class CrashTest {
         machine.store.append(0, 2, 1, Payload.of(bytes("x".repeat(5000))));
         machine.settle();
 
-        assertThat(machine.failures).singleElement().asString().contains("No space");
-        assertThat(entries(machine.reboot(), 0)).containsExactly("kept");
+        assertThat(machine.failures).isEmpty();
+        assertThat(machine.store.synced()).isEqualTo(1);
+        if (roomComesBack) {
+            machine.disk.setCapacity(1 << 20);
+            machine.store.freeBytes();
+            machine.settle();
+        }
+        assertThat(entries(machine.reboot(), 0))
+                .isEqualTo(roomComesBack ? List.of("kept", "x".repeat(5000)) : List.of("kept"));
     }
 }

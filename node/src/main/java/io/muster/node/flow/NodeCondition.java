@@ -145,6 +145,8 @@ public final class NodeCondition {
         stateBytes = totalStateBytes;
         largestCallBytes = settings.largestCallBeside(stateBytes);
         largestAttemptBytes = settings.largestAttemptBeside(stateBytes);
+        long forLog = Math.max(0, settings.diskReserveBytes() / 2 - store.logBytes());
+        store.holdRoom(totalUnsavedBytes + largestSnapshotBytes + forLog, settings.diskReserveBytes() / 4);
         freeDiskBytes = store.freeBytes();
         unsavedBytes = totalUnsavedBytes;
         largestSnapshot = largestSnapshotBytes;

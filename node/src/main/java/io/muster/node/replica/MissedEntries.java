@@ -2,6 +2,7 @@ package io.muster.node.replica;
 
 import io.muster.node.entry.Commands;
 import io.muster.node.entry.ListGrowth;
+import io.muster.node.flow.NodeCondition;
 import io.muster.replication.Entry;
 import io.muster.replication.LogPosition;
 import io.muster.replication.RaftMessage;
@@ -32,6 +33,9 @@ final class MissedEntries {
 
     /** Fewer bytes of entries are not worth a snapshot, however low the disk is. */
     private static final long SLIGHT_BYTES = 256 << 10;
+
+    /** Several ticks, in which the store is asked to look at its disk, and does so. */
+    private static final long LOOK_MILLIS = 250;
 
     // How many primaries' queues may wait for the disk.
     private static final int UNSYNCED_QUEUES = 8;
@@ -75,6 +79,8 @@ final class MissedEntries {
     private final List<Taken> takenLists = new ArrayList<>();
 
     private long takenListBytes;
+    private long tickedAtNanos;
+    private long freeDiskKnownAt;
 
     /** By group, when uncommitted entries were first refused. */
     private final Int2LongMap refusedSince = new Int2LongOpenHashMap();
@@ -83,6 +89,7 @@ final class MissedEntries {
         this.view = view;
         this.store = store;
         this.budget = budget;
+        tickedAtNanos = view.clock().nanos();
     }
 
     /** The message as the replica is to receive it. */
@@ -115,6 +122,10 @@ final class MissedEntries {
     }
 
     void tick(long now) {
+        if (hasStoodStill()) {
+            freeDiskKnownAt = now + LOOK_MILLIS;
+        }
+        tickedAtNanos = view.clock().nanos();
         taken.removeIf(each -> each.isOverAt(now));
         if (takenLists.removeIf(each -> each.isOverAt(now))) {
             takenListBytes = takenLists.stream().mapToLong(each -> each.bytes).sum();
@@ -133,6 +144,9 @@ final class MissedEntries {
             return Verdict.TAKE;
         }
         boolean committed = previous.index() < commit;
+        if (mayFillDisk(entries, committed) && (committed || !isNeeded(group))) {
+            return Verdict.WAIT;
+        }
         Growth growth = Growth.of(group, entries);
         if (committed || growth.beyondOffer == 0) {
             endRefusal(group, previous);
@@ -154,7 +168,7 @@ final class MissedEntries {
             endRefusal(group, previous);
         } else if (committed) {
             return most > bearable && group.unappliedBytes() == 0 ? Verdict.ASK_FOR_SNAPSHOT : Verdict.WAIT;
-        } else if (now - refusedSince.computeIfAbsent(group.id, _ -> now) < NEEDED_AFTER_MILLIS) {
+        } else if (!isNeeded(group)) {
             return Verdict.WAIT;
         }
         if (group.replica.holds(previous)) {
@@ -166,6 +180,33 @@ final class MissedEntries {
             }
         }
         return Verdict.TAKE;
+    }
+
+    /** What was sent while this node stood still came with no offer of its disk, and arrives all at once. */
+    private boolean mayFillDisk(List<Entry> entries, boolean committed) {
+        NodeCondition condition = budget.condition();
+        if (!condition.isDiskLow()) {
+            return false;
+        }
+        long bytes = entries.stream().mapToLong(Entry::length).sum();
+        return bytes + store.unsyncedBytes() >= SLIGHT_BYTES
+                && (isFreeDiskOldNews() || (!committed && bytes > condition.lastResortDiskBytes()));
+    }
+
+    private boolean isFreeDiskOldNews() {
+        return hasStoodStill() || view.now() < freeDiskKnownAt;
+    }
+
+    /** Not by the turn's time, which may have been read before the standstill. */
+    private boolean hasStoodStill() {
+        return (view.clock().nanos() - tickedAtNanos) / 1_000_000
+                > view.settings().timing().electionMillis();
+    }
+
+    /** Notes a refusal of uncommitted entries, and says whether such refusals have gone on for too long. */
+    private boolean isNeeded(GroupReplica group) {
+        long now = view.now();
+        return now - refusedSince.computeIfAbsent(group.id, _ -> now) >= NEEDED_AFTER_MILLIS;
     }
 
     private static long growthByLists(List<Entry> entries) {

@@ -347,6 +347,10 @@ final class Snapshots {
 
     private void planSave() {
         policy.review();
+        if (store.isOutOfRoom()) {
+            giveUpUnfinishedFiles();
+            return;
+        }
         uploads().forEach(this::makeWayForSave);
         jobsOfKind(Export.class).forEach(this::makeWayForSave);
         GroupReplica group =
@@ -354,6 +358,13 @@ final class Snapshots {
         if (group != null) {
             start(group, () -> new SnapshotJob.Save(group, store));
         }
+    }
+
+    /** They would keep the last room from the log, and nodes that share a disk would wait for each other's for ever. */
+    private void giveUpUnfinishedFiles() {
+        jobsOfKind(SnapshotJob.Save.class).forEach(this::cancel);
+        jobsOfKind(Export.class).stream().filter(Export::hasSpool).forEach(this::cancel);
+        List.copyOf(downloads).forEach(download -> cancelDownload(download.group));
     }
 
     /** A slow peer must not keep the log from being freed. Starting again is the last resort: it might never finish. */

@@ -84,11 +84,12 @@ final class TrialDisk implements Disk {
     public void rename(String from, String to) throws IOException {
         try (Held _ = share()) {
             old.remove(to);
-            if (old.remove(from)) {
+            if (old.contains(from)) {
                 boolean setsAside = to.equals(FileNames.setAside(from));
                 invariant(setsAside || FileNames.isScratch(to), "an old file is only set aside or freed");
                 folder.open((setsAside ? files.setAside() : files.deleted()) + from)
                         .close();
+                old.remove(from);
             } else {
                 folder.rename(realName(from), realName(to));
             }
@@ -98,8 +99,9 @@ final class TrialDisk implements Disk {
     @Override
     public void delete(String name) throws IOException {
         try (Held _ = share()) {
-            if (old.remove(name)) {
+            if (old.contains(name)) {
                 folder.open(files.deleted() + name).close();
+                old.remove(name);
             } else {
                 folder.delete(realName(name));
             }
@@ -123,6 +125,11 @@ final class TrialDisk implements Disk {
     @Override
     public long freeBytes() throws IOException {
         return folder.freeBytes();
+    }
+
+    @Override
+    public long holdRoom(long bytes) throws IOException {
+        return folder.holdRoom(bytes);
     }
 
     @Override

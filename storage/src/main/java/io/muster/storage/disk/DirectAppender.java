@@ -23,6 +23,9 @@ final class DirectAppender implements Closeable {
         void beforeWrite() throws IOException;
 
         void afterWrite(long end) throws IOException;
+
+        /** Returns what to throw. */
+        IOException afterFailedWrite(IOException failure) throws IOException;
     }
 
     private final NativeFile file;
@@ -74,12 +77,19 @@ final class DirectAppender implements Closeable {
         if (!hasUnwritten) {
             return;
         }
-        hasUnwritten = false; // A write that fails is never tried again.
+        hasUnwritten = false;
         int tail = buffer.position() % BLOCK_BYTES;
         int whole = buffer.position() - tail;
         buffer.put(FrameWriter.ZEROS, 0, -tail & (BLOCK_BYTES - 1)).flip();
         witness.beforeWrite();
-        file.write(buffer, start);
+        try {
+            file.write(buffer, start);
+        } catch (IOException e) {
+            IOException failure = witness.afterFailedWrite(e);
+            hasUnwritten = failure instanceof DiskFullException; // No other write that fails is tried again.
+            buffer.clear().position(whole + tail);
+            throw failure;
+        }
         witness.afterWrite(start + buffer.limit());
         buffer.limit(whole + tail).position(whole).compact();
         start += whole;

@@ -9,7 +9,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * One flat folder of files, and a mark kept outside it. A power loss may keep any part of what was not synced: a file's
- * bytes need {@link Handle#sync}, and its creation, renaming or deletion needs {@link #syncDirectory}.
+ * bytes need {@link Handle#sync}, and its creation, renaming or deletion needs {@link #syncDirectory}. Whatever
+ * makes, renames or writes a file may throw {@link DiskFullException}.
  */
 public interface Disk {
     int START_NOTE_BYTES = 4096;
@@ -39,6 +40,11 @@ public interface Disk {
     void syncDirectory() throws IOException;
 
     long freeBytes() throws IOException;
+
+    /** Tries to keep this much of the free space from everybody, in place of what was kept before. Returns how much it keeps. */
+    default long holdRoom(long bytes) throws IOException {
+        return 0;
+    }
 
     /** A power loss may spoil the whole of any block of this size that is being written to. */
     default int blockBytes() {

@@ -55,6 +55,7 @@ public final class FileDisk implements Disk, Closeable {
     private final long createdAt;
     private final boolean keepsCreationTimes;
     private final FolderWatch watch;
+    private final HeldRoom heldRoom;
     private final @Nullable MarkFile mark;
 
     /** Outside the JVM's limit on direct memory, which sockets may have filled. */
@@ -74,6 +75,7 @@ public final class FileDisk implements Disk, Closeable {
         createDurably(folder.toAbsolutePath());
         this.folder = folder.toRealPath();
         this.volume = Files.getFileStore(this.folder);
+        this.heldRoom = new HeldRoom(this.folder.resolve(FileNames.spare(0)));
 
         this.lock = lock(this.folder);
         try {
@@ -184,9 +186,13 @@ public final class FileDisk implements Disk, Closeable {
         if (FileNames.isScratch(name) && isLinkedElsewhere(folder.resolve(name))) {
             delete(name); // It is about to be written over, and a copy of the folder may need it.
         }
-        var handle = new FileHandle(name);
-        handles.add(handle);
-        return handle;
+        try {
+            var handle = new FileHandle(name);
+            handles.add(handle);
+            return handle;
+        } catch (IOException e) {
+            throw DiskFullException.ifFull(e);
+        }
     }
 
     @Override
@@ -194,7 +200,11 @@ public final class FileDisk implements Disk, Closeable {
         watch.checkFolder();
         watch.unwatch(from);
         watch.unwatch(to);
-        Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        try {
+            Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw DiskFullException.ifFull(e);
+        }
         for (FileHandle handle : handles) {
             handle.followRename(from, to);
         }
@@ -250,6 +260,15 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
+    public long holdRoom(long bytes) throws IOException {
+        try {
+            return heldRoom.resize(bytes);
+        } catch (FileSystemException _) {
+            return 0; // There was no room even for an empty file.
+        }
+    }
+
+    @Override
     public byte[] readMark() throws IOException {
         return mark == null ? new byte[0] : mark.read();
     }
@@ -273,6 +292,7 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public void close() throws IOException {
         try (lock;
+                heldRoom;
                 mark) {
             watch.close();
             for (FileHandle handle : handles) {
@@ -286,23 +306,29 @@ public final class FileDisk implements Disk, Closeable {
 
     private final class FileHandle implements Handle, DirectAppender.Witness {
         private final RandomAccessFile file;
-        private final OutputStream cached;
+        private final OutputStream stream;
         private final AsynchronousFileChannel syncs;
 
         private final FolderWatch.Watched watched;
         private final RecentWrites recentWrites = new RecentWrites();
         private volatile String name;
         private long filePointer;
+        private OutputStream cached;
 
         private @Nullable DirectAppender direct;
 
         FileHandle(String name) throws IOException {
             Path path = folder.resolve(name);
             file = new RandomAccessFile(path.toFile(), "rw");
-            cached = new BufferedOutputStream(new FileOutputStream(file.getFD()), GATHERED_BYTES);
+            stream = new FileOutputStream(file.getFD());
+            cached = newCachedStream();
             syncs = AsynchronousFileChannel.open(path, WRITE);
             watched = watch.watch(name);
             this.name = name;
+        }
+
+        private OutputStream newCachedStream() {
+            return new BufferedOutputStream(stream, GATHERED_BYTES);
         }
 
         void followRename(String from, String to) {
@@ -339,11 +365,17 @@ public final class FileDisk implements Disk, Closeable {
             }
             moveOver(position, bytes.length());
             beforeWrite();
-            for (int i = 0; i < bytes.chunkCount(); i++) {
-                ByteReader chunk = bytes.chunk(i);
-                cached.write(chunk.array(), chunk.position(), chunk.remaining());
+            try {
+                for (int i = 0; i < bytes.chunkCount(); i++) {
+                    ByteReader chunk = bytes.chunk(i);
+                    cached.write(chunk.array(), chunk.position(), chunk.remaining());
+                }
+                cached.flush();
+            } catch (IOException e) {
+                filePointer = -1;
+                cached = newCachedStream(); // The old one keeps what it could not write.
+                throw afterFailedWrite(e);
             }
-            cached.flush();
             afterWrite(position + bytes.length());
         }
 
@@ -355,6 +387,12 @@ public final class FileDisk implements Disk, Closeable {
         @Override
         public void afterWrite(long end) throws IOException {
             watch.afterWrite(watched, end);
+        }
+
+        @Override
+        public IOException afterFailedWrite(IOException failure) throws IOException {
+            afterWrite(file.length());
+            return DiskFullException.ifFull(failure);
         }
 
         private void flush() throws IOException {

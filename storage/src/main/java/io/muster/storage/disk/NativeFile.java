@@ -14,6 +14,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ final class NativeFile {
     private static final int READ_WRITE_CLOSE_ON_EXEC = 0x80002;
     private static final int INTERRUPTED = 4;
     private static final int INVALID = 22;
+    private static final int NO_SPACE = 28;
+    private static final int OVER_QUOTA = 122;
     private static final int SET_FLAGS = 4;
 
     private final int descriptor;
@@ -55,6 +58,22 @@ final class NativeFile {
         for (long at = position; bytes.hasRemaining(); ) {
             at += transfer(true, bytes, at);
         }
+    }
+
+    /** Takes blocks without writing them. Returns false if there are too few, or the file system cannot. */
+    boolean allocate(long position, long length) {
+        return call(() -> (int) Calls.ALLOCATE.invokeExact(descriptor, 0, position, length)) == 0;
+    }
+
+    void truncate(long length) throws IOException {
+        if (call(() -> (int) Calls.TRUNCATE.invokeExact(descriptor, length)) != 0) {
+            throw new IOException("cannot shorten a file");
+        }
+    }
+
+    /** In the process's language, where the system can be asked. */
+    static List<String> wordsForNoRoom() {
+        return DIRECT == 0 ? List.of("No space left on device") : List.of(describe(NO_SPACE), describe(OVER_QUOTA));
     }
 
     void close() {
@@ -102,6 +121,9 @@ final class NativeFile {
                 "fcntl",
                 FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
                 Linker.Option.firstVariadicArg(2));
+        static final MethodHandle ALLOCATE =
+                link("fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
+        static final MethodHandle TRUNCATE = link("ftruncate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG));
         static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
         static final MethodHandle DESCRIBE = link("strerror", FunctionDescriptor.of(JAVA_LONG, JAVA_INT));
     }

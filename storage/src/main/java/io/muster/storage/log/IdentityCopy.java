@@ -40,10 +40,10 @@ final class IdentityCopy {
     }
 
     void onDurable(Change.Save save) throws IOException {
-        if (save.key() < 0
-                && save.key() >= Store.LAST_COPIED_KEY
-                && records.putIfAbsent(save.key(), save.record()) == null) {
-            write();
+        if (save.key() < 0 && save.key() >= Store.LAST_COPIED_KEY && !records.containsKey(save.key())) {
+            var latest = new TreeMap<>(records);
+            latest.put(save.key(), save.record());
+            write(latest);
         }
     }
 
@@ -51,19 +51,19 @@ final class IdentityCopy {
         var latest = checkpoint.records().subMap(Store.LAST_COPIED_KEY, 0);
         // A record that was not saved again is still the same array.
         if (!latest.equals(records)) {
-            records = new TreeMap<>(latest);
-            write();
+            write(new TreeMap<>(latest));
         }
     }
 
-    private void write() throws IOException {
+    private void write(NavigableMap<Integer, byte[]> latest) throws IOException {
         ByteWriter frame = new ByteWriter();
-        LogCheckpoint.encodeRecords(records, frame);
+        LogCheckpoint.encodeRecords(latest, frame);
         try (var file = FrameWriter.begin(disk.open(FileNames.NEXT_IDENTITY), SALT)) {
             file.write(frame.takePayload());
             file.sync();
         }
         disk.rename(FileNames.NEXT_IDENTITY, FileNames.IDENTITY);
         disk.syncDirectory();
+        records = latest;
     }
 }

@@ -263,14 +263,25 @@ public final class LogStore implements Store {
         return logIndex.groupsPinningLog();
     }
 
-    /** The writers look as they work. While nothing is written, each call asks for a look, so call it on a timer. */
+    /** The writers look as they work. While nothing is written, each call asks for a look, and tries again whatever has met a full disk. So call it on a timer. */
     @Override
     public long freeBytes() {
-        if (written == writtenAtLastLook) {
+        if (workers.isWaitingForRoom() || written == writtenAtLastLook) {
             writer().lookAtFreeSpaceSoon();
         }
+        workers.tryAgain();
         writtenAtLastLook = written;
         return freeSpace.bytes();
+    }
+
+    @Override
+    public void holdRoom(long needed, long unheld) {
+        freeSpace.hold(workers.isWaitingForRoom() ? 0 : needed, unheld);
+    }
+
+    @Override
+    public boolean isOutOfRoom() {
+        return workers.isWaitingForRoom();
     }
 
     @Override

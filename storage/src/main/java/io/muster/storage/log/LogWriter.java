@@ -1,6 +1,7 @@
 package io.muster.storage.log;
 
 import io.muster.protocol.Payload;
+import io.muster.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,9 @@ final class LogWriter {
     private final AtomicBoolean busy = new AtomicBoolean();
     private final AtomicBoolean looking = new AtomicBoolean();
 
+    /** Those of the frame that is being written. They stay if the disk is full, so that the same frame is tried again. */
+    private final List<Flush> flushes = new ArrayList<>();
+
     private long bytesSinceLook;
 
     LogWriter(Segments segments, WriterThreads workers, ObjIntConsumer<Progress> onSynced) {
@@ -62,16 +66,28 @@ final class LogWriter {
 
     private void wake() {
         if (!jobs.isEmpty() && busy.compareAndSet(false, true)) {
-            workers.onLogWriter(this::startNext);
+            run(this::startNext);
         }
     }
 
+    /** No look gets past a task that waits for room, so that task itself lets go of what the store can spare. */
+    private void run(WriterThreads.Task task) {
+        workers.onLogWriter(() -> {
+            try {
+                task.run();
+            } catch (DiskFullException e) {
+                segments.lookAtFreeSpace();
+                throw e;
+            }
+        });
+    }
+
     private void startNext() throws IOException {
-        switch (jobs.peek()) {
+        switch (flushes.isEmpty() ? jobs.peek() : flushes.getFirst()) {
             case null -> rest(); // The job that woke us went into the last frame.
             case Roll roll -> {
-                jobs.remove();
                 segments.start(roll.checkpoint(), roll.shelves());
+                jobs.remove();
                 rest();
             }
             case Flush _ -> writeFrame();
@@ -84,25 +100,33 @@ final class LogWriter {
     }
 
     private void writeFrame() throws IOException {
-        var flushes = new ArrayList<Flush>();
-
+        if (flushes.isEmpty()) {
+            gatherFlushes();
+        }
         var frame = new ArrayList<Payload>();
+        for (Flush flush : flushes) {
+            for (Change change : flush.changes()) {
+                frame.add(change.encoded());
+            }
+        }
+        int paddingBytes = segments.write(Payload.join(frame));
+        // A task of its own, so that a simulator can cut the power between the write and the sync.
+        run(() -> syncFrame(paddingBytes));
+    }
+
+    private void gatherFlushes() {
         long bytes = 0;
         while (bytes < FULL_FRAME_BYTES && jobs.peek() instanceof Flush flush) {
             jobs.remove();
             flushes.add(flush);
             for (Change change : flush.changes()) {
-                frame.add(change.encoded());
                 bytes += change.size();
             }
         }
         bytesSinceLook += Math.max(bytes, BYTES_PER_LOOK / FRAMES_PER_LOOK);
-        int paddingBytes = segments.write(Payload.join(frame));
-        // A task of its own, so that a simulator can cut the power between the write and the sync.
-        workers.onLogWriter(() -> syncFrame(flushes, paddingBytes));
     }
 
-    private void syncFrame(List<Flush> flushes, int paddingBytes) throws IOException {
+    private void syncFrame(int paddingBytes) throws IOException {
         segments.sync();
         for (Flush flush : flushes) {
             for (Change change : flush.changes()) {
@@ -111,6 +135,7 @@ final class LogWriter {
             flush.obsoleteFiles().forEach(segments::deleteInBackground);
         }
         Progress progress = flushes.getLast().progress();
+        flushes.clear();
         workers.onCaller(() -> onSynced.accept(progress, paddingBytes));
         if (bytesSinceLook >= BYTES_PER_LOOK) {
             bytesSinceLook = 0;

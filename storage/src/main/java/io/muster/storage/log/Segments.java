@@ -6,6 +6,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Payload;
 import io.muster.storage.StoreSettings;
 import io.muster.storage.disk.Disk;
+import io.muster.storage.disk.DiskFullException;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FilePosition;
 import io.muster.storage.disk.FrameWriter;
@@ -78,33 +79,55 @@ final class Segments {
 
     /** Ends the current segment, all of which is synced, and durably starts the next. */
     void start(LogCheckpoint checkpoint, List<Shelf> shelves) throws IOException {
-        String scratch = spares.isEmpty() ? FileNames.spare(checkpoint.segment()) : spares.removeLast();
-        var next = FrameWriter.begin(disk.openLog(scratch), Framing.randomNonZero(salts));
-        ByteWriter head = new ByteWriter();
-        FileOrigin origin = FileOrigin.begin(disk, checkpoint.segment(), scratch, timesCopied);
-        new SegmentHead(lineage, syncedEnd, checkpoint, origin, shelves).encode(head);
-        next.write(head.takePayload());
-        if (next.end().offset() % disk.blockBytes() != 0) {
-            next.write(filled(next, new Change.Padding(1).encoded())); // An empty frame would be a seal.
+        if (!live.contains(checkpoint.segment())) { // Or else a full disk has cut an earlier try short.
+            FrameWriter next = create(checkpoint, shelves);
+            disk.delete(FileNames.newest(checkpoint.segment() - 1));
+            if (current != null) {
+                seal(current);
+            }
+            current = next;
+            live.addLast(checkpoint.segment());
+            raiseMark(next.end());
         }
-        next.sync();
-        disk.rename(scratch, FileNames.segment(checkpoint.segment()));
-        disk.syncDirectory();
-        disk.delete(FileNames.newest(checkpoint.segment() - 1));
-        if (current != null) {
-            // The seal only helps to notice a missing file, so it is not worth a sync.
-            current.write(Payload.EMPTY);
-            current.close();
-        }
-        current = next;
-        live.addLast(checkpoint.segment());
-        raiseMark(next.end());
         identity.onDurable(checkpoint);
         retireBefore(checkpoint.firstSegment());
     }
 
+    private FrameWriter create(LogCheckpoint checkpoint, List<Shelf> shelves) throws IOException {
+        String scratch = spares.isEmpty() ? FileNames.spare(checkpoint.segment()) : spares.getLast();
+        Disk.Handle file = disk.openLog(scratch);
+        try {
+            var next = FrameWriter.begin(file, Framing.randomNonZero(salts));
+            ByteWriter head = new ByteWriter();
+            FileOrigin origin = FileOrigin.begin(disk, checkpoint.segment(), scratch, timesCopied);
+            new SegmentHead(lineage, syncedEnd, checkpoint, origin, shelves).encode(head);
+            next.write(head.takePayload());
+            if (next.end().offset() % disk.blockBytes() != 0) {
+                next.write(filled(next, new Change.Padding(1).encoded())); // An empty frame would be a seal.
+            }
+            next.sync();
+            disk.rename(scratch, FileNames.segment(checkpoint.segment()));
+            spares.remove(scratch);
+            disk.syncDirectory();
+            return next;
+        } catch (DiskFullException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    /** The seal only helps to notice a missing file, so it is worth neither a sync nor a wait for room. */
+    private static void seal(FrameWriter segment) throws IOException {
+        try (segment) {
+            segment.write(Payload.EMPTY);
+        } catch (DiskFullException _) {
+            // The next segment's head says where this one ends.
+        }
+    }
+
     /** Returns how many bytes of padding it added. */
     int write(Payload frame) throws IOException {
+        freeSpace.lookIfHolding();
         long growthBytes = frame.length() < SMALL_FRAME_BYTES
                 ? Math.min(FrameWriter.MAX_GROWTH_BYTES, settings.segmentBytes() / 4)
                 : 0;
@@ -140,9 +163,9 @@ final class Segments {
 
     private void retireBefore(long firstSegment) throws IOException {
         while (live.getFirst() < firstSegment) {
-            long number = live.removeFirst();
+            long number = live.getFirst();
             disk.rename(FileNames.segment(number), FileNames.spare(number));
-            spares.addLast(FileNames.spare(number));
+            spares.addLast(FileNames.spare(live.removeFirst()));
         }
         lookAtFreeSpace();
     }

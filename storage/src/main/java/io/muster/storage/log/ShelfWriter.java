@@ -4,6 +4,7 @@ import io.muster.protocol.Payload;
 import io.muster.protocol.PayloadWriter;
 import io.muster.storage.Store.LoggedEntry;
 import io.muster.storage.disk.Disk;
+import io.muster.storage.disk.DiskFullException;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FrameWriter;
 import java.io.IOException;
@@ -41,14 +42,22 @@ final class ShelfWriter {
     @Nullable
     Shelf write(long salt) throws IOException {
         String name = FileNames.shelf(source.group, salt);
-        FrameWriter file = FrameWriter.begin(disk.open(name), salt);
-        try (file) {
+        try (var file = disk.open(name)) {
+            return write(FrameWriter.begin(file, salt), name);
+        } catch (DiskFullException _) {
+            disk.delete(name);
+            return null;
+        }
+    }
+
+    private @Nullable Shelf write(FrameWriter file, String name) throws IOException {
+        try {
             for (Replay chain : new LogScan(disk, source.files, null).chains()) {
                 new LoadedContents(disk, Set.copyOf(source.files), chain).readEntries(entry -> add(entry, file));
             }
             writeFrame(file);
         } catch (UncheckedIOException e) {
-            throw new IOException(e.getMessage(), e);
+            throw e.getCause() instanceof DiskFullException full ? full : new IOException(e.getMessage(), e);
         }
         if (nextIndex != source.lastIndex + 1) {
             throw new IOException(

@@ -50,7 +50,9 @@ final class SnapshotFile implements Store.SnapshotWriter {
     private @Nullable OutvotedCopies keptAmong;
 
     // Owned by the snapshot writer's thread.
+    private Disk.@Nullable Handle handle;
     private @Nullable FrameWriter file;
+    private boolean closed;
     private long unsyncedBytes;
 
     SnapshotFile(Disk disk, WriterThreads workers, FreeSpace freeSpace, long syncBytes, int group, long salt) {
@@ -74,10 +76,10 @@ final class SnapshotFile implements Store.SnapshotWriter {
         backlogBytes.addAndGet(chunk.length);
         backlog.add(chunk);
         workers.inBackground(() -> {
-            byte[] next = backlog.poll();
+            byte[] next = backlog.peek();
             if (next != null) {
                 writeChunk(next);
-                backlogBytes.addAndGet(-next.length);
+                dropOldestChunk();
             }
             workers.onCaller(() -> {}); // Wakes the caller, which may be waiting for room.
         });
@@ -143,16 +145,21 @@ final class SnapshotFile implements Store.SnapshotWriter {
     public void abandon() {
         invariant(stage != Stage.ADOPTED, "an adopted snapshot is not abandoned");
         stage = Stage.ABANDONED;
-        for (byte[] chunk = backlog.poll(); chunk != null; chunk = backlog.poll()) {
-            backlogBytes.addAndGet(-chunk.length);
+        while (!backlog.isEmpty()) {
+            dropOldestChunk();
         }
         workers.inBackground(() -> {
-            if (file != null) {
-                file.close();
+            if (handle != null) {
+                handle.close();
                 disk.delete(FileNames.snapshot(group, salt));
                 freeSpace.look();
             }
         });
+    }
+
+    private void dropOldestChunk() {
+        byte[] chunk = backlog.poll();
+        backlogBytes.addAndGet(chunk == null ? 0 : -chunk.length);
     }
 
     /** Hands the file over to the log, and returns where it ends. */
@@ -164,6 +171,7 @@ final class SnapshotFile implements Store.SnapshotWriter {
     }
 
     private void writeChunk(byte[] chunk) throws IOException {
+        freeSpace.lookIfHolding();
         file().write(Payload.of(chunk));
         unsyncedBytes += chunk.length;
         boolean behind = backlogBytes.get() > syncBytes;
@@ -173,8 +181,11 @@ final class SnapshotFile implements Store.SnapshotWriter {
     }
 
     private FilePosition syncAndClose() throws IOException {
-        sync();
-        file().close();
+        if (!closed) {
+            sync();
+            file().close();
+            closed = true;
+        }
         if (keptAmong != null) {
             keptAmong.add(FileNames.snapshot(group, salt));
         }
@@ -189,8 +200,11 @@ final class SnapshotFile implements Store.SnapshotWriter {
     }
 
     private FrameWriter file() throws IOException {
+        if (handle == null) {
+            handle = disk.open(FileNames.snapshot(group, salt));
+        }
         if (file == null) {
-            file = FrameWriter.begin(disk.open(FileNames.snapshot(group, salt)), salt);
+            file = FrameWriter.begin(handle, salt);
         }
         return file;
     }

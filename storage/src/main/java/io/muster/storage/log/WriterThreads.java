@@ -1,15 +1,20 @@
 package io.muster.storage.log;
 
 import io.muster.storage.StoreThreads;
+import io.muster.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Runs each writer's tasks one at a time and in order. The first failure ends the work of all. */
+/** Runs each writer's tasks one at a time and in order. A task that meets a full disk keeps its place and is run again, so each must be safe to repeat after that. Any other failure ends the work of all. */
 final class WriterThreads {
+    private static final Logger LOG = LoggerFactory.getLogger(WriterThreads.class);
+
     interface Task {
         void run() throws IOException;
     }
@@ -43,10 +48,22 @@ final class WriterThreads {
         threads.caller().execute(task);
     }
 
+    boolean isWaitingForRoom() {
+        return log.lacksRoom || background.lacksRoom || cleaner.lacksRoom;
+    }
+
+    void tryAgain() {
+        log.tryAgain();
+        background.tryAgain();
+        cleaner.tryAgain();
+    }
+
     private final class Lane {
         private final Executor executor;
         private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
         private final AtomicInteger unfinished = new AtomicInteger();
+        private final AtomicBoolean paused = new AtomicBoolean();
+        private volatile boolean lacksRoom;
 
         Lane(Executor executor) {
             this.executor = executor;
@@ -59,18 +76,36 @@ final class WriterThreads {
             }
         }
 
+        void tryAgain() {
+            if (paused.compareAndSet(true, false)) {
+                executor.execute(this::runNext);
+            }
+        }
+
         private void runNext() {
             if (failed.get()) {
                 return;
             }
             try {
-                tasks.remove().run();
+                tasks.element().run();
+            } catch (DiskFullException e) {
+                if (!lacksRoom) {
+                    LOG.error("The disk is full ({}). This node waits until you free some of it", e.getMessage());
+                }
+                lacksRoom = true;
+                paused.set(true);
+                return;
             } catch (IOException e) {
                 if (!failed.getAndSet(true)) {
                     threads.onFailure().accept(e);
                 }
                 return;
             }
+            if (lacksRoom) {
+                LOG.warn("The disk takes writes again");
+                lacksRoom = false;
+            }
+            tasks.remove();
             if (unfinished.decrementAndGet() > 0) {
                 executor.execute(this::runNext);
             }

@@ -191,6 +191,16 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public void holdRoom(long needed, long unheld) {
+        store.holdRoom(needed, unheld);
+    }
+
+    @Override
+    public boolean isOutOfRoom() {
+        return store.isOutOfRoom();
+    }
+
+    @Override
     public int mostPaddingBytes() {
         return store.mostPaddingBytes();
     }

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The heaps have far more room than the disks, which must be able to save whatever the nodes take. */
 class SmallDisksStoriesTest extends Story {
@@ -86,7 +85,6 @@ class SmallDisksStoriesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail(value = "a node that cannot write its log stops", withExceptions = AssertionError.class)
     void aNodeOutlivesAnotherProgramTakingItsReserve() {
         assertReturns(clientOnlyOf(a).call(ModelRequest.of("value", "small", "set", new byte[MIB / 8])), null);
         c.drive().disk().setCapacity(1);
@@ -94,6 +92,9 @@ class SmallDisksStoriesTest extends Story {
         world.runFor(100 * MILLISECOND);
 
         assertThat(c.running()).as("the node").isNotNull();
+        c.drive().disk().setCapacity(DISK_BYTES);
+        b.crash();
+        assertReturns(clientOnlyOf(c).call(ADD), 4L);
     }
 
     @Test
@@ -174,9 +175,10 @@ class SmallDisksStoriesTest extends Story {
             assertThat(statusOf(sendRedis("HDEL", fields))).isEqualTo(Status.OK);
         }
 
+        Object run = c.running();
         resume.run();
         untilHealthy();
-        assertThat(c.running()).isNotNull();
+        assertThat(c.running()).isNotNull().isSameAs(run);
     }
 
     @Test
