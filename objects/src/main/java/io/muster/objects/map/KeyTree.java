@@ -3,6 +3,7 @@ package io.muster.objects.map;
 import io.muster.objects.values.Key;
 import io.muster.protocol.LittleEndian;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class KeyTree {
     /** With keys of at most 1,024 bytes, offsets fit 16 bits. */
     private static final int MAX_ENTRIES = 32;
+
+    /** With fewer, a node would take more heap than its entries are counted as. */
+    private static final int MIN_ENTRIES = 12;
 
     private static final int FEW_VALUES = 4;
     private static final byte[] NO_KEYS = {};
@@ -106,7 +110,7 @@ final class KeyTree {
         return old;
     }
 
-    /** Returns the value that was there. Arrays are exact, so thin nodes waste little, and only empty ones go. */
+    /** Returns the value that was there. */
     @Nullable
     Object remove(Key key) {
         Object old = removeBelow(key);
@@ -161,10 +165,43 @@ final class KeyTree {
             return null;
         }
         Object old = branch ? child(index).removeBelow(key) : values[index];
-        if (!branch || child(index).values.length == 0) {
+        if (!branch) {
             cut(index, index + 1);
+        } else if (child(index).values.length < MIN_ENTRIES) {
+            joinWithNext(Math.max(0, index - 1));
         }
         return old;
+    }
+
+    private void joinWithNext(int index) {
+        KeyTree lower = child(index);
+        lower.append(child(index + 1));
+        cut(index + 1, index + 2);
+        if (lower.values.length > MAX_ENTRIES) {
+            splitChild(index);
+        }
+    }
+
+    /** The first key of a branch that has a lower neighbour is the one by which its parent finds it, so it still parts the two. */
+    private void append(KeyTree upper) {
+        int before = values.length;
+        int added = upper.values.length;
+        int keyBytes = upper.startOf(added);
+        int start = resize(before, before, added, keyBytes);
+        System.arraycopy(upper.keys, 2 * added, keys, 2 * values.length + start, keyBytes);
+        System.arraycopy(upper.values, 0, values, before, added);
+        for (int i = 0; i < added; i++) {
+            LittleEndian.putShort(keys, 2 * (before + i), (short) (start + upper.startOf(i + 1)));
+        }
+    }
+
+    int countNodes() {
+        return 1
+                + (branch
+                        ? IntStream.range(0, values.length)
+                                .map(i -> child(i).countNodes())
+                                .sum()
+                        : 0);
     }
 
     private void splitChild(int index) {
