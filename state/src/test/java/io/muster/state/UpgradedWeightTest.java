@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.objects.compat.LogRules;
 import io.muster.state.core.Replies;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UpgradedWeightTest {
     @Test
-    @ExpectedToFail("a queue has weighed more since it had leases")
     void smallQueuesOf040WeighNoMoreAfterAnUpgrade() {
         Replica group = new Replica().under(LogRules.VERSION_4);
         for (int queue = 0; queue < 1000; queue++) {

@@ -18,6 +18,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,8 @@ public final class LiveQueue extends Lessor {
     /** What an item is charged beside its length. */
     private static final int BYTES_PER_ITEM = 48;
 
-    private static final int EMPTY_HEAP_BYTES = 192;
+    private static final int EMPTY_HEAP_BYTES = 64;
+    private static final int HEAP_BYTES_OF_TABLES = 128;
     private static final int HEAP_BYTES_PER_ENTRY = 64;
 
     private static final int FRESH = LeaseTable.LEASE + 1;
@@ -62,14 +64,8 @@ public final class LiveQueue extends Lessor {
     /** Those that have never been handed out, which are younger than all others. */
     private final ItemList fresh;
 
-    private final NavigableSet<Item> returned = new TreeSet<>(Comparator.comparingLong(Item::place));
-
-    /** By the numbers of their leases. */
-    private final NavigableMap<Long, Item> leased = new TreeMap<>();
-
-    // Of the returned and the leased items.
-    private long resultBytes;
-    private long heapBytes;
+    /** A cluster may have millions of idle queues, so one has its own only while it has such items. */
+    private HandedOut handedOut = HandedOut.NONE;
 
     private long confirmedHeapBytes;
 
@@ -77,6 +73,28 @@ public final class LiveQueue extends Lessor {
     private record Item(long place, Object stored) {
         void write(ByteWriter out) {
             out.varint(place).blob(StoredValues.result(stored));
+        }
+    }
+
+    /** The items that have been handed out at least once. */
+    private static final class HandedOut {
+        static final HandedOut NONE = new HandedOut(Collections.emptyNavigableSet(), Collections.emptyNavigableMap());
+
+        final NavigableSet<Item> returned;
+
+        /** By the numbers of their leases. */
+        final NavigableMap<Long, Item> leased;
+
+        long resultBytes;
+        long heapBytes;
+
+        HandedOut(NavigableSet<Item> returned, NavigableMap<Long, Item> leased) {
+            this.returned = returned;
+            this.leased = leased;
+        }
+
+        long size() {
+            return (long) returned.size() + leased.size();
         }
     }
 
@@ -129,17 +147,17 @@ public final class LiveQueue extends Lessor {
     }
 
     private long size() {
-        return (long) fresh.size() + returned.size() + leased.size();
+        return fresh.size() + handedOut.size();
     }
 
     private @Nullable Object oldestFree() {
-        return returned.isEmpty() ? fresh.first() : returned.first().stored;
+        return handedOut.returned.isEmpty() ? fresh.first() : handedOut.returned.first().stored;
     }
 
     private void put(Arguments arguments, Invocation call) {
         byte[] item = arguments.presentValue("VALUE");
         arguments.end();
-        if (fresh.resultBytes() + resultBytes + item.length + BYTES_PER_ITEM * (size() + 1) > MAX_BYTES) {
+        if (fresh.resultBytes() + handedOut.resultBytes + item.length + BYTES_PER_ITEM * (size() + 1) > MAX_BYTES) {
             throw new Refusal(Status.TOO_LARGE, "a queue holds at most 2 GiB");
         }
         call.reserve(BYTES_PER_ITEM + item.length);
@@ -195,10 +213,13 @@ public final class LiveQueue extends Lessor {
 
     private void confirm(LeaseEntry lease, Context context) {
         leases.remove(lease);
-        Object item = Objects.requireNonNull(leased.remove(lease.number())).stored;
-        resultBytes -= StoredValues.resultLength(item);
-        heapBytes -= ItemList.heapBytesOf(item);
+        Object item = Objects.requireNonNull(handedOut.leased.remove(lease.number())).stored;
+        handedOut.resultBytes -= StoredValues.resultLength(item);
+        handedOut.heapBytes -= ItemList.heapBytesOf(item);
         confirmedHeapBytes += ItemList.heapBytesOf(item);
+        if (handedOut.size() == 0) {
+            handedOut = HandedOut.NONE;
+        }
         serve(context);
     }
 
@@ -209,32 +230,42 @@ public final class LiveQueue extends Lessor {
 
     @Override
     void handOut(LeaseEntry lease) {
-        leased.put(
+        makeTables();
+        handedOut.leased.put(
                 lease.number(),
-                returned.isEmpty() ? counted(lease.number(), fresh.removeFirst()) : returned.pollFirst());
+                handedOut.returned.isEmpty()
+                        ? counted(lease.number(), fresh.removeFirst())
+                        : handedOut.returned.pollFirst());
     }
 
     @Override
     void takeBack(LeaseEntry lease) {
-        returned.add(Objects.requireNonNull(leased.remove(lease.number())));
+        handedOut.returned.add(Objects.requireNonNull(handedOut.leased.remove(lease.number())));
     }
 
     @Override
     byte[] resultOfGrant(long number) {
-        return numbered(number, Objects.requireNonNull(leased.get(number)).stored);
+        return numbered(number, Objects.requireNonNull(handedOut.leased.get(number)).stored);
+    }
+
+    private HandedOut makeTables() {
+        if (handedOut.size() == 0) {
+            handedOut = new HandedOut(new TreeSet<>(Comparator.comparingLong(Item::place)), new TreeMap<>());
+        }
+        return handedOut;
     }
 
     private Item counted(long place, Object stored) {
-        resultBytes += StoredValues.resultLength(stored);
-        heapBytes += ItemList.heapBytesOf(stored);
+        handedOut.resultBytes += StoredValues.resultLength(stored);
+        handedOut.heapBytes += ItemList.heapBytesOf(stored);
         return new Item(place, stored);
     }
 
     @Override
     public Saved save() {
-        List<Item> back = List.copyOf(returned);
-        List<Long> numbers = List.copyOf(leased.keySet());
-        List<Item> held = List.copyOf(leased.values());
+        List<Item> back = List.copyOf(handedOut.returned);
+        List<Long> numbers = List.copyOf(handedOut.leased.keySet());
+        List<Item> held = List.copyOf(handedOut.leased.values());
         RecordRuns records = leases.save()
                 .add(RETURNED, back.size(), (out, index) -> back.get(index).write(out))
                 .add(LEASED, held.size(), (out, index) -> held.get(index).write(out.varint(numbers.get(index))));
@@ -249,8 +280,8 @@ public final class LiveQueue extends Lessor {
                 case LeaseTable.LAST_NUMBER -> startAbove(part.varint());
                 case LeaseTable.LAST_DELETED -> leases.lastDeleted = part.varint();
                 case LeaseTable.LEASE -> leases.add(LeaseEntry.read(part));
-                case RETURNED -> returned.add(readItem(part));
-                case LEASED -> leased.put(part.varint(), readItem(part));
+                case RETURNED -> makeTables().returned.add(readItem(part));
+                case LEASED -> makeTables().leased.put(part.varint(), readItem(part));
                 case FRESH -> fresh.add(part.blob());
                 default -> throw RecordRuns.unknown(tag);
             }
@@ -263,7 +294,7 @@ public final class LiveQueue extends Lessor {
 
     @Override
     public long bytes() {
-        long entries = (long) returned.size() + leased.size();
-        return EMPTY_HEAP_BYTES + leases.heapBytes() + fresh.heapBytes() + heapBytes + HEAP_BYTES_PER_ENTRY * entries;
+        long tables = handedOut.size() == 0 ? 0 : HEAP_BYTES_OF_TABLES + HEAP_BYTES_PER_ENTRY * handedOut.size();
+        return EMPTY_HEAP_BYTES + leases.heapBytes() + fresh.heapBytes() + handedOut.heapBytes + tables;
     }
 }
