@@ -11,9 +11,13 @@ import io.muster.protocol.Values;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The methods of the type that a node answers by itself, even while no group can serve. */
 record NodeMethods(Node node, Replicas groups) {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeMethods.class);
+
     private static final Map<String, String> ONLY_FOR_OPERATORS = Map.of(
             "activity",
             "see a node's activity",
@@ -27,34 +31,39 @@ record NodeMethods(Node node, Replicas groups) {
             "let nodes join");
 
     byte[] answer(byte[] bytes, Role role) {
-        CallView call = new CallView().wrap(bytes, 0, bytes.length);
+        try {
+            return answer(new CallView().wrap(bytes, 0, bytes.length), role);
+        } catch (MalformedException e) {
+            return Status.BAD_ARGUMENT.result(String.valueOf(e.getMessage()));
+        } catch (RuntimeException e) { // None of these changes a group's state, so the node can go on.
+            LOG.error("A call to this node failed unexpectedly", e);
+            return Status.NO_ANSWER.result("the node failed to answer: see its log");
+        }
+    }
+
+    private byte[] answer(CallView call, Role role) {
         String method = call.method().toString();
         if (!role.isOperator() && ONLY_FOR_OPERATORS.containsKey(method)) {
             return Status.DENIED.result("only an operator may " + ONLY_FOR_OPERATORS.get(method));
         }
-        try {
-            return switch (method) {
-                case "status" -> Values.result(node.status().encode());
-                case "map" -> Values.result(node.mapAsFound().encode());
-                case "activity" -> Values.result(node.activity());
-                case "backup-open" -> new Exports(groups).open(call.arguments());
-                case "backup-fetch" -> new Exports(groups).fetch(call.arguments());
-                case "trust-disk" -> trustDisk(call.arguments());
-                case "may-join" ->
-                    groups.folder.staysAlone()
-                            ? Status.FAILED.result(
-                                    "its node runs with --stays-alone. To grow, start that node without the"
-                                            + " flag, and delete all snapshots of its disk")
-                            : Values.result(null);
-                case "let-join" -> {
-                    groups.folder.stayAlone(false);
-                    yield Values.result(null);
-                }
-                default -> Status.NO_SUCH_METHOD.result("a node has no method " + method);
-            };
-        } catch (MalformedException e) {
-            return Status.BAD_ARGUMENT.result(String.valueOf(e.getMessage()));
-        }
+        return switch (method) {
+            case "status" -> Values.result(node.status().encode());
+            case "map" -> Values.result(node.mapAsFound().encode());
+            case "activity" -> Values.result(node.activity());
+            case "backup-open" -> new Exports(groups).open(call.arguments());
+            case "backup-fetch" -> new Exports(groups).fetch(call.arguments());
+            case "trust-disk" -> trustDisk(call.arguments());
+            case "may-join" ->
+                groups.folder.staysAlone()
+                        ? Status.FAILED.result("its node runs with --stays-alone. To grow, start that node without the"
+                                + " flag, and delete all snapshots of its disk")
+                        : Values.result(null);
+            case "let-join" -> {
+                groups.folder.stayAlone(false);
+                yield Values.result(null);
+            }
+            default -> Status.NO_SUCH_METHOD.result("a node has no method " + method);
+        };
     }
 
     private byte[] trustDisk(ByteReader arguments) {

@@ -79,6 +79,15 @@ public final class LazyState {
 
     /** The node thread may use it until it next defers an entry. */
     public GroupState get() {
+        try {
+            catchUp();
+        } catch (RuntimeException e) { // Whoever asked may survive its own exceptions, and must not survive this one.
+            throw new AssertionError("a state that holds part of an entry must never be used", e);
+        }
+        return state;
+    }
+
+    private void catchUp() {
         while (owedBytes.get() > 0) {
             applyNext(nodeRuns);
         }
@@ -91,7 +100,6 @@ public final class LazyState {
         if (!gathered.isEmpty()) {
             takeGathered().work.accept(nodeRuns);
         }
-        return state;
     }
 
     /** Whether {@link #get} would wait for a slow entry. */

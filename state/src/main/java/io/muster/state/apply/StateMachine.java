@@ -28,6 +28,7 @@ import io.muster.state.records.CallList;
 import io.muster.state.records.Envelope;
 import io.muster.state.types.TypeTable;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each step of a group's log to the part of the state that it is for, unless the group may not serve it. */
@@ -103,7 +104,7 @@ public final class StateMachine implements GroupState {
         if (Withdrawals.isLapse(call)) {
             envelope.answer(withdrawals.applyLapse(call, replies), replies);
         } else if (Turns.handles(call)) {
-            envelope.answer(turns.run(envelope, end), replies);
+            envelope.answer(guarded(call, () -> turns.run(envelope, end)), replies);
         } else if (Floors.handles(call)) {
             // A backup that is being taken must not have a floor without its checkpoint.
             envelope.answer(gate.isClosed() ? Values.result(false) : floors.run(call, host.rules()), replies);
@@ -113,7 +114,9 @@ public final class StateMachine implements GroupState {
             envelope.answer(staging.run(envelope, full, replies), replies);
         } else if (Slots.isRangeCall(call)) {
             host.letGo();
-            envelope.answer(rangeMethods(envelope).apply(call, host.account.refusesRestore(full), replies), replies);
+            envelope.answer(
+                    guarded(call, () -> rangeMethods(envelope).apply(call, host.account.refusesRestore(full), replies)),
+                    replies);
         } else if (call.kind() != CallHeader.UNRECORDED) {
             once.apply(envelope, full, replies);
         } else if (call.isSystem()) {
@@ -168,7 +171,7 @@ public final class StateMachine implements GroupState {
             envelope.answer(
                     Floors.handles(call)
                             ? floors.run(call, host.rules())
-                            : rangeMethods(envelope).read(call),
+                            : guarded(call, () -> rangeMethods(envelope).read(call)),
                     replies);
             return;
         }
@@ -193,6 +196,25 @@ public final class StateMachine implements GroupState {
             return false;
         }
         return !admits(envelope, replies) || once.answerRetry(envelope, replies);
+    }
+
+    /**
+     * A method of {@code $range} that throws fails as an object's does, since halting would stop every replica at each replay. A
+     * logged one counts as a fault, so its answer waits until the replicas have found that they all threw.
+     */
+    private byte[] guarded(CallView call, Supplier<byte[]> method) {
+        long faults = clocks.faults;
+        try {
+            return method.get();
+        } catch (RuntimeException e) {
+            host.countFault();
+            Status status = call.isRead() ? Status.FAILED : Status.NO_ANSWER;
+            return status.result("'" + call.method() + "' threw " + e.getClass().getName());
+        } finally {
+            if (call.isRead()) {
+                clocks.faults = faults;
+            }
+        }
     }
 
     private RangeMethods rangeMethods(Envelope envelope) {
