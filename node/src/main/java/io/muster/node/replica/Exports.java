@@ -22,7 +22,8 @@ public record Exports(Replicas groups) {
     public byte[] fetch(ByteReader arguments) {
         GroupReplica group = groups.find((int) number(arguments));
         long backup = number(arguments);
-        return group != null && groups.snapshots.exportOf(group) instanceof Export export && export.backup == backup
+        Export export = group == null ? null : groups.snapshots.exportOf(group);
+        return export != null && export.backup == backup
                 ? Values.result(export.fetch(number(arguments)))
                 : Status.FAILED.result(
                         "a group has split or moved, its node is short of room, or another backup has begun");
