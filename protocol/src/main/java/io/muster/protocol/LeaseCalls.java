@@ -35,6 +35,7 @@ public final class LeaseCalls {
     private static final byte[] QUEUE_BYTES = QUEUE.getBytes(UTF_8);
     private static final byte[] SEMAPHORE_BYTES = SEMAPHORE.getBytes(UTF_8);
     private static final Set<String> REQUESTS = Set.of("receive", "try-receive", "acquire");
+    private static final Set<String> POLLS = Set.of("try-receive");
     private static final Set<String> OF_HOLDERS = Set.of("confirm", "renew", "release", LET_GO);
     private static final Set<String> NAMED_CONFIRMS = Set.of("confirm-take", "confirm-poll");
 
@@ -43,6 +44,11 @@ public final class LeaseCalls {
     /** Whether the call begins a lease. */
     public static boolean isRequest(CallView call) {
         return isAmong(REQUESTS, call);
+    }
+
+    /** Whether it is a request that never waits. */
+    public static boolean isPoll(CallView call) {
+        return isAmong(POLLS, call);
     }
 
     /** Whether it records what a named client took. Its arguments differ between runs, so its fingerprint omits them. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Answers a copy of a request for a lease. Its record holds only the number of the grant, so that an item which passes
  * from one dead waiter to the next is not kept once for each. The object has the rest for as long as the lease lasts.
  */
-record GrantReplay(@Nullable StoredObject object, LogRules rules, Replies replies) implements Replies {
+record GrantReplay(@Nullable StoredObject object, boolean isPoll, LogRules rules, Replies replies) implements Replies {
     @Override
     public void send(int origin, long tag, byte[] result) {
         if (result[0] == Status.OK.code() && Values.read(CommonResults.valueOf(result)) instanceof Long number) {
@@ -28,6 +28,12 @@ record GrantReplay(@Nullable StoredObject object, LogRules rules, Replies replie
         byte[] answer = object != null && object.live instanceof Lessor lessor
                 ? lessor.answerAgain(number)
                 : (rules.knowsDeletedLeases() ? Lessor.deleted() : Lessor.leaseLost()).result();
-        replies.send(origin, tag, answer);
+        // A delete ends only waits, so a poll asks again.
+        replies.send(
+                origin,
+                tag,
+                isPoll && answer[0] == Status.DELETED.code()
+                        ? Lessor.leaseLost().result()
+                        : answer);
     }
 }

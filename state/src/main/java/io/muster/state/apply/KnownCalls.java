@@ -166,7 +166,10 @@ final class KnownCalls {
         } else if (waiter != null) {
             waiter.attach(copy.origin(), copy.tag(), replies);
         } else if (LeaseCalls.isRequest(call) && !old.include(call)) {
-            record.answer(copy, client.results, new GrantReplay(objectOf(copy), host.rules(), replies));
+            record.answer(
+                    copy,
+                    client.results,
+                    new GrantReplay(objectOf(copy), LeaseCalls.isPoll(call), host.rules(), replies));
         } else {
             record.answer(
                     copy, client.results, old.include(call) ? old.repliesOf(client, record, call, replies) : replies);

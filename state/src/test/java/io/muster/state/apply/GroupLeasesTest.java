@@ -56,6 +56,18 @@ class GroupLeasesTest {
     }
 
     @Test
+    void aPollThatLostItsGrantToADeleteIsToldToAskAgain() {
+        put("old");
+        CallView poll = taker(1).call("try-receive", LeaseHolder.key(1));
+        group.send(poll);
+        group.send(producer.call("delete"));
+
+        assertThat(group.call(poll)).isEqualTo(Status.LEASE_LOST);
+        put("new");
+        assertThat(group.call(poll)).isEqualTo(Status.LEASE_LOST);
+    }
+
+    @Test
     void aRequestThatLostItsGrantToADeleteEndsThoughTheQueueIsMadeAgain() {
         put("old");
         CallView first = taker(1).receive();

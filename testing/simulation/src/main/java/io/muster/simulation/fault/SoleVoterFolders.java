@@ -75,9 +75,14 @@ final class SoleVoterFolders {
         List<Folder> current = folders.stream()
                 .filter(folder -> folder.loggedAloneAt.equals(last))
                 .toList();
-        if (current.stream().anyMatch(this::isAcceptedOnceStarted)) {
-            return true;
-        } else if (!current.isEmpty() && cluster.members().size() == 1) {
+        for (Folder folder : current) {
+            if (isAcceptedOnceStarted(folder)) {
+                return true;
+            } else if (!folder.machine.drive().loggedAloneAt().equals(last)) {
+                break; // It served before its peers objected, so the others are old copies now.
+            }
+        }
+        if (!current.isEmpty() && cluster.members().size() == 1) {
             throw new Violation("a cluster of one did not take its current folder");
         }
         return false;
