@@ -11,8 +11,8 @@
 item and then lost it to the other run.
 
 **What failed.** The same rule was built for steps that another thread makes beside a loop over tasks. `RerunsTest` refused it: a rerun that added a
-step before or after a loop was given a recorded read from before that step. So it was taken out, and that bug is open, in
-`RerunStoriesTest.aStepMayComeBeforeALoopInOneRunAndBesideItInAnother`.
+step before or after a loop was given a recorded read from before that step. So it was taken out, and that bug has
+[a fix of its own](step-beside-a-loop-diverges.md).
 
 **Cost.** A rerun that skips or adds a step beside such a receive is no longer refused. A rerun of a worker that received under keys in 0.5.0 gets
 `DIVERGED` at the numbered call that followed.

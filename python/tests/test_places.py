@@ -98,7 +98,6 @@ def test_every_schedule_of_concurrent_jobs_gets_the_original_results(run, client
         work(attempt)
 
 
-@pytest.mark.xfail(strict=True, raises=DidNotHappenError, reason="a step is compared only if no loop is open just then")
 def test_a_step_beside_a_loop_may_come_before_it_in_one_run_and_during_it_in_another(run):
     with worker(run) as first, ThreadPoolExecutor() as pool:
         in_loop = threading.Event()
@@ -109,6 +108,43 @@ def test_a_step_beside_a_loop_may_come_before_it_in_one_run_and_during_it_in_ano
         assert rerun.step("beside").counter("c").add() == 1
         rerun.tasks("t", 1).run(lambda task: None)
         assert rerun.counter("ends").add() == 1
+
+
+def call_after_step_and_loop(run, how):
+    with worker(run) as me:
+        if how == "resumes":
+            me.resume()
+        else:
+            if how.startswith("before"):
+                me.step("beside").counter("c").add()
+            me.tasks("t", 1).run(lambda task: how == "during" and me.step("beside").counter("c").add())
+        if how.endswith("+saves"):
+            me.checkpoint(b"")
+        return me.counter("ends").add()
+
+
+def test_a_checkpoint_may_follow_such_a_step_in_the_later_run(run):
+    assert [call_after_step_and_loop(run, how) for how in ("during", "before+saves", "resumes")] == [1, 1, 1]
+
+
+@pytest.mark.parametrize(("first", "second"), [("never", "before"), ("before", "never")])
+def test_no_run_may_add_or_skip_a_step_outside_a_loop(run, first, second):
+    call_after_step_and_loop(run, first)
+    with pytest.raises(DidNotHappenError, match="not the call that an earlier run made"):
+        call_after_step_and_loop(run, second)
+    assert [call_after_step_and_loop(run, how) for how in (first + "+saves", "resumes")] == [1, 1]
+
+
+def test_a_keyed_receive_in_a_task_is_not_expected_of_a_rerun(run, client):
+    def body(task):
+        with me.step("job").queue("jobs").receive():
+            pass
+
+    client.queue("jobs").put("a")
+    for _ in range(2):
+        with worker(run) as me:
+            me.tasks("t", 1).run(body)
+            assert me.counter("ends").add() == 1
 
 
 def test_a_key_that_is_used_again_keeps_its_attempts_across_a_checkpoint(run, client):

@@ -8,6 +8,8 @@ from collections import Counter
 STEP, TASKS_DONE, TASKS_FAILED = b"\0", b"\1", b"\2"
 #: The words that divide a checkpoint's keys.
 _RECEIVE, _SPENT = 1, 2
+#: So many fit in one call beside the others.
+_MOST_IN_LOOPS = 1 << 19
 
 
 def digest_of(kind: bytes, name: str) -> bytes:
@@ -23,16 +25,30 @@ def key_of(kind: bytes, name: str) -> int:
 class Keys:
     """Which steps come while another job holds an item depends on timing. So beside a keyed receive, none count."""
 
-    has_receive = False
+    has_receive = has_step = has_loop = are_resumed = False
 
     def __init__(self) -> None:
         #: Of steps, and of the ends of loops.
         self.passed: set[int] = set()
+        #: Of steps that were made while a loop was open. They may be tasks', so no fingerprint or checkpoint has them.
+        self.in_loops: set[int] = set()
+
+    def add_step(self, key: int, receives: bool, is_in_loop: bool) -> None:
+        self.has_step = True
+        if not is_in_loop:
+            self.passed.add(key)
+            self.has_receive |= receives
+        elif len(self.in_loops) < _MOST_IN_LOOPS:
+            self.in_loops |= {key, _RECEIVE} if receives else {key}
 
     def update(self, other: Keys | None) -> None:
         if other is not None:
             self.passed |= other.passed
+            self.in_loops |= other.in_loops
             self.has_receive |= other.has_receive
+            self.has_step |= other.has_step
+            self.has_loop |= other.has_loop
+            self.are_resumed |= other.are_resumed
 
     def copy(self) -> Keys:
         keys = Keys()
@@ -42,18 +58,36 @@ class Keys:
     def context(self) -> int:
         return 0 if self.has_receive else sum(self.passed) % (1 << 64)
 
+    def record(self) -> list[bytes]:
+        return [self.encode(Counter()), _bytes_of(list(self.in_loops))]
+
+    def context_beside(self, record: list[bytes]) -> int:
+        """That of another run's `record`, if each run has used the keys that count in the other. Otherwise its own."""
+        mine, mine_in_loops, theirs, theirs_in_loops = (set(_words_in(part)) for part in (*self.record(), *record))
+        are_alike = mine <= theirs | theirs_in_loops and (self.are_resumed or theirs <= mine | mine_in_loops)
+        return (Keys.decode(record[0])[0] if are_alike else self).context()
+
     def encode(self, spent_attempts: Counter[int]) -> bytes:
         words = sorted(self.passed)
         if self.has_receive:
             words.append(_RECEIVE)
         if spent_attempts:
             words += _SPENT, *sorted(spent_attempts.elements())
-        return b"".join(word.to_bytes(8, "little") for word in words)
+        return _bytes_of(words)
 
     @staticmethod
     def decode(encoded: bytes) -> tuple[Keys, Counter[int]]:
-        words = [int.from_bytes(encoded[at : at + 8], "little") for at in range(0, len(encoded), 8)]
+        words = _words_in(encoded)
         end = words.index(_SPENT) if _SPENT in words else len(words)
         keys = Keys()
         keys.passed, keys.has_receive = set(words[:end]) - {_RECEIVE}, _RECEIVE in words
+        keys.are_resumed = end > 0
         return keys, Counter(words[end + 1 :])
+
+
+def _bytes_of(words: list[int]) -> bytes:
+    return b"".join(word.to_bytes(8, "little") for word in words)
+
+
+def _words_in(encoded: bytes) -> list[int]:
+    return [int.from_bytes(encoded[at : at + 8], "little") for at in range(0, len(encoded), 8)]

@@ -9,7 +9,9 @@ from .._wire.frames import Result
 from . import outcomes
 from .attempts import record_unconfirmed_steps
 from .calls import CUT_OFF, Call, ChainCall
+from .context import CallContext
 from .items import Unconfirmed
+from .keys import Keys
 from .procedures import Course, RequestFailedError, misuse
 from .program import InLine, Recorded
 from .progress import ChainProgress
@@ -29,6 +31,7 @@ class Numbered(Recorded):
     _move = 0
     #: Whether it is the request that is in doubt. None until it is first sent.
     _resumes: bool | None = None
+    _context: CallContext | None = None
 
     def check(self) -> None:
         super().check()
@@ -61,15 +64,17 @@ class Numbered(Recorded):
         program, progress = self.program, self.request.progress
         if program.turn is None:
             program.turn = yield from self._ask_for_turn("begin")
-        context = self.keys.context() if self.keys else 0
+        context = self._context = self._context or CallContext(self.keys or Keys(), self._first)
+        if context.must_compare() and (compared := (yield from context.compare(self))).status:
+            raise RequestFailedError(outcomes.unknown(compared))
         if self._resumes is None:
-            self._become_the_doubt((self.operations(), context))
+            self._become_the_doubt((self.operations(), context.own))
         retry, connections_left, was_cut_off = bool(self._resumes), 0, False
         while True:
             program.drop_turn_if_broken(self.procedures.calls.breaks)
             turn = 0 if program.unseen else program.turn
             # After a cut, a wait that it finds parked is its own, whose limit must not begin again.
-            call = self._call(operation, turn, context, extends=self._resumes or not (turn or was_cut_off))
+            call = self._call(operation, turn, context.current, extends=self._resumes or not (turn or was_cut_off))
             call.wait_limit_at, call.uses_turn = wait_limit_at, bool(turn)
             call.retry, call.connections_left = retry, connections_left
             known = 0 if progress is None else len(progress.answers)
@@ -83,6 +88,9 @@ class Numbered(Recorded):
             if result.status <= LAST_RECORDED or result.status is Status.LEASE_LOST:
                 return result
             if result.status is Status.DIVERGED or (result.status is Status.NOT_YOURS and program.unseen):
+                program.drop_turn()
+                if (yield from context.try_another(self)):
+                    continue
                 raise self._diverged()
             if result.status is not Status.NOT_YOURS:
                 raise RequestFailedError(outcomes.unknown(result))
@@ -174,7 +182,6 @@ class Numbered(Recorded):
         return result.value
 
     def _diverged(self) -> RequestFailedError:
-        self.program.drop_turn()
         request = self.request
         number = self._first + (0 if request.progress is None else request.progress.current)
         message = (

@@ -88,8 +88,10 @@ class Program:
 
     def end_loop(self, loop: object, tasks: str, ending: bytes | None) -> None:
         """Any thread may call this, more than once. An item's confirm must have the keys that its receive had."""
-        if loop in self.loops and ending is not None and not self.items:
-            self.keys.passed.add(key_of(ending, tasks))
+        if loop in self.loops and not self.items:
+            self.keys.has_loop = True
+            if ending is not None:
+                self.keys.passed.add(key_of(ending, tasks))
         self.loops.discard(loop)
 
     def go_on_without(self, item: Received) -> None:

@@ -76,15 +76,12 @@ class Step(Recorded):
     def _note(self, step: str) -> None:
         program, receives = self.program, self.request.effect == "receive"
         holds_item = bool(program.items) or self.request.effect == "confirm"  # A confirm has taken its own out.
-        if not program.loops and (receives or not holds_item):
-            self._add_key(step)
-        program.keys.has_receive |= receives
-
-    def _add_key(self, step: str) -> None:
-        key, keys = key_of(STEP, step), self.program.keys.passed
-        if len(keys) >= _MOST_KEYS and key not in keys:
+        if holds_item and not receives:
+            return
+        key, keys = key_of(STEP, step), program.keys
+        if not program.loops and len(keys.passed) >= _MOST_KEYS and key not in keys.passed:
             raise misuse(
                 f"step '{step}' follows {_MOST_KEYS} others, which the client must remember until a numbered call: "
                 "make any call without a key first"
             )
-        keys.add(key)
+        keys.add_step(key, receives, is_in_loop=bool(program.loops))

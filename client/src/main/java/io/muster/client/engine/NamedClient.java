@@ -46,7 +46,7 @@ final class NamedClient {
     void endTasks(OptionalLong key) {
         taskLoops--;
         if (heldItems == 0) {
-            key.ifPresent(line.latestKeys()::add);
+            line.latestKeys().addLoop(key);
         }
     }
 
@@ -76,7 +76,7 @@ final class NamedClient {
     Place placeOf(Request<?> request, CallBody asked, CallOptions options) {
         if (options.isExplicit()) {
             boolean receives = request.body.current().effect == MethodEffect.RECEIVE;
-            return steps.placeOf(request, options, taskLoops == 0 && (receives ? numberedItems : heldItems) == 0);
+            return steps.placeOf(request, options, (receives ? numberedItems : heldItems) == 0, taskLoops > 0);
         }
         steps.requireNoneGivenUp(request);
         return new NumberedPlace(request, asked, series, line, steps.attempts, open.calls);

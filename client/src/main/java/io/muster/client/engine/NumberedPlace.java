@@ -1,5 +1,6 @@
 package io.muster.client.engine;
 
+import io.muster.protocol.Status;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +13,14 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
     private final Series series;
     private final Line line;
     private final StepAttempts attempts;
+    private final Calls calls;
     private final NumberedCall call;
 
     /** Set while it waits in the line. */
     private Line.@Nullable Starter waiting;
 
-    private long context;
+    /** Set when it starts. */
+    private @Nullable CallContext context;
     /** Set when it is left in doubt. */
     private long number;
 
@@ -29,6 +32,7 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
         this.series = series;
         this.line = line;
         this.attempts = attempts;
+        this.calls = calls;
         call = new NumberedCall(request, series, calls);
     }
 
@@ -42,14 +46,18 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
     public void start(long now) {
         Line.Starter starter = Objects.requireNonNull(waiting);
         waiting = null;
-        context = line.keys.context();
-        call.resumes = series.start(asked, context);
+        context = new CallContext(series, line.keys, calls);
+        call.resumes = series.start(asked, context.own);
         starter.start(now);
     }
 
     @Override
     public boolean mayHaveRecord() {
-        return call.resumes || !series.hasTurn() || series.hasUnseenRecords(asked) || series.unconfirmed != null;
+        return call.resumes
+                || !series.hasTurn()
+                || series.hasUnseenRecords(asked)
+                || series.unconfirmed != null
+                || context().mustCompare();
     }
 
     @Override
@@ -60,17 +68,43 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
 
     private void sendAfterUnconfirmed(CallBody body, Call.Listener listener, long now) {
         if (series.unconfirmed == null) {
-            call.send(body, context, listener, now);
+            sendInContext(body, listener, now);
             return;
         }
         Call.Listener goOn = (result, then) -> {
             if (result.status().isRecorded()) {
-                call.send(body, context, listener, then);
+                sendInContext(body, listener, then);
             } else {
                 listener.answered(result, then);
             }
         };
         call.record(series.unconfirmed, goOn, now);
+    }
+
+    private void sendInContext(CallBody body, Call.Listener listener, long now) {
+        if (context().mustCompare()) {
+            context().compare((result, then) -> {
+                if (context().mustCompare()) {
+                    listener.answered(result.inDoubt(), then); // Another run may have made the request.
+                } else {
+                    sendInContext(body, listener, then);
+                }
+            });
+            return;
+        }
+
+        Call.Listener unlessDiverged = (result, then) -> {
+            if (result.status() == Status.DIVERGED) {
+                context().tryAnother(later -> sendInContext(body, listener, later), result, listener, then);
+            } else {
+                listener.answered(result, then);
+            }
+        };
+        call.send(body, context().current(), unlessDiverged, now);
+    }
+
+    private CallContext context() {
+        return Objects.requireNonNull(context);
     }
 
     @Override
@@ -86,7 +120,7 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
     @Override
     public Runnable ifUnconfirmed(UnconfirmedItem item) {
         long itsNumber = series.next();
-        item.context = context;
+        item.context = context().current();
         return () -> series.leaveUnconfirmed(itsNumber, item);
     }
 
@@ -94,6 +128,9 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
     public void leave(Use use, long now) {
         attempts.stopWaiting(request);
         call.cancel();
+        if (context != null) {
+            context.cancel();
+        }
         if (use == Use.SETTLED) {
             series.settle(asked.stageEnd());
             line.leaveSettled(this, now);
@@ -101,7 +138,7 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
         }
         if (use == Use.IN_DOUBT && waiting == null) {
             number = series.next();
-            series.leaveInDoubt(asked, context);
+            series.leaveInDoubt(asked, context().own);
         }
         line.leaveUnsettled(this, now);
     }

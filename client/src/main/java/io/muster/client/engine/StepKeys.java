@@ -4,7 +4,10 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.TurnCalls;
 import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /**
  * The keys that a named client has used since its last numbered call. Their sum enters the next one's fingerprint, unless one
@@ -15,14 +18,25 @@ final class StepKeys {
     private static final long HAS_RECEIVE = 1;
     static final long ATTEMPTS_FOLLOW = 2;
 
+    /** So many fit in one call beside the others. */
+    private static final int MOST_IN_LOOPS = TurnCalls.MAX_KEYS / 2;
+
     private Set<Long> keys = Set.of();
     private long sum;
+
+    /** Those of steps that were made while a loop was open. They may be tasks', so no fingerprint or checkpoint has them. */
+    private Set<Long> inLoops = Set.of();
+
+    private boolean hasStep;
+    private boolean hasLoop;
+    private boolean areResumed;
 
     /** Reads to the end, or past {@link #ATTEMPTS_FOLLOW}. */
     void load(ByteReader in) {
         clear();
         for (long key; in.hasMore() && (key = in.i64()) != ATTEMPTS_FOLLOW; ) {
             add(key);
+            areResumed = true;
         }
     }
 
@@ -38,21 +52,75 @@ final class StepKeys {
         return keys.size() - (keys.contains(HAS_RECEIVE) ? 1 : 0) < TurnCalls.MAX_KEYS || keys.contains(key);
     }
 
-    void add(long key) {
+    boolean mixStepsWithLoops() {
+        return hasStep && hasLoop;
+    }
+
+    boolean areResumed() {
+        return areResumed;
+    }
+
+    List<byte[]> record() {
+        return List.of(bytesOf(keys), bytesOf(inLoops));
+    }
+
+    /** That of another run's {@link #record}, if each run has used the keys that count in the other. Otherwise its own. */
+    long contextBeside(List<?> record) {
+        StepKeys other = new StepKeys();
+        other.load(new ByteReader((byte[]) record.get(0)));
+        for (ByteReader in = new ByteReader((byte[]) record.get(1)); in.hasMore(); ) {
+            other.addInLoop(in.i64());
+        }
+        return other.hasUsed(keys) && (areResumed || hasUsed(other.keys)) ? other.context() : context();
+    }
+
+    void addStep(long key, boolean receives, boolean isInLoop) {
+        LongConsumer set = isInLoop ? this::addInLoop : this::add;
+        set.accept(key);
+        if (receives) {
+            set.accept(HAS_RECEIVE);
+        }
+        hasStep = true;
+    }
+
+    /** The key, if any, stands for how the loop ended. */
+    void addLoop(OptionalLong key) {
+        key.ifPresent(this::add);
+        hasLoop = true;
+    }
+
+    private boolean hasUsed(Set<Long> wanted) {
+        return wanted.stream().allMatch(key -> keys.contains(key) || inLoops.contains(key));
+    }
+
+    private static byte[] bytesOf(Set<Long> set) {
+        ByteWriter out = new ByteWriter();
+        set.forEach(out::i64);
+        return out.toArray();
+    }
+
+    private void addInLoop(long key) {
+        inLoops = inLoops.isEmpty() ? new HashSet<>() : inLoops;
+        if (inLoops.size() < MOST_IN_LOOPS) {
+            inLoops.add(key);
+        }
+    }
+
+    private void add(long key) {
         keys = keys.isEmpty() ? new HashSet<>() : keys;
         sum += keys.add(key) ? key : 0;
     }
 
-    void addReceive() {
-        add(HAS_RECEIVE);
-    }
-
     void addAll(StepKeys others) {
         others.keys.forEach(this::add);
+        others.inLoops.forEach(this::addInLoop);
+        hasStep |= others.hasStep;
+        hasLoop |= others.hasLoop;
     }
 
     void clear() {
-        keys = Set.of();
+        keys = inLoops = Set.of();
         sum = 0;
+        hasStep = hasLoop = areResumed = false;
     }
 }

@@ -31,13 +31,13 @@ final class Steps {
         attempts = new StepAttempts(name, calls);
     }
 
-    /** The options hold the key or the number. A key may be left out of the next numbered call's fingerprint. */
-    Place placeOf(Request<?> request, CallOptions options, boolean entersFingerprint) {
+    /** The options hold the key or the number. A key may be left out of those that runs compare. */
+    Place placeOf(Request<?> request, CallOptions options, boolean isCompared, boolean isInLoop) {
         String key = options.step();
         long number = options.sequence();
         return key == null
                 ? new ChosenPlace<>(request, number, givenUpNumbers, () -> new Identity.Chosen(name, number))
-                : new KeyedPlace(request, key, entersFingerprint);
+                : new KeyedPlace(request, key, isCompared, isInLoop);
     }
 
     boolean isAnyGivenUp() {
@@ -119,14 +119,16 @@ final class Steps {
 
     private final class KeyedPlace extends ChosenPlace<String> {
         private final String key;
-        private final boolean entersFingerprint;
+        private final boolean isCompared;
+        private final boolean isInLoop;
         private final Line.Entry entry;
         private @Nullable NumberedCall itemsRecord;
 
-        KeyedPlace(Request<?> request, String key, boolean entersFingerprint) {
+        KeyedPlace(Request<?> request, String key, boolean isCompared, boolean isInLoop) {
             super(request, key, givenUp, () -> attempts.identityOf(key));
             this.key = key;
-            this.entersFingerprint = entersFingerprint;
+            this.isCompared = isCompared;
+            this.isInLoop = isInLoop;
             entry = new Line.Entry(request);
         }
 
@@ -135,17 +137,14 @@ final class Steps {
             if (givenUp.size() >= TurnCalls.MAX_KEYS && !givenUp.contains(key)) {
                 requireNoneGivenUp(request);
             }
-            if (entersFingerprint) {
+            if (isCompared) {
                 long hash = TurnCalls.keyOfStep(key);
-                if (!line.latestKeys().hasRoomFor(hash)) {
+                if (!isInLoop && !line.latestKeys().hasRoomFor(hash)) {
                     throw new IllegalStateException(
                             "step '" + key + "' follows " + TurnCalls.MAX_KEYS
                                     + " others, which the client must remember until a numbered call: make any call without a key first");
                 }
-                line.latestKeys().add(hash);
-                if (request.body.current().effect == MethodEffect.RECEIVE) {
-                    line.latestKeys().addReceive();
-                }
+                line.latestKeys().addStep(hash, request.body.current().effect == MethodEffect.RECEIVE, isInLoop);
             }
             line.joinAsStep(entry);
             super.enter(starter, now);

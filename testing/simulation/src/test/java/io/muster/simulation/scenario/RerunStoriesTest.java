@@ -15,17 +15,19 @@ import io.muster.protocol.TurnCalls;
 import io.muster.simulation.cluster.ClientSocket;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.ModelResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faithful reruns that meet what their first runs let go of. */
 class RerunStoriesTest extends TaskStory {
@@ -132,22 +134,50 @@ class RerunStoriesTest extends TaskStory {
         }
     }
 
-    @Test
-    @ExpectedToFail("a step beside a loop is taken for one of its tasks', so its key is left out")
-    void aStepMayComeBeforeALoopInOneRunAndBesideItInAnother() {
-        for (boolean overlaps : new boolean[] {false, true}) {
-            SimulatedClient ada = clientNamed("ada", c);
-            if (!overlaps) {
-                grow(ada, "steps", 0);
-            }
-            var loop = work(ada, 2, _ -> {});
-            if (overlaps) {
-                grow(ada, "steps", 0);
-            }
-            assertReturns(loop, null);
-
-            assertReturns(ada.follow(ada.muster().counter(ON_B).incrementAndGetAsync()), 2);
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "before during",
+                "during before after",
+                "after during+saves resumes",
+                "during before+saves resumes"
+            })
+    void aStepMayComeBesideALoopInOneRunAndOutsideItInAnother(String runs) {
+        for (String run : runs.split(" ", -1)) {
+            assertThat(callAfterStepAndLoop(run).number()).as(run).isEqualTo(2);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"never, before", "never, after", "before, never"})
+    void butNoRunMayAddOrSkipOneOutsideIt(String first, String second) {
+        long original = callAfterStepAndLoop(first).number();
+
+        assertThat(callAfterStepAndLoop(second).status()).isEqualTo(Status.DIVERGED);
+        assertThat(callAfterStepAndLoop(first + "+saves").number()).isEqualTo(original);
+        assertThat(callAfterStepAndLoop("resumes").number()).isEqualTo(original);
+    }
+
+    private ModelResult callAfterStepAndLoop(String run) {
+        SimulatedClient ada = clientNamed("ada", c);
+        Consumer<String> stepIf = time -> {
+            if (run.startsWith(time)) {
+                grow(ada, "steps", 0);
+            }
+        };
+        if (run.equals("resumes")) {
+            valueOf(ada.muster().resumeAsync());
+        } else {
+            stepIf.accept("before");
+            var loop = work(ada, 2, _ -> {});
+            stepIf.accept("during");
+            assertReturns(loop, null);
+            stepIf.accept("after");
+        }
+        if (run.endsWith("+saves")) {
+            valueOf(ada.muster().checkpointAsync(STATE));
+        }
+        return resultOf(ada.follow(ada.muster().counter(ON_B).incrementAndGetAsync()));
     }
 
     @Test

@@ -1,0 +1,22 @@
+# A step beside a loop over tasks made a faithful rerun diverge
+
+**Found by** the independent test of the clients, as a relative of `clients/concurrent-receives-make-rerun-diverge`.
+
+**How it showed.** Another thread's step came during a loop in one run and before it in the next, whose following numbered call got `DIVERGED`.
+
+**Cause.** A key entered that call's context only if no loop was open, since a step inside one may be a task's. A sum can only be equal or not, but faithful
+runs differ: all that holds is that each has made, somewhere, the steps that the other made outside loops.
+
+**Fix.** The first run to get there records both sets of keys under a step of its own (`CallContext`). A run that passes that test uses the first one's context.
+Any other uses its own, and is refused as before. So an added step still never gets a read from before it.
+
+A run that differed may have been the first to record its sets, so after `DIVERGED` a run also tries its own context. Python had also let a keyed `receive` inside
+a task empty the context, which refused a rerun that got no task. It now follows Java.
+
+**Rejected.** Scopes for each thread fail when a task's body uses a pool. Leaving all keys out let a read from before an added step through. Keeping the
+loops' keys in checkpoints would let a slow run with many tasks replace a later checkpoint, since those are ordered by their length.
+
+**Cost.** One more step for each numbered call that follows both a loop and a step. It keeps eight bytes for each key, and needs two groups, as any step does.
+A run that resumes between the loop and that call is not refused for skipping a step there. Past 2^19 steps inside loops, a faithful run can still be refused.
+
+**Tests.** `RerunStoriesTest.aStepMayComeBesideALoopInOneRunAndOutsideItInAnother` and the one after it, and four in `python/tests/test_places.py`.

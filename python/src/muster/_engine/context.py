@@ -1,0 +1,41 @@
+"""The context of a numbered request.
+
+Another thread's step may fall inside a loop over tasks in one run and outside it in another. So the first run to get to
+the request records both kinds of keys, and any that differs only in that way uses its context.
+"""
+
+from __future__ import annotations
+
+from .._wire import frames
+from .._wire.frames import Result
+from .attempts import call_of_step
+from .keys import STEP, Keys, key_of
+from .procedures import Course
+from .program import InLine
+
+
+class CallContext:
+    _has_compared = False
+
+    def __init__(self, keys: Keys, number: int) -> None:
+        self._keys, self._number = keys, number
+        self.own = self.current = keys.context()
+
+    def must_compare(self) -> bool:
+        return self._keys.has_loop and self._keys.has_step and not self._has_compared
+
+    def compare(self, request: InLine) -> Course[Result]:
+        target = frames.target("queue", f"$keys/{key_of(STEP, request.program.name):x}")
+        operation = frames.operation(target, "confirm-take", (self._keys.record(),))
+        result = yield from request.make(call_of_step(operation, request.program, f"$keys/{self._number}", None))
+        if not result.status:
+            self.current = self._keys.context_beside(result.value)
+            self._has_compared = True
+        return result
+
+    def try_another(self, request: InLine) -> Course[bool]:
+        """After DIVERGED. A run that differed may have recorded the keys, or this run's may be from a checkpoint."""
+        tried, self.current = self.current, self.own
+        if self._keys.are_resumed and not self._has_compared:
+            yield from self.compare(request)
+        return self.current != tried
