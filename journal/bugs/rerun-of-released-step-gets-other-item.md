@@ -17,3 +17,26 @@ counts.
 checkpoints at different places. `RerunStoriesTest.aRerunGetsTheItemThatItsFirstRunReleased` goes on with a step as well as with a numbered call.
 
 **Python's client** has the same fix, shown by `test_a_rerun_gets_a_released_item_that_only_a_step_followed` and `test_every_schedule_of_concurrent_jobs_gets_the_original_results` in `python/tests/test_places.py`.
+
+## In a fork or a pickled copy
+
+Only the copy knew of its item, so the original went on without recording it. A copy now leaves a note before its `release` returns, in a map that belongs to
+the run (`release_notes.py`). The original and its copies read the map before each recorded call, and record what they find as their own.
+
+To record the item at once would have given a retried job its released item for ever. A copy that records its own item removes the note, so that a platform which
+runs that job again replays it from the same attempt.
+
+**Cost.** One more read before each recorded call, which needs the map's group, once the client has been pickled. Forks share a byte of memory, so they pay only
+after one has left a note. A note that its copy did not settle stays until the namespace goes. On a full node such a `release` takes effect, but gets `NO_ROOM`.
+A release that its caller gave up may leave no note.
+
+**Tests.** `test_every_run_gets_the_item_that_a_step_released` and the one after it.
+
+## Before a checkpoint: no fix exists
+
+Take a first run that receives `x` under a key, releases it, saves a checkpoint, and receives `y` under the same key. One program's rerun resumes and goes on
+after the checkpoint, and must get `y`. Another's resumes, ignores the state and starts again, and must get `x`. Both find the same cluster, and both call
+`resume` and then the same `receive`. No client or node can give them different answers, and the first is what the manual promises.
+
+`test_a_key_that_is_used_again_keeps_its_attempts_across_a_checkpoint` is the first program. The second is expected to fail, as
+`test_every_run_gets_the_item_that_a_step_released[before a checkpoint]`.

@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import gc
 import itertools
+import multiprocessing
 import pickle
 import sys
 import time
@@ -509,20 +510,52 @@ def test_keyed_confirms_may_come_in_another_order(run, client):
             assert named.counter("done").add() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy or a checkpoint forgets a released step's item")
-@pytest.mark.parametrize("place", ["in a copy", "before a checkpoint"])
+def release_one(job):
+    got = job.step("job").queue("q").receive()
+    job.queue("q").release(got.lease)
+    return got.value
+
+
+def release_one_in_a_fork(named):
+    ours, theirs = multiprocessing.Pipe()
+    child = multiprocessing.get_context("fork").Process(target=lambda: theirs.send(release_one(named)))
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    return ours.recv()
+
+
+NO_FIX = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like the next use of the key")
+
+
+@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+@pytest.mark.parametrize("place", ["in a copy", "in a fork", pytest.param("before a checkpoint", marks=NO_FIX)])
 def test_every_run_gets_the_item_that_a_step_released(run, client, place):
     def program():
         with worker(run) as named:
             named.resume()
             job = pickle.loads(pickle.dumps(named)) if place == "in a copy" else named
-            got = job.step("job").queue("q").receive()
-            job.queue("q").release(got.lease)
-            named.counter("done").add() if place == "in a copy" else named.checkpoint(b"1")
-            return got.value
+            item = release_one_in_a_fork(job) if place == "in a fork" else release_one(job)
+            named.checkpoint(b"1") if place == "before a checkpoint" else named.counter("done").add()
+            return item
 
     for item in "xy":
         client.queue("q").put(item)
     first = program()
     client.queue("q").poll()
     assert program() == first
+
+
+@pytest.mark.parametrize("retry", ["by another copy", "by a rerun"])
+def test_an_item_of_which_a_copy_died_can_still_be_confirmed(run, client, retry):
+    client.queue("q").put("x")
+    with worker(run) as first, worker(run) as rerun:
+        pickled = pickle.dumps(first)
+        dead = pickle.loads(pickled)
+        with pytest.raises(KeyError), dead.step("job").queue("q").receive():
+            raise KeyError
+        if retry == "by another copy":
+            first.counter("failures").add()
+        with (pickle.loads(pickled) if retry == "by another copy" else rerun).step("job").queue("q").receive() as item:
+            assert item == "x"
+    assert client.queue("q").poll() is None

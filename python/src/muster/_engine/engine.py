@@ -41,7 +41,7 @@ class Engine:
         self.calls = Calls()
         self.procedures = Procedures(self.calls, settings.deadline)
         self.seen_eras = settings.seen_eras or SeenEras()
-        self.tracker = RequestTracker(settings.client_name, self.procedures, self.seen_eras)
+        self.tracker = RequestTracker(settings.client_name, self.procedures, self.seen_eras, settings.release_notes)
         self.home = Home(self)
         self.home.silence.upload_patience = self.calls.upload_patience
         #: When `advance` must next be called, if nothing happens before.
@@ -74,6 +74,7 @@ class Engine:
             unproven=self.home.proof.unproven,
             seen_eras=self.seen_eras.copy(),
             learned=copy(self.home.learned),
+            release_notes=None if self.tracker.program is None else self.tracker.program.release_notes,
         )
 
     def spare(self) -> Engine:

@@ -25,7 +25,7 @@ class Unconfirmed:
         #: For a step, the attempts that its key had spent before.
         self.number = number
         self.keys = keys
-        self._lease = lease
+        self.lease = lease
         #: It ends with False.
         self._operation = operation
 
@@ -38,15 +38,17 @@ class Unconfirmed:
         while self.release is not None and not (self.release.done or self.release.procedure.is_abandoned):
             self.release.procedure.followers = {*self.release.procedure.followers, recorder}
             yield
-        if self.was_lost or (self.release and getattr(self.release.error, "status", None) is Status.LEASE_LOST):
-            return self._operation[:-1] + values.encode([True])
-        return self._operation
+        status = getattr(self.release and self.release.error, "status", None)
+        return self.operation_if(self.was_lost or status is Status.LEASE_LOST)
+
+    def operation_if(self, was_lost: bool) -> bytes:
+        return self._operation[:-1] + values.encode([True]) if was_lost else self._operation
 
     def is_settled_by(self, recorded: Result) -> bool:
         """Not by a confirm of the same lease: that item has left its queue, so to pass it would be to lose it."""
         if recorded.status:
             return recorded.status is Status.WRONG_TYPE  # The queue is gone, and its name has another use.
-        return bool(recorded.value) and self.is_record(recorded.value) and recorded.value[0] == self._lease
+        return bool(recorded.value) and self.is_record(recorded.value) and recorded.value[0] == self.lease
 
 
 class Received:

@@ -14,6 +14,7 @@ from .eras import SeenEras
 from .items import Received, Unconfirmed
 from .keys import Keys, key_of
 from .procedures import Course, Procedure, Procedures, RequestFailedError, misuse
+from .release_notes import ReleaseNotes
 from .request import Request
 from .timing import NEVER
 
@@ -28,9 +29,10 @@ class CheckpointPlace(NamedTuple):
 class Program:
     """Its calls are numbered in one series. Only the run that has the name's latest turn may add to that."""
 
-    def __init__(self, name: str, seen_eras: SeenEras) -> None:
+    def __init__(self, name: str, seen_eras: SeenEras, release_notes: ReleaseNotes) -> None:
         self.name = name
         self.seen_eras = seen_eras
+        self.release_notes = release_notes
         self.encoded_name = primitives.name("a client's name", name)
         #: In a forked child or a pickled copy, whose calls would take the numbers of the original's.
         self.inherited = False

@@ -2,21 +2,26 @@
 
 from __future__ import annotations
 
+from functools import partial
+
 from .._errors import DidNotHappenError, MisuseError, OutcomeUnknownError, Status
 from .._typing import Any
 from .._wire import frames
 from .._wire.primitives import MAX_CHAIN_CALLS, MAX_PAYLOAD_BYTES, bad_argument
 from .arrivals import AnonymousArrival, Delete, GivenUpArrivals, NamedArrival
+from .attempts import tell_copies
 from .checkpoints import Checkpoint, Resume
 from .debts import Debtor
 from .effect import BEGINS_LEASE, HANDS_OUT_LEASE, ON_LEASE, READS
 from .eras import SeenEras
 from .holders import on_lease
+from .items import Received
 from .leases import HandOut, HeldLeases, LeaseName, LettingGo
 from .named_takes import NumberedConfirm, NumberedTake, StepConfirm, StepTake
 from .numbered import Numbered
 from .procedures import Course, Procedure, Procedures, RequestFailedError
 from .program import Program
+from .release_notes import ReleaseNotes
 from .request import WAITS, Options, Request
 from .steps import Step
 from .takes import Take
@@ -48,8 +53,10 @@ class _Answered(Procedure):
 
 
 class RequestTracker:
-    def __init__(self, client_name: str | None, procedures: Procedures, seen_eras: SeenEras) -> None:
-        self.program = None if client_name is None else Program(client_name, seen_eras)
+    def __init__(
+        self, client_name: str | None, procedures: Procedures, seen_eras: SeenEras, notes: ReleaseNotes | None
+    ) -> None:
+        self.program = None if client_name is None else Program(client_name, seen_eras, notes or ReleaseNotes())
         self.held = HeldLeases()
         self.owed_items = procedures.owed
         self._procedures = procedures
@@ -159,7 +166,12 @@ class RequestTracker:
         if request.links:
             return self._for_chain(request, program)
         if effect in ON_LEASE:
-            return self._for_received_item(request, program)
+            name = LeaseName.in_call(request)
+            received = program.items.get(name) or program.unanswered_confirms.get(name)
+            ending = self._for_received_item(request, program, name, received)
+            if received is not None and effect != "renew" and (program.inherited or program.release_notes.are_in_use()):
+                ending.epilogue = partial(tell_copies, ending, program, received)
+            return ending
         if effect == "acquire":
             return _Answered(request, procedures, bad_argument(_NO_NAMED_ACQUIRE))
         has_no_number = not (is_step or program.numbers_calls())
@@ -191,9 +203,9 @@ class RequestTracker:
             return self._misuse(request, "a task cannot make a chain: write through the task")
         return Numbered(request, self._procedures, program)
 
-    def _for_received_item(self, request: Request[Any], program: Program) -> Procedure:
-        name = LeaseName.in_call(request)
-        received = program.items.get(name) or program.unanswered_confirms.get(name)
+    def _for_received_item(
+        self, request: Request[Any], program: Program, name: LeaseName, received: Received | None
+    ) -> Procedure:
         if request.options.sequence not in (0, received and received.options.sequence):
             refusal = bad_argument(f"{request.describe()} is not recorded, so it cannot have a chosen number")
             return _Answered(request, self._procedures, refusal)
