@@ -13,10 +13,11 @@ Any other uses its own, and is refused as before. So an added step still never g
 A run that differed may have been the first to record its sets, so after `DIVERGED` a run also tries its own context. Python had also let a keyed `receive` inside
 a task empty the context, which refused a rerun that got no task. It now follows Java.
 
-**Rejected.** Scopes for each thread fail when a task's body uses a pool. Leaving all keys out let a read from before an added step through. Keeping the
-loops' keys in checkpoints would let a slow run with many tasks replace a later checkpoint, since those are ordered by their length.
+**Rejected.** Scopes for each thread fail when a task's body uses a pool. Leaving all keys out let a read from before an added step through.
+At first a checkpoint left the loops' keys out, and a resumed run was excused half of the test. `RerunsTest` refused that, since such a run could skip a step.
+They now go with the checkpoint's state. Among its other keys, whose length orders checkpoints, they would let a slow run with many tasks replace a later one.
 
 **Cost.** One more step for each numbered call that follows both a loop and a step. It keeps eight bytes for each key, and needs two groups, as any step does.
-A run that resumes between the loop and that call is not refused for skipping a step there. Past 2^19 steps inside loops, a faithful run can still be refused.
+A checkpoint before that call has eight bytes for each of the loops' keys. Past 2^19 steps inside loops, a faithful run can still be refused.
 
 **Tests.** `RerunStoriesTest.aStepMayComeBesideALoopInOneRunAndOutsideItInAnother` and the one after it, and four in `python/tests/test_places.py`.

@@ -113,18 +113,19 @@ def test_a_step_beside_a_loop_may_come_before_it_in_one_run_and_during_it_in_ano
 def call_after_step_and_loop(run, how):
     with worker(run) as me:
         if how == "resumes":
-            me.resume()
+            assert me.resume() == b""
         else:
             if how.startswith("before"):
                 me.step("beside").counter("c").add()
-            me.tasks("t", 1).run(lambda task: how == "during" and me.step("beside").counter("c").add())
+            me.tasks("t", 1).run(lambda task: how.startswith("during") and me.step("beside").counter("c").add())
         if how.endswith("+saves"):
             me.checkpoint(b"")
         return me.counter("ends").add()
 
 
-def test_a_checkpoint_may_follow_such_a_step_in_the_later_run(run):
-    assert [call_after_step_and_loop(run, how) for how in ("during", "before+saves", "resumes")] == [1, 1, 1]
+@pytest.mark.parametrize(("first", "second"), [("during", "before"), ("before", "during")])
+def test_a_checkpoint_may_follow_such_a_step_in_the_later_run(run, first, second):
+    assert [call_after_step_and_loop(run, how) for how in (first, second + "+saves", "resumes")] == [1, 1, 1]
 
 
 @pytest.mark.parametrize(("first", "second"), [("never", "before"), ("before", "never")])

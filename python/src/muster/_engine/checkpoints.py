@@ -46,6 +46,9 @@ class Checkpoint(_OnCheckpoint):
         keys = self.keys.encode(program.spent_attempts)
         if (size := len(state) + len(keys) + _OVERHEAD_BYTES) > primitives.MAX_PAYLOAD_BYTES:
             raise RequestFailedError(primitives.too_large("a checkpoint's size", size, primitives.MAX_PAYLOAD_BYTES))
+        # These go with the state, because the other keys' length orders checkpoints, and runs get different tasks.
+        in_loops = self.keys.encode_in_loops()
+        stored = [state, in_loops] if in_loops and size + len(in_loops) <= primitives.MAX_PAYLOAD_BYTES else state
         last = program.last_checkpoint
         if last[:2] != (program.next, len(keys)):
             last = CheckpointPlace(program.next, len(keys), 0)
@@ -57,7 +60,7 @@ class Checkpoint(_OnCheckpoint):
             program.unanswered_store = program.last_checkpoint, keys, bytes(state)
         number, _, serial = program.last_checkpoint
         while True:  # A second copy of one store changes nothing.
-            call = Call(self.operation("store", number, serial, keys, state))
+            call = Call(self.operation("store", number, serial, keys, stored))
             if (result := (yield from self.make(call))).status is not Status.EXPIRED:
                 break
             is_repeat = program.left_in_doubt = True
@@ -122,6 +125,9 @@ class Resume(_OnCheckpoint):
         program.next = program.floor = number
         program.last_checkpoint = CheckpointPlace(number, len(keys), serial)
         loaded, program.spent_attempts = Keys.decode(keys)
+        if isinstance(state, list) and len(state) == 2 and isinstance(state[1], bytes):
+            loaded.load_in_loops(state[1])
+            state = state[0]
         self._hand_on(loaded)
         program.doubt, program.is_lost = None, False
         program.unanswered_store = program.unconfirmed = None

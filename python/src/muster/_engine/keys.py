@@ -30,7 +30,7 @@ class Keys:
     def __init__(self) -> None:
         #: Of steps, and of the ends of loops.
         self.passed: set[int] = set()
-        #: Of steps that were made while a loop was open. They may be tasks', so no fingerprint or checkpoint has them.
+        #: Of steps that were made while a loop was open. They may be tasks', so no fingerprint has them.
         self.in_loops: set[int] = set()
 
     def add_step(self, key: int, receives: bool, is_in_loop: bool) -> None:
@@ -59,13 +59,19 @@ class Keys:
         return 0 if self.has_receive else sum(self.passed) % (1 << 64)
 
     def record(self) -> list[bytes]:
-        return [self.encode(Counter()), _bytes_of(list(self.in_loops))]
+        return [self.encode(Counter()), self.encode_in_loops()]
 
     def context_beside(self, record: list[bytes]) -> int:
         """That of another run's `record`, if each run has used the keys that count in the other. Otherwise its own."""
         mine, mine_in_loops, theirs, theirs_in_loops = (set(_words_in(part)) for part in (*self.record(), *record))
-        are_alike = mine <= theirs | theirs_in_loops and (self.are_resumed or theirs <= mine | mine_in_loops)
+        are_alike = mine <= theirs | theirs_in_loops and theirs <= mine | mine_in_loops
         return (Keys.decode(record[0])[0] if are_alike else self).context()
+
+    def encode_in_loops(self) -> bytes:
+        return _bytes_of(sorted(self.in_loops))
+
+    def load_in_loops(self, encoded: bytes) -> None:
+        self.in_loops, self.are_resumed = set(_words_in(encoded)), True
 
     def encode(self, spent_attempts: Counter[int]) -> bytes:
         words = sorted(self.passed)

@@ -3,6 +3,7 @@ package io.muster.client.engine;
 import io.muster.client.DidNotHappenException;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import io.muster.protocol.eras.SeenEras;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores or loads a named client's state, with where it stands in its series. Neither uses a number. */
 final class CheckpointCall extends Handler implements Line.Starter {
+    /** More than the other arguments of a store take. */
+    private static final int OVERHEAD_BYTES = 64;
+
     private final Series series;
     private final Line line;
     private final Steps steps;
@@ -124,7 +128,12 @@ final class CheckpointCall extends Handler implements Line.Starter {
         line.keys.save(out);
         steps.attempts.save(out);
         byte[] keys = out.toArray();
-        byte[] state = Objects.requireNonNull(request.state);
+        byte[] callers = Objects.requireNonNull(request.state);
+        // These go with the state, because the other keys' length orders checkpoints, and runs get different tasks.
+        byte[] inLoops = line.keys.saveInLoops();
+        boolean fits =
+                (long) keys.length + callers.length + inLoops.length + OVERHEAD_BYTES <= Limits.MAX_PAYLOAD_BYTES;
+        Object state = inLoops.length > 0 && fits ? List.of(callers, inLoops) : callers;
         return series.nextStore(keys.length, serial -> operation(TurnCalls.STORE, series.next(), serial, keys, state));
     }
 
@@ -161,7 +170,12 @@ final class CheckpointCall extends Handler implements Line.Starter {
         line.keys.load(keys);
         steps.attempts.load(keys, now);
         steps.forgetGivenUp();
-        leaveWith(Result.of(saved.get(3), 0), now);
+        Object state = saved.get(3);
+        if (state instanceof List<?> parts && parts.size() == 2 && parts.get(1) instanceof byte[] inLoops) {
+            line.keys.loadInLoops(inLoops);
+            state = parts.get(0);
+        }
+        leaveWith(Result.of(state, 0), now);
     }
 
     private void leaveWith(Result result, long now) {

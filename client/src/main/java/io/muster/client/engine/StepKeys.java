@@ -24,7 +24,7 @@ final class StepKeys {
     private Set<Long> keys = Set.of();
     private long sum;
 
-    /** Those of steps that were made while a loop was open. They may be tasks', so no fingerprint or checkpoint has them. */
+    /** Those of steps that were made while a loop was open. They may be tasks', so no fingerprint has them. */
     private Set<Long> inLoops = Set.of();
 
     private boolean hasStep;
@@ -38,6 +38,17 @@ final class StepKeys {
             add(key);
             areResumed = true;
         }
+    }
+
+    void loadInLoops(byte[] saved) {
+        for (ByteReader in = new ByteReader(saved); in.hasMore(); ) {
+            addInLoop(in.i64());
+            areResumed = true;
+        }
+    }
+
+    byte[] saveInLoops() {
+        return bytesOf(inLoops);
     }
 
     void save(ByteWriter out) {
@@ -61,17 +72,15 @@ final class StepKeys {
     }
 
     List<byte[]> record() {
-        return List.of(bytesOf(keys), bytesOf(inLoops));
+        return List.of(bytesOf(keys), saveInLoops());
     }
 
     /** That of another run's {@link #record}, if each run has used the keys that count in the other. Otherwise its own. */
     long contextBeside(List<?> record) {
         StepKeys other = new StepKeys();
         other.load(new ByteReader((byte[]) record.get(0)));
-        for (ByteReader in = new ByteReader((byte[]) record.get(1)); in.hasMore(); ) {
-            other.addInLoop(in.i64());
-        }
-        return other.hasUsed(keys) && (areResumed || hasUsed(other.keys)) ? other.context() : context();
+        other.loadInLoops((byte[]) record.get(1));
+        return other.hasUsed(keys) && hasUsed(other.keys) ? other.context() : context();
     }
 
     void addStep(long key, boolean receives, boolean isInLoop) {
