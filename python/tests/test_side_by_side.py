@@ -59,6 +59,15 @@ def test_a_read_by_name_gives_a_rerun_its_original_result(run, client):
         client.counter("votes").add()
 
 
+@pytest.mark.xfail(strict=True, raises=muster.DidNotHappenError, reason="0.5.0 kept no result of such a read")
+def test_so_does_one_that_the_first_run_made_as_release_0_5_0_did(run, client):
+    client.counter("votes").add(5)
+    for is_upgraded in (False, True):
+        with muster.Client(namespace=run, name="ada") as ada:
+            assert (ada if is_upgraded else ada.unrecorded()).object("counter", "votes").read("get") == 5
+            ada.counter("votes").set(0)
+
+
 def test_only_those_that_have_no_recorded_answer_are_sent_again():
     progress = ChainProgress([True, True, False, False])
     assert progress.restart() == [(0, True), (1, True), (2, False), (3, False)]

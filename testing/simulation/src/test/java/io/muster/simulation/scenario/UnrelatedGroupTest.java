@@ -63,6 +63,21 @@ class UnrelatedGroupTest extends Story {
     }
 
     @Test
+    void aRerunMakesNoCallInPlaceOfOneWhoseRecordIsOutOfReach() {
+        Muster unnamed = cluster.connect("reader", null).muster();
+        long before = valueOf(unnamed.counter(sound).getAsync());
+        for (int i = 0; i < COUNTERS; i++) {
+            var _ = cluster.connectAs("worker of c" + i, null)
+                    .muster()
+                    .counter(sound)
+                    .incrementAndGetAsync();
+        }
+        world.runFor(10 * SECOND);
+
+        assertThat(valueOf(unnamed.counter(sound).getAsync())).isEqualTo(before);
+    }
+
+    @Test
     @ExpectedToFail("a takeover raises the turn in every group")
     void aRerunMakesNewCalls() {
         Muster rerun = cluster.connectAs("worker of " + sound, null).muster();
