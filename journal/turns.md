@@ -98,7 +98,7 @@ The first guard dropped the turn when the wall clock jumped against the monotoni
 | Asking the old home how far the name has got | Every clone, while that home lives | Not built. A dead home is the usual reason to reconnect. |
 | **A takeover whenever a connection breaks** | Every clone | Chosen |
 
-Nothing cheaper can be right. A clone sees just what a worker sees whose home is cut off, and the original's next call may be in any group. The price is that a
+Nothing cheaper can be right unless first runs [pay for it](#groups-that-a-worker-does-not-use). A clone sees just what a worker sees whose home is cut off, and the original's next call may be in any group. The price is that a
 worker which reconnects makes no new call while any group is stuck, and keeps 220 bytes in each. It still gets its records, and stays in a wait that is parked.
 
 Most first runs change connections at once, to spread over the nodes, and would all have taken over. So a move that can wait keeps the turn if the old connection echoes
@@ -119,3 +119,22 @@ One node of three was killed under `bench round` with 6,000 workers, on 16 cores
 | An item is released or lost. | The client records it, with the item, before whatever follows. | Recording the release or the receive itself. A worker that died of an exception in its block could then never confirm that item. |
 | A set is done and deleted. | Its `DELETED` says so, and a named loop ends as done. | A record for each loop, which costs a call. Telling unnamed workers too, who would go on to read deleted results. |
 | A checkpoint is given up and repeated. | An equal repeat keeps its serial. | Counting only successes, which lets a late copy overwrite a different checkpoint. |
+
+## Groups that a worker does not use
+
+A rerun's first new call waits for every group, and a step for the group of its worker's name. `UnrelatedGroupTest` expects both to fail.
+
+**No rule can need only the call's own group.** Take groups A and B that are cut off from each other, with one run of a name on each side. Each makes its
+call number 1, or its step `first`, on an object on its own side. Each side sees just what it would if the other run had never begun. So a rule that serves a lone run
+on either side serves both of these, and one number or key then stands for two changes. That breaks P3. Any two runs must therefore ask some group in common,
+and at least one of these two must wait for a group that it does not use.
+
+| Option | Result |
+|---|---|
+| A takeover that goes on after 500 ms without a group | Built and run. In `aRerunMakesNoCallInPlaceOfOneWhoseRecordIsOutOfReach`, 4 of 24 reruns changed a counter under a number that already had a record. |
+| A majority of groups in place of the name's | Not built. It meets the bound, but every step, and every call's first use of a group, would be written to half of all groups. |
+| Registering each range of slots at the name's group, under the run's turn, before its first use | Not built. It looks sound, and would narrow a takeover to the name's group and those that the worker has used. |
+
+Registration is what is left to try. A first run would pay a round trip for each new range, and would then need its name's group in the middle of its work, as it
+does not now. Calls take shortcuts past their homes, so clients must register, and Python's has no XXH3 with which to find a name's slot. Snapshots must hold the ranges.
+A restore must widen them to all slots, since after a salvage the name's group can be older than the rest.

@@ -20,4 +20,4 @@ They now go with the checkpoint's state. Among its other keys, whose length orde
 **Cost.** One more step for each numbered call that follows both a loop and a step. It keeps eight bytes for each key, and needs two groups, as any step does.
 A checkpoint before that call has eight bytes for each of the loops' keys. Past 2^19 steps inside loops, a faithful run can still be refused.
 
-**Tests.** `RerunStoriesTest.aStepMayComeBesideALoopInOneRunAndOutsideItInAnother` and the one after it, and four in `python/tests/test_places.py`.
+**Tests.** `RerunStoriesTest.aStepMayComeBesideALoopInOneRunAndOutsideItInAnother` and the one after it, and five in `python/tests/test_places.py`.

@@ -4,6 +4,6 @@
 
 **Cause.** A step or a chosen number first claims its identity at the group of its worker's name.
 
-**Still open.** No fix is known while a key that is reused in another group must be refused, since that needs a common group.
+**Still open.** No fix exists while a key that is reused in another group must be refused, since [that needs a common group](../turns.md#groups-that-a-worker-does-not-use).
 
 **Tests.** `UnrelatedGroupTest.stepsAreAnswered` is expected to fail.

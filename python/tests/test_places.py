@@ -118,14 +118,17 @@ def call_after_step_and_loop(run, how):
             if how.startswith("before"):
                 me.step("beside").counter("c").add()
             me.tasks("t", 1).run(lambda task: how.startswith("during") and me.step("beside").counter("c").add())
-        if how.endswith("+saves"):
+        if "+saves" in how:
             me.checkpoint(b"")
-        return me.counter("ends").add()
+        return None if "+dies" in how else me.counter("ends").add()
 
 
-@pytest.mark.parametrize(("first", "second"), [("during", "before"), ("before", "during")])
-def test_a_checkpoint_may_follow_such_a_step_in_the_later_run(run, first, second):
-    assert [call_after_step_and_loop(run, how) for how in (first, second + "+saves", "resumes")] == [1, 1, 1]
+def test_a_checkpoint_may_follow_such_a_step_in_the_later_run(run):
+    assert [call_after_step_and_loop(run, how) for how in ("during", "before+saves", "resumes")] == [1, 1, 1]
+
+
+def test_a_checkpoint_keeps_a_step_that_fell_inside_a_loop(run):
+    assert [call_after_step_and_loop(run, how) for how in ("during+saves+dies", "before", "resumes")] == [None, 1, 1]
 
 
 @pytest.mark.parametrize(("first", "second"), [("never", "before"), ("before", "never")])
