@@ -69,4 +69,4 @@ Two small changes were tried together, and the node still died in three runs of 
 `OfferedCalls` ask `HeapMemory` before it pulls from a peer, which cannot matter on one node and was not tried on three. Neither was kept, and the unused
 `Inflow.PEERS_CALL` is gone. A cure needs replies that are lists of the stored chunks, from the object to the socket.
 
-`LongestValuesIT` is expected to fail. Its node ran out of heap in six runs of six, after 1 to 29 s of the 180 that it allows. A node of 512 MiB outlived one run of 120 s.
+`LongestValuesIT` failed until [fewer copies were made](bugs/longest-values-exhaust-small-heap.md). Its node ran out of heap in six runs of six, after 1 to 29 s of the 180 that it allows. A node of 512 MiB outlived one run of 120 s.

@@ -2,6 +2,7 @@ package io.muster.ext.redis;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import io.muster.protocol.ValueWalk;
 import io.muster.protocol.Values;
 import java.util.function.BiConsumer;
@@ -36,6 +37,13 @@ public final class Encoded {
         ByteReader in = reader();
         int tag = in.u8();
         return tag == Values.TEXT || tag == Values.BYTES ? in.blob() : null;
+    }
+
+    /** Of text or bytes. */
+    Payload stringInPlace() {
+        ByteReader in = afterTag();
+        int length = in.count();
+        return Payload.of(bytes, in.position(), length);
     }
 
     /** Of text or bytes, or else -1. */

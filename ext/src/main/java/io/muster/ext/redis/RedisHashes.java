@@ -19,13 +19,13 @@ final class RedisHashes {
     private RedisHashes() {}
 
     static void hget(Keyspace space, byte[][] words, Resp reply) {
-        reply.bulk(read(space, words[1], words[2]));
+        reply.stored(find(space, words[1], words[2]));
     }
 
     static void hmget(Keyspace space, byte[][] words, Resp reply) {
         reply.array(words.length - 2);
         for (int i = 2; i < words.length && !RedisScript.isOverLimit(reply); i++) {
-            reply.bulk(read(space, words[1], words[i]));
+            reply.stored(find(space, words[1], words[i]));
         }
     }
 
@@ -44,7 +44,7 @@ final class RedisHashes {
     static void hgetall(Keyspace space, byte[][] words, Resp reply) {
         list(space, words[1], reply::map, (field, value) -> {
             append(field, reply);
-            append(Scalars.toBytes(value), reply);
+            append(value, reply);
         });
     }
 
@@ -60,7 +60,7 @@ final class RedisHashes {
     }
 
     static void hvals(Keyspace space, byte[][] words, Resp reply) {
-        list(space, words[1], reply::array, (field, value) -> append(Scalars.toBytes(value), reply));
+        list(space, words[1], reply::array, (field, value) -> append(value, reply));
     }
 
     static void hset(Keyspace space, byte[][] words, Resp reply) {
@@ -169,14 +169,12 @@ final class RedisHashes {
     }
 
     /** A reply that is over the limit will be refused, and a double of 9 bytes can print as 300. */
-    private static void append(byte @Nullable [] item, Resp reply) {
-        if (!RedisScript.isOverLimit(reply)) {
-            reply.bulk(item);
+    private static void append(@Nullable Object item, Resp reply) {
+        if (RedisScript.isOverLimit(reply)) {
+            Scalars.lengthOf(item); // A value of the wrong type still gives its own error.
+        } else {
+            reply.stored(item);
         }
-    }
-
-    private static byte @Nullable [] read(Keyspace space, byte[] key, byte[] field) {
-        return Scalars.toBytes(find(space, key, field));
     }
 
     private static @Nullable Object find(Keyspace space, byte[] key, byte[] field) {

@@ -9,6 +9,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.apply.RoomVerdict;
@@ -130,7 +131,7 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
         Resp reply = new Resp(new ByteWriter(), version);
         run(steps.get(place), space, reply, MAX_REPLY_BYTES);
         space.publish();
-        return reply.out().toArray();
+        return reply.take().toArray();
     }
 
     /** Asks about each command in turn, by its place, and stops at the first that is put off. Returns the call's result. */
@@ -147,7 +148,7 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
             } else {
                 reply.error(RedisError.full().reply());
             }
-            answers.add(reply.out().take());
+            answers.add(reply.take());
         }
         return answers.asResult();
     }
@@ -165,17 +166,17 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
             if (!skipped) {
                 droppedBytes += run(steps.get(i), space, reply, Math.min(room, MAX_REPLY_BYTES));
             }
-            boolean leftOut = skipped || reply.out().size() > room;
+            boolean leftOut = skipped || reply.size() > room;
             overflowed |= leftOut
                     || (droppedBytes > MOST_DROPPED_BYTES && space.rules().admitsEveryCall());
-            answers.add(leftOut ? LEFT_OUT : reply.out().take());
+            answers.add(leftOut ? Payload.of(LEFT_OUT) : reply.take());
         }
         space.publish();
         return answers.asResult();
     }
 
     static boolean isOverLimit(Resp reply) {
-        return reply.out().size() > MAX_REPLIES_BYTES;
+        return reply.size() > MAX_REPLIES_BYTES;
     }
 
     /**
@@ -184,7 +185,7 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
      * @param roomForOldValue how long a reply may be if nothing else will be left of the value that it shows
      */
     private static int run(Step step, Keyspace space, Resp reply, long roomForOldValue) {
-        reply.out().clear();
+        reply.clear();
         RedisError error;
         try {
             if (!step.command.keysOf(step.words).stream().allMatch(space::holds)) {
@@ -199,7 +200,7 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
                 throw RedisError.longReply();
             }
             step.command.body.run(space, step.words, reply);
-            if (reply.out().size() <= MAX_REPLY_BYTES) {
+            if (reply.size() <= MAX_REPLY_BYTES) {
                 return 0;
             }
             error = RedisError.longReply();
@@ -208,8 +209,8 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
         } catch (Refusal refusal) {
             error = translate(refusal.result());
         }
-        int dropped = reply.out().size();
-        reply.out().clear();
+        int dropped = reply.size();
+        reply.clear();
         reply.error(error.reply());
         return dropped;
     }
@@ -225,19 +226,19 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
 
     /** The replies so far. They are copied only once more, into a result of just their size. */
     private static final class Answers {
-        private final List<byte[]> replies = new ArrayList<>();
+        private final List<Payload> replies = new ArrayList<>();
         private int bytes;
 
-        void add(byte[] reply) {
+        void add(Payload reply) {
             replies.add(reply);
-            bytes += reply.length;
+            bytes += reply.length();
         }
 
         byte[] asResult() {
             ByteWriter head = new ByteWriter().u8(Values.LIST).varint(2);
             head.u8(Values.LONG).signed(replies.size()).u8(Values.BYTES).varint(bytes);
             ByteWriter out = CommonResults.begin(head.size() + bytes).raw(head.array(), 0, head.size());
-            replies.forEach(out::raw);
+            replies.forEach(reply -> reply.writeTo(out));
             return out.array();
         }
     }

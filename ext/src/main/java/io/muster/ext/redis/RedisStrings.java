@@ -12,13 +12,13 @@ final class RedisStrings {
     private RedisStrings() {}
 
     static void get(Keyspace space, byte[][] words, Resp reply) {
-        reply.bulk(read(space, words[1]));
+        reply.stored(find(space, words[1]));
     }
 
     static void mget(Keyspace space, byte[][] words, Resp reply) {
         reply.array(words.length - 1);
         for (int i = 1; i < words.length && !RedisScript.isOverLimit(reply); i++) {
-            reply.bulk(RedisKeys.kindOf(space, words[i]).equals(RedisKeys.STRING) ? read(space, words[i]) : null);
+            reply.stored(RedisKeys.kindOf(space, words[i]).equals(RedisKeys.STRING) ? find(space, words[i]) : null);
         }
     }
 

@@ -3,10 +3,56 @@ package io.muster.ext.redis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Payload;
 import org.jspecify.annotations.Nullable;
 
 /** Writes replies in version 2 or 3 of Redis's protocol. */
-public record Resp(ByteWriter out, int version) {
+public final class Resp {
+    private final ByteWriter out;
+    private final int version;
+
+    /** What comes before the writer's bytes, once a long stored value has been shown. */
+    private Payload earlier = Payload.EMPTY;
+
+    public Resp(ByteWriter out, int version) {
+        this.out = out;
+        this.version = version;
+    }
+
+    public ByteWriter out() {
+        return out;
+    }
+
+    public int version() {
+        return version;
+    }
+
+    /** Shows a stored value as a string. A long one is not copied, so the reply must be got by {@link #take}. */
+    void stored(@Nullable Object value) {
+        if (value instanceof Encoded encoded && Payload.isBulk(encoded.stringLength())) {
+            line('$', Integer.toString(encoded.stringLength()));
+            earlier = Payload.join(take(), encoded.stringInPlace());
+            out.u8('\r').u8('\n');
+        } else {
+            bulk(Scalars.toBytes(value));
+        }
+    }
+
+    int size() {
+        return earlier.length() + out.size();
+    }
+
+    void clear() {
+        earlier = Payload.EMPTY;
+        out.clear();
+    }
+
+    Payload take() {
+        Payload reply = earlier.isEmpty() ? out.takePayload() : Payload.join(earlier, out.takePayload());
+        clear();
+        return reply;
+    }
+
     public void ok() {
         status("OK");
     }

@@ -19,8 +19,8 @@ final class MapPage implements KeyTree.Visitor {
     private int size;
     private @Nullable Key last;
 
-    /** The first value as a result, if that alone fills the page. It may be a very wide sum, so it is copied only once. */
-    private byte @Nullable [] loneValue;
+    /** The first value as a result or its chunks, if that alone fills the page. It may be a very wide sum, so it is copied only once. */
+    private @Nullable Object loneValue;
 
     /** The first entry is taken whatever its size. */
     MapPage(int maxEntries, int maxBytes, boolean withValues) {
@@ -39,15 +39,15 @@ final class MapPage implements KeyTree.Visitor {
         boolean mayBeLong = withValues
                 && (value instanceof Accumulator
                         || (value instanceof ChunkedResult chunked && chunked.length() > maxBytes));
-        byte[] result = mayBeLong ? StoredValues.result(value) : null;
-        if (result != null && result.length > maxBytes) {
+        Object result = !mayBeLong ? null : value instanceof ChunkedResult ? value : StoredValues.result(value);
+        if (result != null && StoredValues.resultLength(result) > maxBytes) {
             if (count > 0) {
                 return false;
             }
             key.writeTo(entries);
             loneValue = result;
         } else if (result != null) {
-            CommonResults.copyValue(result, key.writeTo(entries));
+            StoredValues.write(result, key.writeTo(entries));
         } else if (withValues) {
             StoredValues.write(value, key.writeTo(entries));
         } else {
@@ -75,11 +75,11 @@ final class MapPage implements KeyTree.Visitor {
 
     private byte[] between(ByteWriter head, ByteWriter tail) {
         head.u8(withValues ? Values.MAP : Values.LIST).varint(count);
-        ByteWriter out =
-                CommonResults.begin(head.size() + size + (loneValue == null ? 0 : loneValue.length - 1) + tail.size());
+        ByteWriter out = CommonResults.begin(
+                head.size() + size + (loneValue == null ? 0 : StoredValues.resultLength(loneValue) - 1) + tail.size());
         out.raw(head.toArray()).raw(entries.array(), 0, size);
         if (loneValue != null) {
-            CommonResults.copyValue(loneValue, out);
+            StoredValues.write(loneValue, out);
         }
         return out.raw(tail.toArray()).array();
     }

@@ -456,9 +456,12 @@ final class RedisSession {
 
     /** Returns how many commands ran. */
     private static long copyReplies(ByteReader result, Resp reply) {
-        List<?> parts = (List<?>) Objects.requireNonNull(Values.read(result));
-        reply.out().raw((byte[]) parts.getLast());
-        return (Long) parts.getFirst();
+        result.skip(2); // The list's tag and length.
+        long ran = (Long) Objects.requireNonNull(Values.read(result));
+        result.skip(1); // The tag of the replies, which may be too long to be worth a copy of their own.
+        int length = result.count();
+        reply.out().raw(result.array(), result.skip(length), length);
+        return ran;
     }
 
     private RedisRequest take() {

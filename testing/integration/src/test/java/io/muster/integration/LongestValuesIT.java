@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A full node of 256 MiB, with values of nearly the longest length that every node takes. */
 @Timeout(300)
@@ -66,9 +65,6 @@ class LongestValuesIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "three threads may each hold several copies of a reply before anything counts them",
-            withExceptions = AssertionError.class)
     void theNodeOutlivesAFloodThroughBothPorts() throws Exception {
         String set = "*3\r\n$3\r\nSET\r\n$3\r\none\r\n$" + VALUE.length() + "\r\n" + VALUE;
         for (String command : List.of("GET one", "GET two", "MGET one one", "HGETALL hash", set)) {
