@@ -9,7 +9,7 @@ Each time `close` had taken 1.0 s, and the item came back 9 to 12 s later.
 
 **Cause.** Both clients gave releases one second at `close`, as they do receipts. A slow connection or an election then left the item or permit held until its lease expired, though the manual says that `close` releases it.
 
-**Fix.** `close` waits for a release for a lease's term, after which the release is needless, or for the client's deadline if that is shorter. The test is unchanged, and the standby's commit is back.
+**Fix.** `close` waits for a release for a lease's term, after which the release is needless, or for the client's deadline if that is shorter. The test is unchanged, and the standby's commit is back. The same five minutes then brought no failure.
 
 **Cost.** A client that holds a lease takes ten seconds to close if its cluster is away.
 
