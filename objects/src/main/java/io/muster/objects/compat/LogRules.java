@@ -409,6 +409,11 @@ public enum LogRules {
         return isSince(6);
     }
 
+    /** Before, a queue lent out any number of items however far their leases took its namespace past its quota. */
+    public boolean holdsLoansToQuotas() {
+        return isSince(6);
+    }
+
     /** Before, the named parties of latches and barriers took no room either. */
     public boolean chargesParties() {
         return isSince(6);

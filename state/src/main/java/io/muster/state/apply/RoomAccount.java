@@ -148,7 +148,7 @@ final class RoomAccount {
         return reserved > 0;
     }
 
-    /** Only a checkpoint can tell the steps apart. No entry before version 4 names a step past the first. */
+    /** Only a checkpoint or a loan can tell the steps apart. No entry before version 4 names a step past the first. */
     void limitByQuota(int step) {
         quotaStep = step;
     }
@@ -299,7 +299,8 @@ final class RoomAccount {
      * though only its reply holds it, so that a burst of them is made no faster than the replicas make room.
      */
     void reserveLoan(long length, boolean isOnlyLoan) {
-        if (checked && room.isOverfull() && !isOnlyLoan) {
+        boolean isFarOverQuota = quotaStep >= QuotaSteps.PAST_ALL_GROWTH && rules().holdsLoansToQuotas();
+        if (checked && (room.isOverfull() || isFarOverQuota) && !isOnlyLoan) {
             throw putOff(0);
         }
         if (checked && rules().footprint(length) > length) {

@@ -221,6 +221,23 @@ class GroupLeasesTest {
     }
 
     @Test
+    void farOverAQuotaAQueueLendsOneItemAtATime() {
+        LeaseHolder first = taker(1).in(7);
+        LeaseHolder second = taker(2).in(7);
+        List.of("a", "b", "c", "d").forEach(item -> group.send(first.call("put", item)));
+        group.send(Caller.logged().call("$range", "0", "over-quota", new long[] {7, 7, 7}));
+
+        assertThat(group.call(first.receive())).isEqualTo(List.of(1L, "a"));
+        CallView putOff = second.receive();
+        assertThat(group.call(putOff)).isEqualTo(Status.LATER);
+        assertThat(group.call(first.onLease("confirm"))).isEqualTo(true);
+        assertThat(group.call(putOff)).isEqualTo(List.of(2L, "b"));
+
+        group.send(Caller.logged().call("$range", "0", "over-quota", new long[] {7, 7}));
+        assertThat(group.call(taker(3).in(7).receive())).isEqualTo(List.of(3L, "c"));
+    }
+
+    @Test
     void overAQuotaASemaphoreGivesOnlyOneLeaseAtATime() {
         LeaseHolder first = LeaseHolder.ofSemaphore("gpus", 1).in(7);
         LeaseHolder second = LeaseHolder.ofSemaphore("gpus", 2).in(7);

@@ -1,5 +1,6 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +12,7 @@ import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelResult;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +39,36 @@ class FullQueueStoriesTest extends Story {
         SimulatedClient driver = cluster.connect("driver", null);
         Answer created = driver.follow(driver.muster().namespaces().createAsync("night", Duration.ofDays(1), MIB));
         fillAndDrain(cluster.connect("client", (Namespace) resultOf(created).value()), method, itemBytes);
+    }
+
+    @Test
+    void leasesOfSmallItemsKeepNearTheQuotaAndEveryReceiverGetsItsTurn() {
+        SimulatedClient driver = cluster.connect("driver", null);
+        Answer created = driver.follow(driver.muster().namespaces().createAsync("night", Duration.ofDays(1), MIB));
+        SimulatedClient client =
+                cluster.connect("client", (Namespace) resultOf(created).value());
+        int smallItems = 1500;
+        for (int item = 0; item < smallItems; item++) {
+            assertThat(onQueue(client, "put", item).status()).isEqualTo(Status.OK);
+        }
+        fill(client, 16384);
+
+        List<Answer> receives = new ArrayList<>();
+        while (receives.size() < smallItems) {
+            receives.add(client.follow(client.muster().callAsync("queue", "jobs", "receive", 3_600_000)));
+            world.runFor(2 * MILLISECOND);
+        }
+        world.runFor(MINUTE);
+        assertThat(receives).filteredOn(Answer::isGiven).hasSizeBetween(500, 1000);
+
+        for (int confirmed = 0; confirmed < smallItems; confirmed++) {
+            within(MINUTE, () -> receives.stream().anyMatch(Answer::isGiven));
+            Answer granted =
+                    receives.stream().filter(Answer::isGiven).findFirst().orElseThrow();
+            receives.remove(granted);
+            Object lease = ((List<?>) resultOf(granted).value()).getFirst();
+            assertThat(onQueue(client, "confirm", lease)).isEqualTo(ModelResult.ok(true));
+        }
     }
 
     @Test
