@@ -150,6 +150,7 @@ bug whose cause teaches something.
 ## What independent checks found
 
 - [Checking reruns and leases strictly](strict-checks.md)
+- [Promises that the manual had dropped](dropped-promises.md)
 - [Suspected stalls, tried on real processes](suspected-stalls.md)
 - [Checking named workers after turns came to end with connections](checking-names.md)
 - [Checking rounds and allreduces](checking-rounds.md)

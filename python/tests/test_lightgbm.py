@@ -325,6 +325,11 @@ def test_a_dataset_with_its_own_bins_is_refused(client):
         muster.lightgbm.train(client, "model", 0, 2, BINARY, shard(0, BINARY).construct())
 
 
+def test_a_named_client_is_refused(run):
+    with muster.Client(namespace=run, name="ada") as named, pytest.raises(ValueError, match="without a name"):
+        muster.lightgbm.train(named, "model", 0, 2, BINARY, shard(0, BINARY))
+
+
 def test_the_example_and_the_manuals_rank_train_a_good_model(run):
     result = json.loads(*ends([python(ROOT / "python/examples/boosting.py", "--ranks", 2, "--trees", 15)]))
     assert (result["identical"], result["ranks_killed"]) == (True, 2)

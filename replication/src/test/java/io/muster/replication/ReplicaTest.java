@@ -299,6 +299,28 @@ class ReplicaTest {
     }
 
     @Test
+    void aVoterIsRemovedOnlyOnceItsReplacementHasCaughtUp() {
+        commit(a, 7);
+        Host replacement = newcomer();
+        List<Integer> target = List.of(a.id, b.id, replacement.id);
+        Runnable move = () -> {
+            for (int step = 0; step < 10; step++) {
+                a.replica.leader().moveTo(1, target);
+                group.run(1000);
+            }
+        };
+
+        replacement.diskHangs = true;
+        move.run();
+        assertThat(a.replica.log().membership().voters()).containsExactlyInAnyOrder(a.id, b.id, c.id);
+
+        replacement.diskHangs = false;
+        move.run();
+        assertThat(a.replica.log().membership().voters()).hasSameElementsAs(target);
+        assertThat(replacement.committed()).containsExactly(7);
+    }
+
+    @Test
     void aMoveEndsThoughANewPlanWantsNoneOfTheVotersWhileTheLeaderIsBeingReplaced() {
         List<Integer> first = List.of(b.id, c.id, newcomer().id);
         for (int step = 0; step < 2; step++) {

@@ -203,6 +203,13 @@ class MapTest {
     }
 
     @Test
+    void aMergeAllTakesVectorsOf256MibCountedAsDense() {
+        var vector = new SparseLongs(Limits.MAX_VECTOR_LENGTH, new int[] {7}, new long[] {1});
+        map.call("merge-all", Map.of("a", vector, "b", vector, "c", vector, "d", vector));
+        assertThat(map.call("size")).isEqualTo(4L);
+    }
+
+    @Test
     void aSmallCallCannotUnpackToGigabytes() {
         Map<String, Object> huge = new TreeMap<>();
         for (int i = 0; i < 100; i++) {

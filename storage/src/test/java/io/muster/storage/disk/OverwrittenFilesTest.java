@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files are changed in place under a running store, so that they keep their inodes. */
 class OverwrittenFilesTest {
@@ -110,6 +111,20 @@ class OverwrittenFilesTest {
                 Files.createLink(elsewhere.resolve("link-" + target), file);
                 Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
             }
+            vote(run);
+            assertThat(run.store.synced()).isEqualTo(run.store.written());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"damaged-log-000000000001", "outvoted-snapshot-0-0123456789abcdef"})
+    void aFileThatIsKeptForSalvageMayBeDeleted(String name) throws Exception {
+        try (var run = new RealStore(folder, SETTINGS)) {
+            fill(run);
+        }
+        Path kept = Files.copy(fileOf(Target.SNAPSHOT), folder.resolve(name));
+        try (var run = new RealStore(folder, SETTINGS)) {
+            Files.delete(kept);
             vote(run);
             assertThat(run.store.synced()).isEqualTo(run.store.written());
         }

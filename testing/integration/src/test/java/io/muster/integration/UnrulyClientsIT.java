@@ -102,7 +102,7 @@ class UnrulyClientsIT {
         assertThat(readFrame(socket))
                 .startsWith(Frames.GOODBYE, Status.MALFORMED.code())
                 .asString(UTF_8)
-                .contains("version " + (Frames.VERSION + ahead), advice);
+                .contains("version " + (Frames.VERSION + ahead), "version " + Frames.VERSION, advice);
     }
 
     @Test

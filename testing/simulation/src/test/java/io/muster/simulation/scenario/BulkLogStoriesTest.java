@@ -46,6 +46,13 @@ class BulkLogStoriesTest extends Story {
         assertThat(longestLogOf(MANY, Payload.BULK_BYTES / 2)).isLessThan(LIMIT);
     }
 
+    @Test
+    void soDoesANodeWithASmallDisk() {
+        b.drive().disk().setCapacity(16 * LIMIT);
+
+        assertThat(longestLogOf(MANY, Payload.BULK_BYTES)).isLessThan(LIMIT_FOR_BULK / 4);
+    }
+
     private long longestLogOf(int values, int valueBytes) {
         return longestLogOf(values, valueBytes, 4 * LIMIT);
     }
