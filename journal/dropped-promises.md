@@ -9,7 +9,7 @@ other (Z). Each promise is back in the manual, and the table gives its test. Tes
 |---|---|---|
 | Q3 | Another version is refused, naming both. | `UnrulyClientsIT.otherVersionsAreToldWhatToUpgrade`, which now checks both |
 | | A later folder or backup is refused unchanged. | `FormatTest.aNewerFormatIsRefusedAndNothingIsChanged`, `BackupFileTest.aLaterReleasesBackupIsRefusedAndLeftUnchanged`* |
-| Q11 | A node refuses calls before its heap runs out. | `FullHeapsIT.everyNodeOutlivesThemAndStartsAgainWithTheSameHeap`. The bug of Z25 breaks it. |
+| Q11 | A node refuses calls before its heap runs out. | `FullHeapsIT.everyNodeOutlivesThemAndStartsAgainWithTheSameHeap`. See also Z25. |
 | Q13 | Salvage leaves folders unchanged. | `LocalClusterIT.twoWipedNodesServeNothingAndWhatIsLeftIsSalvaged` |
 | | Its three verdicts. | `SalvageStoriesTest`, `RandomSalvageTest` |
 | Q14 | `restore` checks the whole file first. | `BackupIT.aDamagedFileChangesNothingAndAKilledRestoreServesNothingUntilItIsRunAgain` |
