@@ -331,7 +331,11 @@ class TasksTest {
         List<Received> stepAndFinish = sent(2);
         stepAndFinish.get(0).answer(1);
         stepAndFinish.get(1).answer(null);
-        assertThat(contextOfNextCall()).isEqualTo(TurnCalls.keyOfFinishedTasks("t"));
+        ada.counter("sum").getAsync();
+        Received keys = sent(1).get(0);
+        assertThat(keys.call().view().kind()).isEqualTo(CallHeader.STEP);
+        keys.answer(Values.read(keys.call().view().arguments())); // It is the first to record its keys.
+        assertThat(contextOfSentCall()).isEqualTo(TurnCalls.keyOfFinishedTasks("t"));
 
         run(Task::leave);
         sent(1).get(0).answer(new long[0]);
@@ -352,6 +356,10 @@ class TasksTest {
 
     private long contextOfNextCall() {
         ada.counter("sum").getAsync();
+        return contextOfSentCall();
+    }
+
+    private long contextOfSentCall() {
         Received read = sent(1).get(0);
         read.answer(0);
         assertThat(read.call().view().kind()).isEqualTo(CallHeader.NUMBERED);
