@@ -22,6 +22,6 @@ brings B to its largest value. The task's sum can then be neither made nor left 
 from before A was written, and so to lock B until the set has decided. B's healthy group would then stop for as long as the set's group is down, which breaks the promise that a
 group serves while its own majority is up. Such a set is aborted, and never reported done.
 
-**Cost.** A map whose staged writes have several shapes keeps about 120 bytes for each of their keys meanwhile, which are not counted. A home encodes a total twice if its batch also sets keys of that map.
+**Cost.** A map whose staged writes have several shapes kept about 120 bytes for each of their keys meanwhile, which were not counted, and [now keeps about 16](keys-that-change-type-stall-their-group.md). A home encodes a total twice if its batch also sets keys of that map.
 
 **Tests.** `ShapeStoriesTest.aTaskThatAlsoSetsKeysWritesNothingIfItsMergeIsWrong` and `aWrongShapeIsFoundBehindThousandsOfNewKeys`; `PieceShapesTest`, which also applies random staged writes in random orders.

@@ -1,5 +1,7 @@
 package io.muster.node.tasks;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.muster.node.pile.Adders;
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.Status;
@@ -119,13 +121,29 @@ final class AttemptBatch {
             if (stager.mismatch().isEmpty()) {
                 onRefusal(port, failure);
             } else {
-                abortUnlessBeaten(port, stager.mismatch());
+                abortForMismatch(port, stager.mismatch());
             }
         });
     }
 
-    /** An attempt that has lost may differ in any way from the winner. After an abort, the same question fetches the workers' answer. */
-    private void abortUnlessBeaten(BatcherPort port, String reason) {
+    /** After the abort, the same question fetches the workers' answer. */
+    private void abortForMismatch(BatcherPort port, String reason) {
+        abortUnlessBeaten(port, reason, () -> abortForMismatch(port, reason));
+    }
+
+    /** A worker that gets TOO_LARGE takes its set for aborted. */
+    private void passOn(BatcherPort port, byte[] refusal) {
+        if (refusal[0] != Status.TOO_LARGE.code()) {
+            fail(port, refusal);
+            return;
+        }
+        String reason =
+                WorkerCalls.tooLarge(members.getFirst().task) + new String(refusal, 1, refusal.length - 1, UTF_8);
+        abortUnlessBeaten(port, reason, () -> fail(port, Status.TOO_LARGE.result(reason)));
+    }
+
+    /** An attempt that has lost may differ in any way from the winner. */
+    private void abortUnlessBeaten(BatcherPort port, String reason, Runnable onAborted) {
         SetAddress set = batcher.set;
         set.ask(port, set.operation("await-rivals", batcher.count, tasksOf(members)), this::moveOn, result -> {
             if (!SetAddress.isOk(result)) {
@@ -137,7 +155,7 @@ final class AttemptBatch {
             } else {
                 set.ask(port, set.operation("abort", reason), this::moveOn, aborted -> {
                     if (SetAddress.isOk(aborted)) {
-                        abortUnlessBeaten(port, reason);
+                        onAborted.run();
                     } else {
                         fail(port, aborted);
                     }
@@ -150,13 +168,13 @@ final class AttemptBatch {
         if (result[0] == Status.FULL.code() || (result[0] == Status.TOO_LARGE.code() && members.size() > 1)) {
             batcher.checkProgress(port, this::moveOn, _ -> foundNoRoom(port, result));
         } else {
-            fail(port, result);
+            passOn(port, result);
         }
     }
 
     /** The worker that is told so is alone in its batch. An earlier copy of its call may have won, and taken the room. */
     private void foundNoRoom(BatcherPort port, byte[] refusal) {
-        if (batcher.mayFindRoom(members.size(), isSole)) {
+        if (batcher.mayFindRoom(members.size(), isSole) || refusal[0] == Status.TOO_LARGE.code()) {
             members.forEach(member -> batcher.expectAgain(member, false));
             WorkerCall.answer(members, WorkerCall.NO_ROOM_YET);
             end(port, List.of(), BatchEnding.BEATEN);

@@ -174,10 +174,8 @@ final class PiledWrites {
                 .filter(entry -> mapsWithMerges.contains(entry.object) && mapsWithOtherWrites.contains(entry.object))
                 .collect(Collectors.groupingBy(Entry::object, LinkedHashMap::new, Collectors.toList()));
         for (List<Entry> entries : byMap.values()) {
-            ReplacedKeys keys = new ReplacedKeys();
-            entries.stream().filter(entry -> entry.total == null).forEach(entry -> keys.expect(entry.shapes()));
-            entries.forEach(entry -> checkedKeys.put(entry, keys.follow(entry.shapes())));
-            String mismatch = keys.mismatch();
+            String mismatch = new ReplacedKeys<>(entries, Entry::shapes, checkedKeys)
+                    .check(entries.stream().mapToLong(Entry::bytes).sum());
             if (mismatch != null) {
                 CallView call = entries.getFirst().view();
                 return StagedWrites.describeRefusal(
@@ -321,7 +319,10 @@ final class PiledWrites {
             }
             ByteWriter out = new ByteWriter(Math.toIntExact(stretch.mostEncodedBytes));
             for (Entry entry : entries.subList(stretch.from, stretch.to)) {
-                checkedKeys.getOrDefault(entry, CheckedKeys.NONE).writeTo(out);
+                CheckedKeys checked = checkedKeys.get(entry);
+                if (checked != null) {
+                    checked.writeTo(out);
+                }
                 int begun = Staging.beginWrite(out, entry.total != null, entry.leads);
                 out.raw(entry.head);
                 if (entry.total != null) {

@@ -2,92 +2,164 @@ package io.muster.node.tasks;
 
 import io.muster.objects.map.KeyShapes;
 import io.muster.objects.map.KeyShapes.Effect;
+import io.muster.objects.values.Key;
 import io.muster.protocol.Layout;
 import io.muster.state.apply.CheckedKeys;
+import io.muster.state.core.Hashes;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the shapes of the keys that a batch sets or removes in one map, through all its writes to that map. */
-final class ReplacedKeys {
-    private final Set<String> followed = new HashSet<>();
-    private boolean followsAll;
+/**
+ * Follows the shapes of keys through a batch's writes to a map in which it both merges and replaces. A key that is followed takes many
+ * times its bytes, so many keys are shared out among several passes.
+ */
+final class ReplacedKeys<W> {
+    private static final int BYTES_PER_REPLACED_KEY = 320;
+    private static final int BYTES_PER_MERGED_KEY = 112;
+    private static final int LEAST_BYTES_PER_PASS = 2 << 20;
 
-    private final Set<String> replaced = new HashSet<>();
-    private boolean isDeleted;
+    private final List<W> writes;
+    private final Function<W, KeyShapes> shapesOf;
+    private final Map<W, CheckedKeys> checked;
 
-    /** The keys that are known to have a value by now. Null stands for one that nothing can be merged into. */
-    private final Map<String, @Nullable Layout> shapes = new HashMap<>();
+    private long replacedBytes;
+    private long mergedBytes;
+    private @Nullable Layout lastMerged;
+
+    /** Unless they do, the keys that are only merged into need not be followed. */
+    private boolean mergesDiffer;
 
     private @Nullable String mismatch;
 
-    /** Takes at least each write that is no merge, before any is followed. */
-    void expect(KeyShapes write) {
-        followsAll |= write.deletesMap();
-        write.forEach(
-                (key, _, effect) -> {
-                    if (effect != Effect.MERGE) {
-                        followed.add(key.toString());
-                    }
-                },
-                key -> followed.add(key.toString()));
+    /**
+     * @param writes in the order in which they will be made
+     * @param checked gets an entry for each merge
+     */
+    ReplacedKeys(List<W> writes, Function<W, KeyShapes> shapesOf, Map<W, CheckedKeys> checked) {
+        this.writes = writes;
+        this.shapesOf = shapesOf;
+        this.checked = checked;
     }
 
-    /** Takes each write in the order in which they will be made. */
-    CheckedKeys follow(KeyShapes write) {
-        if (write.deletesMap()) {
-            isDeleted = true;
-            shapes.clear();
-        }
-        Map<String, Boolean> checked = new LinkedHashMap<>();
-        write.forEach(
-                (bytes, layout, effect) -> {
-                    String key = bytes.toString();
-                    if (effect != Effect.MERGE) {
-                        set(key, layout, effect);
-                    } else if (followsAll || followed.contains(key)) {
-                        merge(key, layout);
-                        checked.put(key, isReplaced(key));
-                    }
-                },
-                key -> forget(key.toString()));
-        return checked.isEmpty() ? CheckedKeys.NONE : new CheckedKeys(checked);
-    }
-
-    /** Why the first merge that cannot follow the batch's earlier writes would be refused. */
+    /** Returns why a merge cannot follow the earlier writes, or null. A pass may take half as much as they do, which bounds the passes too. */
     @Nullable
-    String mismatch() {
+    String check(long bytesOfWrites) {
+        writes.forEach(write -> shapesOf.apply(write).forEach(this::weigh, (key, _) -> weigh(key, null, Effect.SET)));
+        long bytes = replacedBytes + (mergesDiffer ? mergedBytes : 0);
+        long passes = 1 + bytes / Math.max(LEAST_BYTES_PER_PASS, bytesOfWrites / 2);
+        for (int pass = 0; pass < passes && mismatch == null; pass++) {
+            new Pass(pass, passes).run();
+        }
         return mismatch;
     }
 
-    private boolean isReplaced(String key) {
-        return isDeleted || replaced.contains(key);
-    }
-
-    private void set(String key, @Nullable Layout layout, Effect effect) {
-        if (effect == Effect.SET_IF_EQUAL) {
-            forget(key); // Whether it succeeds is known only when it is made.
-        } else if (effect == Effect.SET || (isReplaced(key) && !shapes.containsKey(key))) {
-            replaced.add(key);
-            shapes.put(key, layout);
+    private void weigh(Key key, @Nullable Layout layout, Effect effect) {
+        if (effect == Effect.MERGE) {
+            mergesDiffer |= lastMerged != null && !lastMerged.equals(layout);
+            lastMerged = layout;
+            mergedBytes += BYTES_PER_MERGED_KEY + key.length();
+        } else {
+            replacedBytes += BYTES_PER_REPLACED_KEY + 2L * key.length();
         }
     }
 
-    private void forget(String key) {
-        replaced.add(key);
-        shapes.remove(key);
+    private void refuse(String key, @Nullable Layout given, String held) {
+        mismatch = "cannot merge " + given + " into key '" + key + "', to which an earlier write gives " + held;
     }
 
-    private void merge(String key, @Nullable Layout given) {
-        Layout held = shapes.getOrDefault(key, given);
-        if (mismatch == null && !Objects.equals(held, given)) {
-            mismatch = "cannot merge " + given + " into key '" + key + "', to which an earlier write gives "
-                    + (held == null ? "a value that is no number or array" : held);
+    private final class Pass {
+        private final int number;
+        private final long passes;
+        private final Set<String> everReplaced = new HashSet<>();
+        private Map<String, PossibleShapes> replaced = new HashMap<>();
+        private Map<String, @Nullable Layout> onlyMerged = new HashMap<>();
+        private boolean isDeleted;
+        private int placeInWrite;
+
+        Pass(int number, long passes) {
+            this.number = number;
+            this.passes = passes;
         }
-        shapes.put(key, held);
+
+        void run() {
+            writes.stream()
+                    .map(shapesOf)
+                    .filter(shapes -> !shapes.merges())
+                    .forEach(shapes -> shapes.forEach((key, _, _) -> expect(key), (key, _) -> expect(key)));
+            writes.forEach(this::follow);
+        }
+
+        private boolean covers(Key key) {
+            return passes == 1 || Math.floorMod(Hashes.of(key), passes) == number;
+        }
+
+        private void expect(Key key) {
+            if (covers(key)) {
+                everReplaced.add(key.toString());
+            }
+        }
+
+        private void follow(W write) {
+            KeyShapes shapes = shapesOf.apply(write);
+            if (shapes.deletesMap()) {
+                isDeleted = true;
+                replaced = new HashMap<>();
+                onlyMerged = new HashMap<>();
+            } else if (shapes.merges()) {
+                followMerge(shapes, checked.computeIfAbsent(write, _ -> new CheckedKeys(isDeleted, new BitSet(0))));
+            } else {
+                shapes.forEach(this::set, this::remove);
+            }
+        }
+
+        private void set(Key key, @Nullable Layout layout, Effect effect) {
+            if (covers(key)) {
+                shapesAt(key.toString()).write(layout, effect);
+            }
+        }
+
+        private void remove(Key key, boolean isCertain) {
+            if (covers(key)) {
+                shapesAt(key.toString()).remove(isCertain);
+            }
+        }
+
+        private void followMerge(KeyShapes shapes, CheckedKeys keys) {
+            placeInWrite = 0;
+            shapes.forEach((key, layout, _) -> {
+                if (mismatch == null && covers(key) && merge(key.toString(), layout) && !isDeleted) {
+                    keys.replaced().set(placeInWrite);
+                }
+                placeInWrite++;
+            });
+        }
+
+        /** Returns whether it need not fit what the map holds now. */
+        private boolean merge(String key, @Nullable Layout given) {
+            if (!everReplaced.contains(key)) {
+                Layout earlier = mergesDiffer ? onlyMerged.putIfAbsent(key, given) : null;
+                if (earlier != null && !earlier.equals(given)) {
+                    refuse(key, given, earlier.toString());
+                }
+                return false;
+            }
+            PossibleShapes held = shapesAt(key);
+            boolean mayFit = held.mayTake(given);
+            if (!mayFit && !held.mayBeUnchanged()) {
+                refuse(key, given, held.describe());
+            }
+            held.write(given, Effect.MERGE);
+            return mayFit;
+        }
+
+        private PossibleShapes shapesAt(String key) {
+            return replaced.computeIfAbsent(key, _ -> new PossibleShapes(isDeleted));
+        }
     }
 }

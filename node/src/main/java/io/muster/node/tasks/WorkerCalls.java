@@ -223,7 +223,7 @@ public final class WorkerCalls {
                 _ -> port.answer(caller.tag, Status.TOO_LARGE.result(reason)));
     }
 
-    private static String tooLarge(int task) {
+    static String tooLarge(int task) {
         return "task " + task + " is too large: ";
     }
 

@@ -1,9 +1,11 @@
 package io.muster.node.tasks;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.pile.Adders;
 import io.muster.node.pile.PileMemory;
+import io.muster.objects.tasks.CountAndJob;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -43,15 +46,37 @@ class ManyPiecesTest {
         assertThat(port.calls).isLessThan(PIECES / 4);
     }
 
-    private Stager stage(byte[] answer) {
+    @Test
+    void aPieceThatIsTooLargeAbortsTheSetBeforeItsWorkerIsTold() {
+        AttemptBatchers node = new AttemptBatchers(() -> 0, new PileMemory(0), null);
+        AttemptBatch batch =
+                new AttemptBatch(new AttemptBatcher(node, SET, new CountAndJob(1, ""), 1), manyWrites(), false, 0);
+        WorkerCall worker = new WorkerCall(port, 1, 1, false, WorkerCall.NO_DEADLINE, () -> false);
+        worker.task = 0;
+        batch.add(worker, 0);
+        batch.send(port, new Adders(port::execute, port::execute, 0));
+
+        port.answerUntil("await-rivals", Status.TOO_LARGE.result("why"));
+        port.answerUntil("abort", Values.result(new long[0]));
+        assertThat(port.lastCall).contains("abort", "task 0 is too large: why");
+        assertThat(port.answers).isEmpty();
+        port.answerAll(Values.result(null));
+        assertThat(port.answers).containsExactly(Status.TOO_LARGE);
+    }
+
+    private static PiledWrites manyWrites() {
         PiledWrites writes = new PiledWrites(new PileMemory(0), new AtomicLong());
         byte[] put = new ByteWriter().text("queue").text("q").text("put").toArray();
         writes.add(IntStream.range(0, PIECES)
                 .mapToObj(slot -> new AttemptWrite(0, slot, "", put, 0, put.length, put.length, null, true))
                 .toList());
+        return writes;
+    }
+
+    private Stager stage(byte[] answer) {
         List<Stager> staged = new ArrayList<>();
         Stager stager = new Stager(port, SET, 1, 1, () -> {});
-        stager.stageAll(writes, new Adders(port::execute, port::execute, 0), () -> staged.add(stager));
+        stager.stageAll(manyWrites(), new Adders(port::execute, port::execute, 0), () -> staged.add(stager));
         port.answerAll(answer);
         assertThat(staged).hasSize(1);
         return staged.getFirst();
@@ -60,11 +85,21 @@ class ManyPiecesTest {
     private static final class Port implements BatcherPort {
         final Queue<Runnable> due = new ArrayDeque<>();
         final Queue<Consumer<byte[]>> unanswered = new ArrayDeque<>();
+        final List<Status> answers = new ArrayList<>();
+        String lastCall = "";
         int calls;
         int mostAtOnce;
 
         void answerAll(byte[] result) {
-            while (!due.isEmpty() || !unanswered.isEmpty()) {
+            answerWhile(() -> true, result);
+        }
+
+        void answerUntil(String method, byte[] result) {
+            answerWhile(() -> !lastCall.contains(method), result);
+        }
+
+        private void answerWhile(BooleanSupplier goesOn, byte[] result) {
+            while (goesOn.getAsBoolean() && (!due.isEmpty() || !unanswered.isEmpty())) {
                 if (due.isEmpty()) {
                     unanswered.remove().accept(result);
                 } else {
@@ -76,6 +111,7 @@ class ManyPiecesTest {
         @Override
         public void call(ByteWriter call, Runnable stuck, Consumer<byte[]> result) {
             calls++;
+            lastCall = new String(call.toArray(), ISO_8859_1);
             unanswered.add(result);
             mostAtOnce = Math.max(mostAtOnce, unanswered.size());
         }
@@ -100,7 +136,9 @@ class ManyPiecesTest {
         public void poll(LongSupplier alarm) {}
 
         @Override
-        public void answer(long tag, byte[] result) {}
+        public void answer(long tag, byte[] result) {
+            answers.add(Status.of(result[0]));
+        }
 
         @Override
         public void moveOn(long tag) {}

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +45,44 @@ class PiledWritesTest {
         PiledWrites writes = new PiledWrites(new PileMemory(1 << 20), new AtomicLong());
         writes.add(AttemptWrite.readAll(List.of(new Arguments("finish", new ByteReader(attempt.toArray()))), 4 << 20));
         assertThat(writes.bytes()).isLessThan(2L * attempt.size());
+    }
+
+    @Test
+    void theCheckOfMergesAfterADeleteKeepsAndSendsNoKeys() {
+        byte[] merge = ofMap("merge-all", manyKeys());
+        PiledWrites writes = piled(ofMap("delete"), merge);
+        assertThat(writes.checkReplacedKeys()).isNull();
+        assertThat(writes.stretches().stream()
+                        .mapToLong(stretch -> writes.encode(stretch).length())
+                        .sum())
+                .isLessThan(merge.length + 100L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k0", "k1", "k777", "k99999"})
+    void aWrongShapeIsFoundAmongMoreKeysThanOnePassFollows(String key) {
+        byte[] merge = ofMap("merge-all", manyKeys());
+        byte[] other = ofMap("merge", key, 0.5);
+        assertThat(piled(ofMap("delete"), merge, other).checkReplacedKeys()).contains("'" + key + "'");
+        assertThat(piled(merge, ofMap("delete"), other).checkReplacedKeys()).isNull();
+    }
+
+    private static Map<String, Integer> manyKeys() {
+        return IntStream.range(0, 100_000).boxed().collect(Collectors.toMap(i -> "k" + i, _ -> 1));
+    }
+
+    private static byte[] ofMap(String method, Object... arguments) {
+        ByteWriter out = Operation.begin(new ByteWriter(), "map", "m", method);
+        List.of(arguments).forEach(argument -> Values.write(out, argument));
+        return out.toArray();
+    }
+
+    private static PiledWrites piled(byte[]... operations) {
+        ByteWriter attempt = new ByteWriter();
+        Values.write(attempt, List.of(operations));
+        PiledWrites writes = new PiledWrites(new PileMemory(1 << 20), new AtomicLong());
+        writes.add(AttemptWrite.readAll(List.of(new Arguments("finish", new ByteReader(attempt.toArray()))), 0));
+        return writes;
     }
 
     /** Adding to a total copies its keys, so bytes stand in for time. */

@@ -9,7 +9,6 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.Layout;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Values;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The keys that one call of a map writes, and the shapes that it gives them. Its reader never moves. */
@@ -26,16 +25,24 @@ public record KeyShapes(String method, ByteReader arguments) {
         void visit(Key key, @Nullable Layout layout, Effect effect);
     }
 
+    public interface RemovalVisitor {
+        void visit(Key key, boolean isCertain);
+    }
+
+    public boolean merges() {
+        return MergeForecast.METHODS.contains(method);
+    }
+
     public boolean deletesMap() {
         return method.equals("delete");
     }
 
     public void forEach(Visitor visitor) {
-        forEach(visitor, key -> {});
+        forEach(visitor, (key, isCertain) -> {});
     }
 
     /** The same, and {@code removed} gets a key that the call may remove. */
-    public void forEach(Visitor visitor, Consumer<Key> removed) {
+    public void forEach(Visitor visitor, RemovalVisitor removed) {
         ByteReader in = arguments.duplicate();
         Arguments named = new Arguments(method, in);
         try {
@@ -45,14 +52,15 @@ public record KeyShapes(String method, ByteReader arguments) {
                 case "put-if-absent" -> visitValue(named.key("KEY"), in, Effect.SET_IF_ABSENT, visitor);
                 case "compare-and-set" -> {
                     Key key = named.key("KEY");
+                    boolean expectsAbsence = in.peek() == Values.NULL;
                     named.value("EXPECTED");
-                    if (in.peek() == Values.NULL) {
-                        removed.accept(key);
-                    } else {
-                        visitValue(key, in, Effect.SET_IF_EQUAL, visitor);
+                    if (in.peek() != Values.NULL) {
+                        visitValue(key, in, expectsAbsence ? Effect.SET_IF_ABSENT : Effect.SET_IF_EQUAL, visitor);
+                    } else if (!expectsAbsence) {
+                        removed.visit(key, false);
                     }
                 }
-                case "remove" -> removed.accept(named.key("KEY"));
+                case "remove" -> removed.visit(named.key("KEY"), true);
                 default -> {}
             }
         } catch (Refusal | MalformedException ignored) {

@@ -23,7 +23,7 @@ final class MergeForecast implements Forecast {
     /** A shorter key's value is counted again for each merge, which costs less than remembering it. */
     private static final int SHORTEST_REMEMBERED = 256;
 
-    private static final Set<String> METHODS = Set.of("merge", "merge-and-get", "merge-all", Combiner.METHOD);
+    static final Set<String> METHODS = Set.of("merge", "merge-and-get", "merge-all", Combiner.METHOD);
 
     private final Entries map;
     private final LogRules rules;

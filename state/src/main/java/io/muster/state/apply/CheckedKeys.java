@@ -1,38 +1,48 @@
 package io.muster.state.apply;
 
+import io.muster.objects.map.KeyShapes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of a staged merge that its batch also sets or removes. Pieces are staged in any order, so only their home can check those
- * against the batch's other writes.
+ * Precedes a staged merge whose batch also sets or removes keys of that map. Pieces are staged in any order, so their home has checked
+ * it against the batch's other writes. It tells which keys need not fit what the map holds now.
  *
- * @param isReplacedFirst by key: whether that happens before the merge, which then does not meet what the map holds now
+ * @param followsDelete whether that is so of all keys
+ * @param replaced otherwise their places, in the order of {@link KeyShapes#forEach}
  */
-public record CheckedKeys(Map<String, Boolean> isReplacedFirst) {
-    public static final CheckedKeys NONE = new CheckedKeys(Map.of());
-
+public record CheckedKeys(boolean followsDelete, BitSet replaced) {
     /** Tells them from the first flag of {@link Staging#beginWrite}, which they precede. */
     private static final int MARK = 2;
 
     public void writeTo(ByteWriter out) {
-        if (!isReplacedFirst.isEmpty()) {
-            out.u8(MARK).varint(isReplacedFirst.size());
-            isReplacedFirst.forEach((key, replaced) -> out.text(key).bool(replaced));
-        }
+        out.u8(MARK).bool(followsDelete).blob(replaced.toByteArray());
     }
 
-    public static CheckedKeys read(ByteReader in) {
+    public static @Nullable CheckedKeys read(ByteReader in) {
         if (in.peek() != MARK) {
-            return NONE;
+            return null;
         }
         in.skip(1);
-        Map<String, Boolean> keys = new HashMap<>();
-        for (int left = in.count(); left > 0; left--) {
-            keys.put(in.text(), in.bool());
+        return new CheckedKeys(in.bool(), BitSet.valueOf(in.blob()));
+    }
+
+    Predicate<String> replacedKeysOf(KeyShapes merge) {
+        if (followsDelete || replaced.isEmpty()) {
+            return _ -> followsDelete;
         }
-        return new CheckedKeys(keys);
+        Set<String> keys = new HashSet<>();
+        int[] place = {0};
+        merge.forEach((key, _, _) -> {
+            if (replaced.get(place[0]++)) {
+                keys.add(key.toString());
+            }
+        });
+        return keys::contains;
     }
 }

@@ -4,6 +4,7 @@ import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Forecast;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
+import io.muster.objects.map.KeyShapes;
 import io.muster.objects.map.LiveMap;
 import io.muster.objects.values.Footprint;
 import io.muster.objects.values.Refusal;
@@ -14,7 +15,6 @@ import io.muster.state.core.Slots;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.types.TypeTable;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +33,7 @@ final class PieceRoom {
     private final NamespaceState space;
     private final LogRules rules;
     private final Map<List<String>, Forecast> forecasts = new LinkedHashMap<>();
-    private final Map<String, Set<String>> checkedByMap = new HashMap<>();
+    private final Set<String> mapsCheckedByHome = new HashSet<>();
     private long footprint;
     private @Nullable String badMerge;
 
@@ -44,13 +44,13 @@ final class PieceRoom {
     }
 
     /** Returns the write with its room. */
-    Write add(Write write, CheckedKeys checked) {
+    Write add(Write write, @Nullable CheckedKeys checked) {
         if (!rules.forecastsStagedWrites()) {
             Write guessed = write.withRoom(trimmedGuess(write));
             footprint += Footprint.atMost(guessed.room());
             return guessed;
         }
-        long room = Math.max(write.room(), StagedWrites.BYTES_PER_WRITE + growthOf(write, checked.isReplacedFirst()));
+        long room = Math.max(write.room(), StagedWrites.BYTES_PER_WRITE + growthOf(write, checked));
         footprint += Math.max(room, rules.footprint(write.call().length));
         return write.withRoom(room);
     }
@@ -66,9 +66,9 @@ final class PieceRoom {
         return badMerge;
     }
 
-    /** The {@link CheckedKeys} of all its merges into a map. */
-    Set<String> keysCheckedByHome(String map) {
-        return checkedByMap.getOrDefault(map, Set.of());
+    /** Whether its merges into a map came with {@link CheckedKeys}. */
+    boolean isCheckedByHome(String map) {
+        return mapsCheckedByHome.contains(map);
     }
 
     long footprint() {
@@ -82,7 +82,7 @@ final class PieceRoom {
                 .orElse(0);
     }
 
-    private long growthOf(Write write, Map<String, Boolean> isReplacedFirst) {
+    private long growthOf(Write write, @Nullable CheckedKeys checked) {
         CallView call = write.view();
         ObjectType type =
                 types.named(call.bytes(), call.type().offset(), call.type().length());
@@ -95,12 +95,15 @@ final class PieceRoom {
             return 0;
         }
         String name = call.name().toString();
-        if (!isReplacedFirst.isEmpty()) {
-            checkedByMap.computeIfAbsent(name, _ -> new HashSet<>()).addAll(isReplacedFirst.keySet());
+        if (checked != null) {
+            mapsCheckedByHome.add(name);
         }
         try {
             Forecast forecast = forecasts.computeIfAbsent(List.of(type.name(), name), _ -> source.forecast(rules));
-            forecast.expectReplaced(key -> isReplacedFirst.getOrDefault(key, false));
+            forecast.expectReplaced(
+                    checked == null
+                            ? _ -> false
+                            : checked.replacedKeysOf(new KeyShapes(write.method(), call.arguments())));
             return forecast.roomFor(write.method(), call.arguments());
         } catch (Refusal | MalformedException e) {
             // A bad contribution is refused when it is made, since it must also fail its round.

@@ -2,7 +2,7 @@ package io.muster.state.apply;
 
 import io.muster.objects.map.KeyShapes.Effect;
 import io.muster.objects.map.LiveMap;
-import io.muster.objects.map.ShapeCounts;
+import io.muster.objects.values.Key;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
@@ -11,12 +11,11 @@ import io.muster.state.namespace.MapShapes;
 import io.muster.state.namespace.MapShapes.Writes;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Objects;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -34,15 +33,22 @@ record PieceShapes(GroupNamespaces namespaces, NamespaceState space) {
         boolean mustWait = false;
         for (var map : space.room.shapes.writesOf(piece).entrySet()) {
             MapShapes staged = space.room.shapes.of(map.getKey());
-            Set<String> keys = staged.clashingKeys(map.getValue());
-            if (!keys.isEmpty()) {
-                keys.retainAll(mergedKeys(map.getValue()));
-                keys.removeAll(room.keysCheckedByHome(map.getKey()));
-                requireOneShape(
-                        map.getKey(),
-                        keys,
-                        Objects.requireNonNull(staged.byBatch().get(batch)));
-                mustWait |= contestRivals(batch, map.getValue(), staged);
+            Set<Long> rivals = new TreeSet<>();
+            List<String> mismatches = new ArrayList<>(0); // A visitor's refusal would be taken for its write's.
+            staged.forEachClash(map.getValue(), (key, other, bothMerge) -> {
+                if (other != batch) {
+                    rivals.add(other);
+                } else if (bothMerge && mismatches.isEmpty() && !room.isCheckedByHome(map.getKey())) {
+                    mismatchAt(key, staged.writesOf(batch)).ifPresent(mismatches::add);
+                }
+            });
+            if (!mismatches.isEmpty()) {
+                throw new Refusal(Status.BAD_ARGUMENT, reason(map.getKey(), mismatches.getFirst()));
+            }
+            for (long rival : rivals) {
+                long patience = batch < rival ? StagedWrites.PATIENCE_MILLIS : LONGER_WAIT_MILLIS;
+                staged.writesOf(rival).forEach(each -> contestIfOlder(each.piece, patience));
+                mustWait = true;
             }
         }
         if (mustWait) {
@@ -63,53 +69,18 @@ record PieceShapes(GroupNamespaces namespaces, NamespaceState space) {
         });
     }
 
-    /** A key that a piece only sets has been checked by its home too, though only merges carry {@link CheckedKeys}. */
-    private static Set<String> mergedKeys(Writes writes) {
-        Set<String> keys = new HashSet<>();
-        writes.forEach((key, _, effect) -> {
-            if (effect == Effect.MERGE) {
-                keys.add(key.toString());
-            }
-        });
-        return keys;
-    }
-
-    /** Everything is sorted, since replicas may list the pieces in different orders. */
-    private static void requireOneShape(String map, Set<String> keys, Collection<Writes> batch) {
-        if (keys.isEmpty()) {
-            return;
-        }
-        Map<String, TreeSet<String>> merged = new TreeMap<>();
+    /** Compares the keys themselves. The shapes are sorted, since replicas may list the pieces in different orders. */
+    private static Optional<String> mismatchAt(Key suspect, Collection<Writes> batch) {
+        TreeSet<String> shapes = new TreeSet<>();
         batch.forEach(writes -> writes.forEach((key, layout, effect) -> {
-            if (effect == Effect.MERGE && keys.contains(key.toString())) {
-                merged.computeIfAbsent(key.toString(), _ -> new TreeSet<>()).add(String.valueOf(layout));
+            if (effect == Effect.MERGE && key.compareTo(suspect) == 0) {
+                shapes.add(String.valueOf(layout));
             }
         }));
-        merged.forEach((key, shapes) -> {
-            if (shapes.size() > 1) {
-                String why = "cannot merge " + shapes.last() + " into key '" + key + "', to which another merge gives "
-                        + shapes.first();
-                throw new Refusal(Status.BAD_ARGUMENT, reason(map, why));
-            }
-        });
-    }
-
-    /** Returns whether any other batch clashes with the writes. */
-    private boolean contestRivals(long batch, Writes writes, MapShapes staged) {
-        ShapeCounts own = new ShapeCounts();
-        writes.calls.forEach(own::add);
-        boolean hasRival = false;
-        for (var other : staged.byBatch().entrySet()) {
-            if (other.getKey() != batch
-                    && other.getValue().stream()
-                            .flatMap(each -> each.calls.stream())
-                            .anyMatch(own::clashWith)) {
-                hasRival = true;
-                long patience = batch < other.getKey() ? StagedWrites.PATIENCE_MILLIS : LONGER_WAIT_MILLIS;
-                other.getValue().forEach(each -> contestIfOlder(each.piece, patience));
-            }
-        }
-        return hasRival;
+        return shapes.size() < 2
+                ? Optional.empty()
+                : Optional.of("cannot merge " + shapes.last() + " into key '" + suspect
+                        + "', to which another merge gives " + shapes.first());
     }
 
     /** Its home may be dead, or waiting for this batch. Its set then gives it up, unless it is committed. */

@@ -206,7 +206,7 @@ public final class Staging {
     private PieceRoom readWrites(NamespaceState space, StagedWrites staged, ByteReader in) {
         PieceRoom room = new PieceRoom(types, space, host.rules());
         while (in.hasMore()) {
-            CheckedKeys checked = host.rules().checksShapesByKey() ? CheckedKeys.read(in) : CheckedKeys.NONE;
+            CheckedKeys checked = host.rules().checksShapesByKey() ? CheckedKeys.read(in) : null;
             staged.add(room.add(Write.read(in, host.rules()), checked));
         }
         return room;

@@ -3,6 +3,7 @@ package io.muster.state.core;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.muster.objects.values.Key;
 import io.muster.protocol.CrcPair;
 import it.unimi.dsi.fastutil.HashCommon;
 
@@ -19,6 +20,10 @@ public final class Hashes {
 
     public static long of(byte[] bytes, int offset, int length) {
         return HASH.hashBytesToLong(bytes, offset, length);
+    }
+
+    public static long of(Key key) {
+        return of(key.bytes(), key.from(), key.length());
     }
 
     /** Like {@link #of}, and faster for many bytes. */

@@ -1,7 +1,6 @@
 package io.muster.state.namespace;
 
 import io.muster.objects.map.KeyShapes;
-import io.muster.objects.map.ShapeCounts;
 import io.muster.objects.values.Key;
 import io.muster.protocol.Layout;
 import java.util.Collection;
@@ -22,11 +21,16 @@ public final class MapShapes {
     private final Outline outline = new Outline();
     private @Nullable ShapeCounts counts;
 
+    public interface ClashVisitor {
+        /** The batch is that of the other write. */
+        void visit(Key key, long batch, boolean bothMerge);
+    }
+
     /** Those of one piece. */
     public static final class Writes {
         public final StoredObject piece;
-        public final List<KeyShapes> calls;
-        private final long batch;
+        private final List<KeyShapes> calls;
+        final long batch;
 
         Writes(StoredObject piece, long batch, List<KeyShapes> calls) {
             this.piece = piece;
@@ -58,21 +62,21 @@ public final class MapShapes {
     void add(Writes writes) {
         byBatch.computeIfAbsent(writes.batch, _ -> new LinkedHashSet<>(2)).add(writes);
         if (counts != null) {
-            writes.calls.forEach(counts::add);
+            counts.add(writes);
             return;
         }
         writes.forEach(outline);
         if (outline.isMixed && outline.merges) {
             ShapeCounts all = new ShapeCounts();
             counts = all;
-            byBatch.values().forEach(batch -> batch.forEach(each -> each.calls.forEach(all::add)));
+            byBatch.values().forEach(batch -> batch.forEach(all::add));
         }
     }
 
     void remove(Writes writes) {
         byBatch.computeIfPresent(writes.batch, (_, batch) -> batch.remove(writes) && batch.isEmpty() ? null : batch);
         if (counts != null && !isEmpty()) {
-            writes.calls.forEach(counts::remove);
+            counts.remove(writes);
         }
     }
 
@@ -80,21 +84,16 @@ public final class MapShapes {
         return byBatch.isEmpty();
     }
 
-    public Map<Long, ? extends Collection<Writes>> byBatch() {
-        return byBatch;
+    public Collection<Writes> writesOf(long batch) {
+        return Objects.requireNonNull(byBatch.get(batch));
     }
 
-    /** The keys at which these clash with any writes, their own included. */
-    public Set<String> clashingKeys(Writes writes) {
-        Set<String> keys = new LinkedHashSet<>();
+    /** Visits their clashes with any writes, their own included. Keys with the same fingerprint count as one. */
+    public void forEachClash(Writes writes, ClashVisitor visitor) {
         ShapeCounts all = counts;
         if (all != null) {
-            writes.forEach((key, layout, effect) -> {
-                if (all.clashWith(key.toString(), layout, effect)) {
-                    keys.add(key.toString());
-                }
-            });
+            writes.forEach(
+                    (key, layout, effect) -> all.forEachClash(key, layout, effect == KeyShapes.Effect.MERGE, visitor));
         }
-        return keys;
     }
 }

@@ -71,6 +71,25 @@ class PieceShapesTest extends StagingStory {
         assertThat(bytesToStage(500, mixesShapes)).isLessThan(2 * first);
     }
 
+    @Test
+    void aPieceThatClashesWithItsOwnBatchCostsNoMoreForOtherBatches() {
+        long first = bytesToMergeAndSet(200);
+        bytesToMergeAndSet(2000);
+        assertThat(bytesToMergeAndSet(200)).isLessThan(3 * first);
+    }
+
+    private long bytesToMergeAndSet(int keys) {
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        batch++;
+        for (int i = 0; i < keys; i++, turn++) {
+            String key = batch + "/" + i;
+            assertThat(stage(write("map", "merge", key, 1), write("map", "set", key, "done")))
+                    .isInstanceOf(Long.class);
+        }
+        return threads.getCurrentThreadAllocatedBytes() - before;
+    }
+
     private long bytesToStage(int pieces, boolean mixesShapes) {
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();

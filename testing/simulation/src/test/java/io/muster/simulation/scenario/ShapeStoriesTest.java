@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A merge of the wrong shape aborts its set before any of its task's writes is made. The lengths suit short sums, batches and waves. */
@@ -169,6 +170,47 @@ class ShapeStoriesTest extends WaveStory {
 
         assertAllSucceed(List.of(run));
         assertThat(sum()).isEqualTo(0.75);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCompareAndSetThatFailsHidesNoWrongShape(boolean expectsAbsence) {
+        valueOf(clientOf(a).muster().map(ON_B).mergeAsync("k", 1));
+        Answer run = work(clientOnlyOf(c), 1, task -> {
+            task.counter(COUNTER).add(1);
+            task.call("map", ON_B, "compare-and-set", "k", expectsAbsence ? null : 5, 0);
+            task.map(ON_B).merge("k", 0.5);
+        });
+
+        assertAborted(List.of(run));
+        assertNothingWasWritten();
+    }
+
+    @ParameterizedTest
+    @CsvSource({",0", "5,0", "5,", ","})
+    void aCompareAndSetThatFailsAbortsNoValidTask(Long expected, Double value) {
+        valueOf(clientOf(a).muster().map(SUM).mergeAsync("k", 1));
+        Answer run = work(clientOnlyOf(c), 1, task -> {
+            task.call("map", SUM, "compare-and-set", "k", expected, value);
+            task.call("map", SUM, "put-if-absent", "k", "none");
+            task.map(SUM).merge("k", 1);
+        });
+
+        assertAllSucceed(List.of(run));
+        assertThat(sum()).isEqualTo(2L);
+    }
+
+    @Test
+    void aTaskMayReplaceOneOfTheKeysOfAMerge() {
+        valueOf(clientOf(a).muster().map(SUM).mergeAsync("k", 0.5));
+        Answer run = work(clientOnlyOf(c), 1, task -> {
+            task.call("map", SUM, "compare-and-set", "k", 0.5, 0);
+            task.map(SUM).mergeAll(Map.of("a", 1, "k", 3, "z", wide(1, 100)));
+            task.map(SUM).mergeAll(Map.of("a", 1, "b", 1, "k", 4));
+        });
+
+        assertAllSucceed(List.of(run));
+        assertThat(sum()).isEqualTo(7L);
     }
 
     @Test
