@@ -7,7 +7,7 @@
 **Cause.** It never compared copies that were equally recent.
 
 **Fix.** Sound copies whose logs end alike must have equal digests, or the group is reported as disputed. Keys in doubt are gathered from every copy.
-Copies whose logs end at different entries are still not compared.
+Copies whose logs end at different entries were compared only [later](salvage-clears-differing-copies-of-unequal-length.md).
 
 **Cost.** Each copy is encoded once more.
 

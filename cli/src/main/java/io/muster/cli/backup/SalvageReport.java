@@ -17,6 +17,7 @@ record SalvageReport(SalvageFindings findings) {
         List<Range> lost = groupsWith(Verdict.NO_COPY);
         List<Range> old = groupsWith(Verdict.PERHAPS_OLD);
         List<Range> disputed = groupsWith(Verdict.DISPUTED);
+        List<Range> uncompared = groupsWith(Verdict.UNCOMPARED);
         List<Range> unsure = groupsWith(Verdict.UNSURE);
         Range directory = findings.ranges().getLast();
         if (!lost.isEmpty()) {
@@ -31,6 +32,10 @@ record SalvageReport(SalvageFindings findings) {
         if (!disputed.isEmpty()) {
             lines.add(
                     "May be missing: acknowledged calls in " + describe(disputed) + ", whose replicas have differed.");
+        }
+        if (!uncompared.isEmpty()) {
+            lines.add("May be missing: acknowledged calls in " + describe(uncompared)
+                    + ", whose replicas an earlier release may have let differ. They are too far apart to tell.");
         }
         if (!unsure.isEmpty()) {
             lines.add(
@@ -57,6 +62,7 @@ record SalvageReport(SalvageFindings findings) {
                 lost.isEmpty()
                                 && old.isEmpty()
                                 && disputed.isEmpty()
+                                && uncompared.isEmpty()
                                 && unsure.isEmpty()
                                 && findings.goneBackNamespaces() == 0
                         ? "No acknowledged call to an object is missing, if these are the folders that the nodes last ran on."

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the latest copy of every range of slots in stopped nodes' folders. It loads each replica once to learn what it
- * holds, and the best ones again to write them, so that only one is in memory at a time.
+ * holds, and the best ones again to write them, so that only one is in memory at a time, or two that differ.
  */
 public final class Salvage {
     /** Takes the states of consecutive ranges, which cover every slot and then the directory. */
@@ -43,6 +43,7 @@ public final class Salvage {
     private final List<Copy> chosen = new ArrayList<>();
     private final List<String> remarks = new ArrayList<>();
     private final Reconciliation reconciliation = new Reconciliation();
+    private final Disputes disputes = new Disputes();
     private final ClusterMap map;
 
     /**
@@ -68,6 +69,8 @@ public final class Salvage {
             copies.addAll(folder.copies);
             folder.damage.forEach(damage -> remarks.add(folder.name + " is damaged: " + damage + "."));
         }
+        disputes.findAmong(copies);
+        remarks.addAll(disputes.remarks);
         findOutvoted(Set.of(chosenFiles));
         if (copies.isEmpty()) {
             throw new SalvageFailure(
@@ -199,7 +202,7 @@ public final class Salvage {
             return new Range(start, end, Verdict.NO_COPY, planned);
         }
         if (outvoted.stream().anyMatch(copy -> copy.group() < end && start < copy.end())
-                || haveDiffered(best.group())) {
+                || disputes.isDisputed(start, end)) {
             return new Range(start, end, Verdict.DISPUTED, List.of());
         }
         Predicate<Integer> isSound = node -> holdsOfAll(node, folder -> folder.hasAllOf(best.group()));
@@ -216,6 +219,9 @@ public final class Salvage {
         if (whole && restsOnGuess) {
             return new Range(start, end, Verdict.UNSURE, List.of());
         }
+        if (whole && disputes.isUncompared(start, end)) {
+            return new Range(start, end, Verdict.UNCOMPARED, List.of());
+        }
         NavigableSet<Integer> absent = new TreeSet<>(best.voters());
         absent.addAll(planned);
         absent.removeIf(isSound);
@@ -229,13 +235,6 @@ public final class Salvage {
                 .flatMap(copy -> copy.keysInDoubt().stream())
                 .distinct()
                 .toList();
-    }
-
-    private boolean haveDiffered(int group) {
-        List<Copy> sound = copies.stream()
-                .filter(copy -> copy.group() == group && copy.folder().hasAllOf(group))
-                .toList();
-        return sound.stream().anyMatch(copy -> sound.stream().anyMatch(copy::contradicts));
     }
 
     /** Of several folders of one node, any that is not known to be old may be the one that it last ran on. */

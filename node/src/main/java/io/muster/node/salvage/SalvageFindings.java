@@ -26,6 +26,8 @@ public record SalvageFindings(
         PERHAPS_OLD,
         /** Its replicas once differed, and either side may have acknowledged calls that the other lacks. */
         DISPUTED,
+        /** An earlier release's replicas are too far apart to show whether they had differed. */
+        UNCOMPARED,
         /** An entry of an earlier release named a task's write or a call that the replay could not identify. */
         UNSURE,
         NO_COPY

@@ -11,6 +11,7 @@ import io.muster.node.replica.GroupReplica;
 import io.muster.placement.map.Member;
 import io.muster.replication.HardState;
 import io.muster.replication.Log;
+import io.muster.replication.LogPosition;
 import io.muster.state.api.GroupState;
 import io.muster.storage.Store;
 import io.muster.storage.compat.FolderTrial;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoredReplicas {
     /** A replica at the end of its log. */
-    public record Loaded(GroupState state, Recency recency, List<Integer> voters) {}
+    public record Loaded(GroupState state, LogPosition last, Recency recency, List<Integer> voters) {}
 
     private final NodeIdentity identity;
     private final Store store;
@@ -74,6 +76,11 @@ public final class StoredReplicas {
 
     /** The root and the groups that its log splits off, less any whose data is damaged. */
     public List<Loaded> load(int root) {
+        return load(root, _ -> true);
+    }
+
+    /** The same from only some entries, which must leave no gap in a log. */
+    List<Loaded> load(int root, Predicate<Store.LoggedEntry> replayed) {
         NavigableMap<Integer, byte[]> family = new TreeMap<>();
         UpgradedFrom.note(UpgradedFrom.formatIn(contents.records()), family);
         records.forEach((id, record) -> {
@@ -97,7 +104,7 @@ public final class StoredReplicas {
                 states);
         NodeSettings settings = NodeSettings.defaults(Runtime.getRuntime().maxMemory());
         Collection<GroupReplica> replicas =
-                new Node(identity, new Narrowed(contents, family), settings, nowhere).replicas();
+                new Node(identity, new Narrowed(contents, family, replayed), settings, nowhere).replicas();
         List<Loaded> loaded = new ArrayList<>();
         for (GroupReplica replica : replicas) {
             if (replica.hasState()) {
@@ -105,7 +112,8 @@ public final class StoredReplicas {
                 GroupReplica voucher = family.containsKey(replica.id) ? replica : parentOf(replica, replicas);
                 Recency recency = new Recency(
                         log.last().term(), voucher.id, voucher.replica.log().last());
-                loaded.add(new Loaded(replica.state(), recency, log.membership().voters()));
+                loaded.add(new Loaded(
+                        replica.state(), log.last(), recency, log.membership().voters()));
             }
         }
         return loaded;
@@ -129,7 +137,9 @@ public final class StoredReplicas {
         return Objects.requireNonNull(records.get(id)).base() == GroupRecord.Base.SPLIT && store.snapshotBytes(id) == 0;
     }
 
-    private record Narrowed(Store.Contents whole, NavigableMap<Integer, byte[]> records) implements Store.Contents {
+    private record Narrowed(
+            Store.Contents whole, NavigableMap<Integer, byte[]> records, Predicate<Store.LoggedEntry> replayed)
+            implements Store.Contents {
         @Override
         public boolean damaged() {
             return false;
@@ -145,7 +155,11 @@ public final class StoredReplicas {
 
         @Override
         public void readEntries(Consumer<Store.LoggedEntry> entries) {
-            whole.readEntries(entries);
+            whole.readEntries(entry -> {
+                if (replayed.test(entry)) {
+                    entries.accept(entry);
+                }
+            });
         }
     }
 

@@ -51,6 +51,10 @@ final class SurveyedFolder {
         return !other.hasGaps() && OldCopies.isExposedBy(records, identity.map(), other.identity.node(), other.records);
     }
 
+    boolean isOfEarlierRelease() {
+        return log != null && log.isOfEarlierRelease();
+    }
+
     /** If so, its records need not show how far it had got. */
     private boolean hasGaps() {
         return remains.hasGaps();
@@ -95,14 +99,6 @@ final class SurveyedFolder {
         }
     }
 
-    private static long digestOf(GroupState state) {
-        GroupState.Snapshot snapshot = state.freeze();
-        while (snapshot.nextChunk() != null) {
-            // The digest is known only after the last chunk.
-        }
-        return snapshot.digest();
-    }
-
     /** Returns what could not be loaded. */
     private List<String> findCopies(
             StoredReplicas source, BiConsumer<Copy, GroupState> onState, Consumer<Copy> onCopy) {
@@ -123,7 +119,7 @@ final class SurveyedFolder {
                             state.end(),
                             replica.recency(),
                             replica.voters(),
-                            digestOf(state),
+                            Copy.Point.of(replica),
                             state.view().keysInDoubt());
                     onCopy.accept(copy);
                     onState.accept(copy, state);

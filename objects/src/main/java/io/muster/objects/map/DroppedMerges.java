@@ -220,7 +220,7 @@ public final class DroppedMerges {
         return result == null ? "" : words + show(result);
     }
 
-    private static String show(byte[] result) {
+    public static String show(byte[] result) {
         if (isShortLongs(result)) {
             return Arrays.toString((long[]) Values.read(CommonResults.valueOf(result)));
         }

@@ -16,7 +16,9 @@ public record TrialFindings(Replicas groups) {
             if (group.hasState() && group.state().view().restsOnEstimate()) {
                 return "the log of group " + group.id + " does not say what release 0.3.0 did with a Redis pipeline";
             } else if (group.audit.differs()) {
-                return "the replicas of group " + group.id + " differ";
+                return "the replicas of group " + group.id
+                        + " differ, and a backup holds only one side, which may be the wrong one."
+                        + " First stop the nodes and run `muster salvage` on all their folders, which names the objects and keys to put right after the restore";
             }
         }
         return null;

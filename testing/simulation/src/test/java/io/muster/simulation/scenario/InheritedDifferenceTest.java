@@ -12,14 +12,18 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Values;
 import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.oldlogs.OldEntries;
 import io.muster.state.core.Replies;
 import io.muster.state.records.Envelope;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** An earlier release has left one replica different, and nothing on the disks says which of them gave the answers. */
 class InheritedDifferenceTest extends TrialStory {
+    private static final String DIFFERING_KEY = "  in map 'm', key 'k' holds [50] in the first, and [0] in the second";
+
     /** The stories plant a difference between replicas, which that check would report. */
     @Override
     void everyPromiseWasKept() {}
@@ -42,11 +46,49 @@ class InheritedDifferenceTest extends TrialStory {
         add(100);
         world.runFor(SECOND / 2);
 
-        Salvaged salvaged = new Salvaged(cluster.members().stream()
-                .map(machine -> machine.drive().disk().copy())
-                .toList());
+        Salvaged salvaged = salvageAll();
 
         assertThat(salvaged.verdictOn(ADD.name())).isEqualTo(Verdict.DISPUTED);
+    }
+
+    @Test
+    void norIfTheLogOfTheOneThatDiffersIsShorter() {
+        letAKeyDifferOn(c);
+        c.crash();
+        byte[] call =
+                OldEntries.entry(5, OldEntries.envelope(OldEntries.operation("counter", "later", "add", 1), 1, 0));
+        List.of(a, b).forEach(machine -> stopAndAppend(machine, List.of(call)));
+
+        Salvaged salvaged = salvageAll();
+
+        assertThat(salvaged.verdictOn("m")).isEqualTo(Verdict.DISPUTED);
+        assertThat(salvaged.findings.remarks()).hasSize(2).endsWith(DIFFERING_KEY);
+    }
+
+    @Test
+    void norIfTheOthersSnapshotsArePastItsEnd() {
+        letAKeyDifferOn(c);
+        c.crash();
+        add(100);
+        world.runFor(SECOND / 2);
+        stopEarlierRelease(cluster.members());
+
+        Salvaged salvaged = salvageAll();
+
+        assertThat(salvaged.verdictOn("m")).isNotEqualTo(Verdict.WHOLE);
+        assertThat(salvaged.findings.remarks())
+                .contains(DIFFERING_KEY)
+                .anyMatch(line -> line.contains("no log entry in common"));
+    }
+
+    @Test
+    void theRefusalLeadsToASalvageThatNamesTheKeys() {
+        letAKeyDifferOn(c);
+        upgradeAll();
+        untilRefusedFor("the replicas of group 0 differ");
+
+        assertThat(problemOn(a)).contains("`muster salvage` on all their folders, which names");
+        assertThat(salvageAll().findings.remarks()).hasSize(2).endsWith(DIFFERING_KEY);
     }
 
     @Test
@@ -77,6 +119,21 @@ class InheritedDifferenceTest extends TrialStory {
             cluster.forgetReplicas();
             restart(cluster.machineOf(restarts % 3));
         }
+    }
+
+    private Salvaged salvageAll() {
+        return new Salvaged(cluster.members().stream()
+                .map(machine -> machine.drive().disk().copy())
+                .toList());
+    }
+
+    private void letAKeyDifferOn(Machine odd) {
+        for (Machine machine : cluster.members()) {
+            long[] value = {machine.equals(odd) ? 0 : 50};
+            applyPrivately(machine, "map", "m", "merge-all", Map.of("k", value, "same", new long[] {1}), "min");
+        }
+        add(100);
+        world.runFor(SECOND / 2);
     }
 
     /** A planted difference outlives a stop only in a snapshot. */
