@@ -11,6 +11,7 @@ import io.muster.node.route.SystemCalls;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.LocalNode;
 import io.muster.placement.map.ReplicaReport;
+import io.muster.storage.Store;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,6 +23,7 @@ record Housekeeping(
         Peers peers,
         Epochs epochs,
         Replicas groups,
+        Store store,
         SystemCalls systemCalls,
         Consumer<ClusterMap> onNewMap)
         implements LocalNode {
@@ -44,6 +46,11 @@ record Housekeeping(
     @Override
     public boolean isRecognised() {
         return epochs.isRecognised();
+    }
+
+    @Override
+    public boolean keepsOutvotedCopy() {
+        return !store.outvotedCopies().isEmpty();
     }
 
     @Override

@@ -253,7 +253,16 @@ public final class Node {
         downtime = new Downtime(outside.store(), contents, clock, outside.wallClockMillis());
         readiness.open();
         housekeeper = new Housekeeper(
-                new Housekeeping(id, settings.stateBytes(), clock, peers, epochs, groups, systemCalls, this::useMap),
+                new Housekeeping(
+                        id,
+                        settings.stateBytes(),
+                        clock,
+                        peers,
+                        epochs,
+                        groups,
+                        outside.store(),
+                        systemCalls,
+                        this::useMap),
                 map(),
                 settings.housekeeping(),
                 outside.random(),

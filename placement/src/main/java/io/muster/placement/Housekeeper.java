@@ -166,7 +166,7 @@ public final class Housekeeper {
             removedAt = Math.min(removedAt, now);
             removed = now - removedAt >= (listed == null || replicas.isEmpty() ? REDIRECT_MILLIS : LINGER_MILLIS);
         } else if (listed != null && now >= nextAnnouncementMillis && node.firstEpoch() >= listed.firstEpoch()) {
-            Member actual = self.replacing(listed, node.firstEpoch());
+            Member actual = self.keepingOutvotedCopy(node.keepsOutvotedCopy()).replacing(listed, node.firstEpoch());
             if ((!listed.isLive() || !actual.equals(listed)) && node.isRecognised()) {
                 nextAnnouncementMillis = now + settings.pulseMillis();
                 announce(actual);

@@ -81,6 +81,11 @@ public final class FakeNode implements LocalNode {
     }
 
     @Override
+    public boolean keepsOutvotedCopy() {
+        return false;
+    }
+
+    @Override
     public long limitBytes() {
         return 1 << 30;
     }

@@ -96,7 +96,8 @@ public final class StatusCommand implements Callable<Integer> {
 
     /** The outvoted replica may have been the right one, so the matter is open until the operator deletes its copy. */
     private static boolean haveReplicasDiffered(ClusterView view) {
-        return view.statuses().values().stream().anyMatch(NodeStatus::hasSeenReplicasDiffer);
+        return view.statuses().values().stream().anyMatch(NodeStatus::hasSeenReplicasDiffer)
+                || !view.describeUnreachedOutvotedCopies().isEmpty();
     }
 
     private static Report report(ClusterView view, List<String> strangers) {
@@ -120,6 +121,7 @@ public final class StatusCommand implements Callable<Integer> {
                         .toList(),
                 problems,
                 Stream.of(
+                                view.describeUnreachedOutvotedCopies(),
                                 view.map().describeAside(),
                                 Zones.warnings(view.map()),
                                 NodeStatus.warningsOf(view.statuses().values()))

@@ -39,6 +39,17 @@ public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses, Set
                 .anyMatch(status -> !status.faultyLinks().peers().isEmpty());
     }
 
+    /** Warnings of the nodes that do not answer, and kept an outvoted replica when they last did. */
+    public List<String> describeUnreachedOutvotedCopies() {
+        return map.members().stream()
+                .filter(member -> member.keepsOutvotedCopy() && !statuses.containsKey(member.id()))
+                .map(
+                        member -> "node " + member.id()
+                                + " does not answer, and keeps an outvoted-* file: one of its replicas"
+                                + " differed from the others, which may lack confirmed calls. Start it to learn more, or drain it if it is gone for good")
+                .toList();
+    }
+
     public Location locate(String name) {
         int slot = Slots.ofName(name);
         // The replicas know of a split before the map does.
@@ -54,6 +65,11 @@ public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses, Set
 
     /** Why the node's replicas cannot be moved away now, or null if they can. */
     public @Nullable String whyUnsafeToDrain(Member member) {
+        NodeStatus own = statuses.get(member.id());
+        if (own != null && !own.outvotedCopies().isEmpty()) {
+            return "it keeps " + String.join(", ", own.outvotedCopies())
+                    + ", which may hold confirmed calls that the cluster lacks; see `muster status`";
+        }
         ClusterHealth health = health();
         Map<Integer, Long> limits = new TreeMap<>();
         statuses.forEach((id, status) -> limits.put(id, status.pressure().stateLimitBytes()));

@@ -27,6 +27,9 @@ public interface LocalNode {
     /** How much data this node may hold. */
     long limitBytes();
 
+    /** Whether its folder has a replica that an audit outvoted. */
+    boolean keepsOutvotedCopy();
+
     /** This node's replicas, in rising order of group. */
     List<ReplicaReport> replicas();
 

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param firstEpoch where the node last started over, or 0: a folder that has not got that far is an old copy
  * @param formerAddresses where it was before its last few moves, the latest first
  * @param lagMillis by how much its round trips are longer than others', if it stands aside as slow; or 0
+ * @param keepsOutvotedCopy whether its folder had a replica that an audit outvoted, when it last said
  */
 public record Member(
         int id,
@@ -28,7 +29,8 @@ public record Member(
         long firstEpoch,
         List<String> formerAddresses,
         Aside aside,
-        int lagMillis) {
+        int lagMillis,
+        boolean keepsOutvotedCopy) {
     public static final int MAX_ID = (1 << 22) - 1;
     private static final int MAX_TEXT_LENGTH = 300;
     private static final int FORMER_ADDRESSES_KEPT = 8;
@@ -39,6 +41,8 @@ public record Member(
 
     /** Likewise, for a member that is set aside. */
     private static final int IS_ASIDE = HAS_PAST << 1;
+
+    private static final int KEEPS_OUTVOTED_COPY = IS_ASIDE << 1;
 
     /** Whether a member leaves its primaries and clients to the others, and why. It keeps its replicas. */
     public enum Aside {
@@ -85,7 +89,7 @@ public record Member(
 
     /** A node as it describes itself. */
     public static Member of(int id, String address, String resp, String http, String zone, String machine) {
-        return new Member(id, address, resp, http, zone, machine, State.ACTIVE, 0, 0, List.of(), Aside.NO, 0);
+        return new Member(id, address, resp, http, zone, machine, State.ACTIVE, 0, 0, List.of(), Aside.NO, 0, false);
     }
 
     /** Whether the node is expected to be running. */
@@ -112,12 +116,25 @@ public record Member(
                 firstEpoch,
                 formerAddresses,
                 aside,
-                lagMillis);
+                lagMillis,
+                keepsOutvotedCopy);
     }
 
     Member setAside(Aside why, int newLagMillis, long version) {
         return new Member(
-                id, address, resp, http, zone, machine, state, version, firstEpoch, formerAddresses, why, newLagMillis);
+                id,
+                address,
+                resp,
+                http,
+                zone,
+                machine,
+                state,
+                version,
+                firstEpoch,
+                formerAddresses,
+                why,
+                newLagMillis,
+                keepsOutvotedCopy);
     }
 
     Member at(String newAddress) {
@@ -133,7 +150,25 @@ public record Member(
                 firstEpoch,
                 formerAddresses,
                 aside,
-                lagMillis);
+                lagMillis,
+                keepsOutvotedCopy);
+    }
+
+    public Member keepingOutvotedCopy(boolean keeps) {
+        return new Member(
+                id,
+                address,
+                resp,
+                http,
+                zone,
+                machine,
+                state,
+                changedAt,
+                firstEpoch,
+                formerAddresses,
+                aside,
+                lagMillis,
+                keeps);
     }
 
     /** These details in place of that entry, which passes on what it knows of the node's past. */
@@ -153,7 +188,8 @@ public record Member(
                         .limit(FORMER_ADDRESSES_KEPT)
                         .toList(),
                 entry.aside,
-                entry.lagMillis);
+                entry.lagMillis,
+                keepsOutvotedCopy);
     }
 
     /** Where it was before it last moved, and may have left a folder behind. */
@@ -169,7 +205,10 @@ public record Member(
 
     public void write(ByteWriter out) {
         boolean hasPast = firstEpoch > 0 || !formerAddresses.isEmpty();
-        out.varint(id | (hasPast ? HAS_PAST : 0) | (aside == Aside.NO ? 0 : IS_ASIDE))
+        out.varint(id
+                        | (hasPast ? HAS_PAST : 0)
+                        | (aside == Aside.NO ? 0 : IS_ASIDE)
+                        | (keepsOutvotedCopy ? KEEPS_OUTVOTED_COPY : 0))
                 .text(address)
                 .text(resp)
                 .text(http)
@@ -190,7 +229,7 @@ public record Member(
         boolean isAside = (id & IS_ASIDE) != 0;
         try {
             return new Member(
-                    id & ~(HAS_PAST | IS_ASIDE),
+                    id & ~(HAS_PAST | IS_ASIDE | KEEPS_OUTVOTED_COPY),
                     in.text(),
                     in.text(),
                     in.text(),
@@ -205,7 +244,8 @@ public record Member(
                                     .toList()
                             : List.of(),
                     isAside ? Aside.valueOf(in.text()) : Aside.NO,
-                    isAside ? in.natural() : 0);
+                    isAside ? in.natural() : 0,
+                    (id & KEEPS_OUTVOTED_COPY) != 0);
         } catch (IllegalArgumentException e) {
             throw new MalformedException(String.valueOf(e.getMessage()));
         }

@@ -38,6 +38,7 @@ class ListedNodesTest {
     }
 
     private static Member member(int id, String zone) {
-        return new Member(id, "node:" + id, "", "", zone, "", Member.State.ACTIVE, 0, 0, List.of(), Member.Aside.NO, 0);
+        return new Member(
+                id, "node:" + id, "", "", zone, "", Member.State.ACTIVE, 0, 0, List.of(), Member.Aside.NO, 0, false);
     }
 }

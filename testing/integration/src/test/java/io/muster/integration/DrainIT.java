@@ -7,6 +7,7 @@ import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
 import io.muster.client.Muster;
 import io.muster.placement.map.Member;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -73,6 +74,31 @@ class DrainIT extends LocalClusterFixture {
         }
         assertThat(shell.run("drain 3").succeeds()).contains("removed");
         assertNothingIsLost(cluster);
+    }
+
+    @Test
+    void anOutvotedCopyFailsStatusWhileItsNodeIsDownUntilThatIsDrained() throws Exception {
+        LocalCluster cluster = start(4);
+        cluster.node(3).kill();
+        Files.createFile(cluster.node(3).data().resolve("outvoted-snapshot-0-0123456789abcdef"));
+        shell.run("local start --dir", folder).succeeds();
+        shell.run("drain 3").fails(1, "it keeps outvoted-snapshot-0");
+        await(
+                cluster,
+                view -> view.member("3").keepsOutvotedCopy()
+                        && view.statuses().values().stream()
+                                .allMatch(status ->
+                                        status.mapVersion() >= view.member("3").changedAt()));
+
+        cluster.node(3).kill();
+
+        var status = shell.run("status");
+        assertThat(status.out()).contains("node 3 does not answer, and keeps an outvoted-* file");
+        assertThat(status.status()).isEqualTo(1);
+
+        await(cluster, view -> view.whyUnsafeToDrain(view.member("3")) == null);
+        shell.run("drain 3").succeeds();
+        shell.run("status").succeeds();
     }
 
     @Test
