@@ -18,7 +18,13 @@ final class PressureWatch {
     private static final long REMINDER_MILLIS = 60_000;
 
     /** The node at one moment. The counts are since its start. */
-    record Reading(long stateBytes, boolean diskLow, long heldBackCalls, boolean holdsCalls, long refusedCalls) {}
+    record Reading(
+            long stateBytes,
+            boolean diskLow,
+            long diskRoomBytes,
+            long heldBackCalls,
+            boolean holdsCalls,
+            long refusedCalls) {}
 
     private final long stateLimitBytes;
     private final Supplier<Reading> node;
@@ -35,6 +41,7 @@ final class PressureWatch {
                 () -> new Reading(
                         condition.stateBytes(),
                         condition.isDiskLow(),
+                        condition.diskRoomForReplicas(),
                         relays.heldBackCalls(),
                         relays.holdsCalls(),
                         relays.refusedCalls()));
@@ -68,6 +75,7 @@ final class PressureWatch {
                 reading.stateBytes,
                 stateLimitBytes,
                 reading.diskLow,
+                reading.diskRoomBytes,
                 reading.heldBackCalls,
                 heldBackSeconds,
                 reading.refusedCalls,

@@ -14,35 +14,35 @@ import org.junit.jupiter.api.Test;
 class PressureWatchTest {
     private static final long LIMIT = 100 << 20;
 
-    private Reading current = new Reading(0, false, 0, false, 0);
+    private Reading current = new Reading(0, false, 0, 0, false, 0);
     private final PressureWatch watch = new PressureWatch(LIMIT, () -> current);
     private long now;
 
     @Test
     void callsTurnedBackAreNewsOnlyAfterSecondsWithoutABreak() {
-        assertThat(after(1, new Reading(0, false, 500, false, 0))).isEmpty();
-        assertThat(after(1, new Reading(0, false, 501, false, 0))).isEmpty();
-        assertThat(after(3, new Reading(0, false, 501, true, 0)))
+        assertThat(after(1, new Reading(0, false, 0, 500, false, 0))).isEmpty();
+        assertThat(after(1, new Reading(0, false, 0, 501, false, 0))).isEmpty();
+        assertThat(after(3, new Reading(0, false, 0, 501, true, 0)))
                 .singleElement()
                 .asString()
                 .contains("for 5 s");
-        assertThat(after(1, new Reading(0, false, 501, false, 0))).isEmpty();
+        assertThat(after(1, new Reading(0, false, 0, 501, false, 0))).isEmpty();
     }
 
     @Test
     void refusalsAreRememberedForAMinute() {
-        Reading refused = new Reading(0, false, 0, false, 7);
+        Reading refused = new Reading(0, false, 0, 0, false, 7);
         assertThat(after(50, refused)).singleElement().asString().contains("refused 7");
         assertThat(after(11, refused)).isEmpty();
     }
 
     @Test
     void aNodeSaysWhatItIsShortOf() {
-        assertThat(after(1, new Reading(90 << 20, false, 0, false, 0)))
+        assertThat(after(1, new Reading(90 << 20, false, 0, 0, false, 0)))
                 .singleElement()
                 .asString()
                 .contains("nearly full", "90 MiB of the 100");
-        assertThat(after(1, new Reading(LIMIT, true, 0, false, 0)))
+        assertThat(after(1, new Reading(LIMIT, true, 0, 0, false, 0)))
                 .hasSize(2)
                 .allMatch(warning -> warning.startsWith("is full"));
     }

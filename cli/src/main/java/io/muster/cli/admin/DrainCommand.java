@@ -46,11 +46,15 @@ public final class DrainCommand implements Runnable {
         }
         long begun = drain.begin(view).version();
         Survey survey = options.surveyFrom(view);
+        DrainStall stall = new DrainStall(member, System.nanoTime());
         ClusterMap end = Polling.find(
                         wait,
                         POLL,
                         () -> survey.tryTake()
-                                .map(ClusterView::map)
+                                .map(latest -> {
+                                    stall.check(latest, System.nanoTime());
+                                    return latest.map();
+                                })
                                 .filter(map -> map.version() >= begun && drain.hasEnded(map)))
                 .orElseThrow(
                         () -> CommandFailure.noAnswer(member.address() + " is still draining; see `muster status`"));

@@ -73,8 +73,10 @@ public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses, Set
         ClusterHealth health = health();
         Map<Integer, Long> limits = new TreeMap<>();
         statuses.forEach((id, status) -> limits.put(id, status.pressure().stateLimitBytes()));
+        Map<Integer, Long> diskRoom = new TreeMap<>();
+        statuses.forEach((id, status) -> diskRoom.put(id, status.pressure().diskRoomBytes()));
         String danger = health.whyUnsafeToDrain(member.id());
-        return danger != null ? danger : DrainForecast.whyNoRoom(map, member, health::bytesOf, limits, blank);
+        return danger != null ? danger : DrainForecast.whyNoRoom(map, member, health::bytesOf, limits, diskRoom, blank);
     }
 
     /** Why none of a draining node's remaining replicas can move, or null if some can. */

@@ -83,6 +83,12 @@ public final class NodeCondition {
         return freeDiskBytes - settings.diskReserveBytes() / 4 * 3 - unsavedBytes - largestSnapshot;
     }
 
+    /** About how much {@link #hasDiskFor} would take in new replicas. */
+    public long diskRoomForReplicas() {
+        long reserve = settings.diskReserveBytes();
+        return freeDiskBytes <= reserve / 4 ? 0 : Math.max(reserve / SLIGHT_GROWTHS_PER_RESERVE, bearableDiskBytes());
+    }
+
     /** Whether a copy of all the state could be written without making the disk low. */
     public boolean hasDiskToCopyState() {
         return freeDiskBytes - stateBytes >= settings.diskReserveBytes() + unsavedBytes + largestSnapshot;

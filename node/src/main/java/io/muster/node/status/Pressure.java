@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * How short of room a node is. The calls are those of its own clients, whichever node lacked the room.
  *
+ * @param diskRoomBytes how much its disk would take in new replicas
  * @param heldBackCalls how often a call has ever had to wait for room, or been told to come again
  * @param heldBackSeconds for how long that has now gone on without a break
  * @param refusedCalls how many calls have ever been refused as full
@@ -15,6 +16,7 @@ public record Pressure(
         long stateBytes,
         long stateLimitBytes,
         boolean diskLow,
+        long diskRoomBytes,
         long heldBackCalls,
         long heldBackSeconds,
         long refusedCalls,

@@ -24,6 +24,7 @@ public final class DrainForecast {
      *
      * @param bytesOf the size of each of the map's groups
      * @param limitBytes how much data a node may hold, by its id, for those that have said
+     * @param diskRoomBytes how much more the disks of the same nodes would take
      * @param blank the nodes that run on an empty folder, and so have not said
      */
     public static @Nullable String whyNoRoom(
@@ -31,13 +32,14 @@ public final class DrainForecast {
             Member leaving,
             IntToLongFunction bytesOf,
             Map<Integer, Long> limitBytes,
+            Map<Integer, Long> diskRoomBytes,
             Set<Integer> blank) {
         if (map.groups().stream().noneMatch(group -> group.nodes().contains(leaving.id()))) {
             return null;
         }
         MapEdit edit = new MapEdit(map);
         edit.drain(leaving);
-        String overfull = whichOverfills(edit.result(), bytesOf, limitBytes);
+        String overfull = whichOverfills(edit.result(), bytesOf, limitBytes, diskRoomBytes);
         List<Member> down = edit.result().activeMembers().stream()
                 .filter(member -> !limitBytes.containsKey(member.id()) && !blank.contains(member.id()))
                 .toList();
@@ -45,7 +47,7 @@ public final class DrainForecast {
             return overfull;
         }
         down.forEach(edit::giveUp);
-        overfull = whichOverfills(edit.result(), bytesOf, limitBytes);
+        overfull = whichOverfills(edit.result(), bytesOf, limitBytes, diskRoomBytes);
         return overfull == null
                 ? null
                 : "without %s, from which there is no answer, %s"
@@ -54,7 +56,10 @@ public final class DrainForecast {
 
     /** A node that has not said how much it may hold is taken to be as small as the smallest that has. */
     private static @Nullable String whichOverfills(
-            ClusterMap map, IntToLongFunction bytesOf, Map<Integer, Long> knownLimits) {
+            ClusterMap map,
+            IntToLongFunction bytesOf,
+            Map<Integer, Long> knownLimits,
+            Map<Integer, Long> diskRoomBytes) {
         long smallest = knownLimits.values().stream().min(Long::compare).orElse(0L);
         Map<Integer, Long> limitBytes = new TreeMap<>(knownLimits);
         map.activeMembers().forEach(member -> limitBytes.putIfAbsent(member.id(), smallest));
@@ -66,6 +71,7 @@ public final class DrainForecast {
             // It works in short steps for the sake of a node's thread, which this is not.
         }
         Map<Integer, Long> held = new TreeMap<>();
+        Map<Integer, Long> gained = new TreeMap<>();
         Set<Integer> receivers = new HashSet<>();
         for (int position = 0; position < map.groups().size(); position++) {
             GroupPlacement group = map.groups().get(position);
@@ -73,6 +79,9 @@ public final class DrainForecast {
                 held.merge(node, bytesOf.applyAsLong(group.id()), Long::sum);
                 if (group.moving() || !group.target().contains(node)) {
                     receivers.add(node);
+                }
+                if (!group.nodes().contains(node)) {
+                    gained.merge(node, bytesOf.applyAsLong(group.id()), Long::sum);
                 }
             }
         }
@@ -86,6 +95,20 @@ public final class DrainForecast {
                                 Math.ceilDiv(held.getOrDefault(limit.getKey(), 0L), 1 << 20),
                                 knownLimits.containsKey(limit.getKey()) ? "has" : "until it answers is taken to have",
                                 limit.getValue() >> 20))
+                .orElseGet(() -> whichDiskOverfills(map, gained, diskRoomBytes));
+    }
+
+    private static @Nullable String whichDiskOverfills(
+            ClusterMap map, Map<Integer, Long> gained, Map<Integer, Long> roomBytes) {
+        return roomBytes.entrySet().stream()
+                .filter(room -> gained.getOrDefault(room.getKey(), 0L) > room.getValue())
+                .findFirst()
+                .map(room ->
+                        "%s would get about %d MiB more, and its disk has room for %d MiB. Free some of it or delete data first"
+                                .formatted(
+                                        map.addressOf(room.getKey()),
+                                        Math.ceilDiv(gained.getOrDefault(room.getKey(), 0L), 1 << 20),
+                                        room.getValue() >> 20))
                 .orElse(null);
     }
 }

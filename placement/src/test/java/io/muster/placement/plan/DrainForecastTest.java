@@ -43,12 +43,26 @@ class DrainForecastTest {
         assertThat(whyNoRoomWithoutTheLast(Layouts.founded(6, 3), 105, 2)).isNull();
     }
 
+    @Test
+    void theDisksOfThoseThatReceiveMustHaveRoomToo() {
+        assertThat(whyNoRoomOnDisks(Map.of(1, 5L << 20)))
+                .startsWith("host-1:7400 would get")
+                .contains("its disk has room for 5 MiB");
+        assertThat(whyNoRoomOnDisks(Map.of(1, 1L << 30, 3, 0L))).isNull();
+    }
+
+    private static String whyNoRoomOnDisks(Map<Integer, Long> room) {
+        ClusterMap map = Layouts.founded(4, 0);
+        Map<Integer, Long> limits = map.members().stream().collect(Collectors.toMap(Member::id, _ -> 1L << 40));
+        return DrainForecast.whyNoRoom(map, map.members().getLast(), _ -> 10 << 20, limits, room, Set.of());
+    }
+
     /** Each node has room for this share of one copy of the data. */
     private static String whyNoRoomWithoutTheLast(ClusterMap map, int percent, Integer... down) {
         long groupBytes = 10 << 20;
         long limit = groupBytes * map.groups().size() * percent / 100;
         Map<Integer, Long> limits = map.members().stream().collect(Collectors.toMap(Member::id, _ -> limit));
         limits.keySet().removeAll(Set.of(down));
-        return DrainForecast.whyNoRoom(map, map.members().getLast(), _ -> groupBytes, limits, Set.of());
+        return DrainForecast.whyNoRoom(map, map.members().getLast(), _ -> groupBytes, limits, Map.of(), Set.of());
     }
 }
