@@ -18,7 +18,9 @@ nodes exchange only digests, and a refused node reads no more messages.
 **Cost.** Copies of unequal length are loaded again, and two that differ are in memory together. An earlier release's replica that was merely far
 behind costs the all-clear.
 
-**What is left.** A folder that is not given cannot be compared. An `outvoted-*` file is named, but its keys are not.
+**What is left.** In one run of the case, each folder was restored alone: 2 keys differed, and both were named, but 8 more were wrong alike on all
+three. Once snapshots cover those merges, no folder shows them.
+A folder that is not given cannot be compared. An `outvoted-*` file is named, but its keys are not.
 
 **Tests.** In `InheritedDifferenceTest`: `norIfTheLogOfTheOneThatDiffersIsShorter`, `norIfTheOthersSnapshotsArePastItsEnd` and
 `theRefusalLeadsToASalvageThatNamesTheKeys`.
