@@ -81,6 +81,22 @@ def test_an_abort_that_got_no_answer_is_seen_through_or_reported(run, client, do
             worker.close()
 
 
+def test_closing_sees_such_an_abort_through(run, client, door):
+    worker, kept = muster.Client(door.address, namespace=run, nodes="only-given", deadline=2), []
+    worker.tasks("t", 1).run(kept.append)
+    door.lose_replies = True
+    with pytest.raises(RuntimeError, match="was lost"):
+        kept[0].counter("c").add()
+    engine = worker._session.driver().engine
+    engine.procedures.default_deadline = 60  # The short one was only for giving up the first try.
+    with ThreadPoolExecutor() as pool:
+        closed = pool.submit(worker.close)
+        eventually(lambda: engine.is_closing() or closed.done())
+        door.cut()
+        closed.result()
+    assert "aborted" in client.tasks("t", 1).status()
+
+
 def test_a_pickle_brings_its_news_to_the_earlier_copy_whose_place_it_takes(run, door):
     with muster.Client(door.address, namespace=run) as client:
         copied(client)

@@ -59,6 +59,29 @@ class TurnStoriesTest extends CombiningStory {
                 .allMatch(turn -> turn > 1);
     }
 
+    /** A relay lets one run of a name through at a time, so only many names and two relays keep many under way. */
+    @Test
+    void norDoManyThatAreUnderWayAtOnce() {
+        List<Muster> askers = List.of(clientOnlyOf(b).muster(), asker);
+        askers.forEach(each -> valueOf(takeOver(each, "warm-up")));
+        List<CompletableFuture<?>> turns = new ArrayList<>();
+        for (int i = 0; i < 40; i++) {
+            String name = "{ada}" + i;
+            askers.forEach(each -> turns.add(takeOver(each, name)));
+            world.runFor(MILLISECOND / 4);
+            if (i == 20) {
+                assertThat(turns).filteredOn(turn -> !turn.isDone()).hasSizeGreaterThan(askers.size());
+                a.crash();
+            }
+        }
+
+        for (int i = 0; i < turns.size(); i += askers.size()) {
+            assertThat(turns.subList(i, i + askers.size()).stream().map(turn -> ((long[]) valueOf(turn))[0]))
+                    .doesNotHaveDuplicates()
+                    .allMatch(turn -> turn > 1);
+        }
+    }
+
     @Test
     void moreNamesThanFitInOneRoundAllGetTheirTurns() {
         List<? extends CompletableFuture<?>> turns = IntStream.range(0, 100)
