@@ -144,6 +144,7 @@ bug whose cause teaches something.
 - [Safeguards that gave way in silence](safeguards.md)
 - [Cases that the strict rules refuse](refused-cases.md)
 - [Were the tests as strict after the data path changed?](reviewed-checks.md)
+- [Second readings of the checks that changed for 0.6.0](second-readings.md)
 - [Checking every answer without keeping it](checking-every-answer.md)
 - [Running every test on a small or fresh machine](small-machines.md)
 

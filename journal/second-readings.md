@@ -1,0 +1,58 @@
+# Second readings of the checks that changed for 0.6.0
+
+A fault test that is wrong may be replaced only by one as strict, and someone other than its author must check that. A model that wrote none of these changes
+read each of them. A verdict rests on reading alone, unless it names a run. Tests that only gained assertions or lost a mark of expected failure are not listed.
+
+## Weaker, and restored
+
+| Check | Was the old one wrong? | What the new one lost | Now |
+|---|---|---|---|
+| `test_an_abort_that_got_no_answer_is_seen_through_or_reported` (ea04864e3) | Yes. It raced a deadline of two seconds. | It waits for the abort's answer, so `close` has nothing to see through. It passed with a planted `close` that never waits. | `test_closing_sees_such_an_abort_through` mends the link only once closing has begun. It passes, and fails with the planted bug. |
+| `TurnStoriesTest.takeoversOutliveAPrimaryAndNeverShareATurn` (be74c248f) | It was out of date, since turn 0 now means "ask again". | Its forty takeovers share a name and a relay, so at most one is under way at the crash. | `norDoManyThatAreUnderWayAtOnce` uses forty names and two relays. It passes, and no bug was planted for it. |
+
+## Looser, with reason
+
+| Check | Verdict |
+|---|---|
+| `an_adopted_standby_ends_when_it_is_idle_and_another_follows` (2f8288c90) | Its alarm went from 60 to 90 seconds. It was written with 90, and had 60 only while it was expected to fail. The bug is a wait without end, which either catches. |
+| `DiskPressureStoriesTest.aBackupThatStopsFetchingDoesNotLetTheLogOutgrowItsLimit` (117daa9c0) | The old lower bound required the backup to pin the log, which was the bug. On the peak, that bound shows only that the writer wrote. The upper bound is the promise, and is stricter: it holds at 900 instants instead of one. |
+| `Takes.hasAskedAgain`, `QueueModel` (4e8278a71, 29a964246, 3b4f6a2c5) | In 0.5.0, a take that got `DELETED` must have found the queue empty. Now one that asked again may have lost its grant to the delete, as the product says. The simulator requires evidence that it asked again. A real cluster's record has none, so there every such take is excused, and one that slept beside a free item until a delete would pass. Only a recorder that sees requests could close that gap. |
+| `Takes`, for named takes (4e8278a71) | A named take with an unknown outcome is no longer held to an item in its error. It counts as any other named take without an answer. |
+
+## As strict or stricter, after 4e5f8225
+
+| Check | Verdict |
+|---|---|
+| `RerunsIT` (adfefa16e) | The old one was wrong: it gave addresses of nodes that were no members, without the id, which docs/networks.md says is refused. Addresses, workload, seeds and assertions are the same. It no longer tries clients without an id during growth, which it did only by accident. |
+| `SoleVoterFolders` (ce03db673) | The old operator was wrong to vouch for a folder that its own trial of another had made old. It now stops only if the tried folder logged something alone. `status` must still advise a salvage, and a cluster of one must still take its folder. |
+| `EraStoriesTest.aCheckpointWaitsForAGroupThatIsDownOnlyIfItsRunHasUsedIt` (88c24a318) | The old one required the known bug. The new one still requires progress without a group that the run has not used, and success once the used one is back. |
+| `EraStoriesTest.noCheckpointCoversACallThatHasBeenLost` (88c24a318) | Stricter. The old one let the bad checkpoint be saved if a rerun noticed. Now none may be saved. |
+| `RerunStoriesTest.aCheckpointThatWasRepeatedDoesNotSupersedeTheEqualOneAfterAResume` (88c24a318) | As strict. With the old timing no store would be sent, since the check of eras comes first. With its bug planted again, a new serial for each repeat, it fails with `SUPERSEDED`. |
+| `RerunStoriesTest.aRepeatOfWhatMayHaveHappenedIsNeverSaidNotToHave` (88c24a318) | As strict. The same stall now falls on the store's answer, and every try must still have an unknown outcome. |
+| `RerunStoriesTest.aStepMayComeBesideALoopInOneRunAndOutsideItInAnother` | Stricter. Its first case is the old test. |
+| `TurnsTest.oneThatEndedWithACheckpointGoesOn` (a851b1096) | The old one was wrong: the client of 0.1.0 saves the number after the save's own, as its source shows. The three new tests also require refusals. |
+| `TasksTest.theCallAfterALoopTellsHowItEndedButNotWhichStepsItMade` (113786ca8) | As strict. It answers one more call, and compares the same contexts. |
+| `LeasesTest.closingReleasesHeldLeasesButWaitsOnlyATermForThat` (ce17ebb45) | The old one pinned the one second that was the bug. The new one bounds the documented ten seconds from both sides. |
+| `SpoiledBlocksTest.aLowDiskIsNotSpentOnPadding` (117daa9c0) | It was rightly deleted, since it required the lack of padding by which synced data could be lost. `smallCallsBesideASlowBackupDoNotFillALowDiskWithPadding` checks that padding does not fill the disk, and the power cuts now run on a low disk too. |
+| `CrashTest.startHalfway` (117daa9c0) | As strict. Its range of halts includes the old one, though each seed now draws another step. |
+| `CrashTest.aFullDiskHoldsUpTheStoreAndLosesNothing` (24b4b6404) | The old one required the halt that was the bug. The new one keeps its check of the data, and adds that the write is not reported as synced, and is made once there is room. Other failed writes are still tried. |
+| `MemoryDisk`, `WatchedStore` (117daa9c0, 24b4b6404) | As strict. A full disk throws what `FileDisk` throws, held room counts as used, and new methods are passed on. |
+| `SmallDisksStoriesTest`, `DiskPressureStoriesTest.nodesThatShareADiskRefuseDataBeforeItIsFull` (24b4b6404) | The first is stricter: the same process must survive, and serve. The second keeps its assertions, but a full disk no longer stops a node, so it rests on the free bytes staying above zero. `fillToTheBrim` lets that fail. |
+| `test_a_short_lease_of_a_task_is_kept_too` (ea04864e3) | Stricter. The same seven seconds now pass on the clock by which the lease would lapse. |
+| `test_a_standby_starts_under_gevent_though_its_shell_has_already_ended` (2f8288c90) | Stricter. It also asserts that a standby started. |
+| `test_every_run_gets_the_item_that_a_step_released` | Stricter. The copy must now pass, and a fork is added. |
+| `ScriptedNode` in `test_traces.py` | As strict. It turns off a new hook for the renewing thread, and no trace lost a line. |
+| `FuzzedRequests`, `UnrulyClientsIT` | Stricter, by one more method and one more expected phrase. The method changes what a seed draws. |
+| `InheritedDifferenceTest`, `DrainForecastTest`, `PressureWatchTest`, `ManyPiecesTest` | As strict. The old tests only follow new signatures, or share their setup. |
+
+## Between 0.5.0 and 4e5f8225
+
+| Check | Verdict |
+|---|---|
+| `Attempts` | Only a comment changed. |
+| `ClusterTime`, `SimulatedWorker` | Stricter. The excuse for a checkpoint that got `EXPIRED` has gone. |
+| `WatchedAllreduces` | As strict. It passes on a new argument and a new method. |
+| `History` | As strict. The error of a take that was given up no longer carries its item, so `Confirms` reads it from the frames. Every story and seeded run then requires a live client to put it back or hand it to its closer. It is new that an error's item may not also be put back. |
+| `Receives` | As strict. A request's key leaves out the new second argument, so that renewals still match it. `isCopied` serves the excuse in `Takes`, above. |
+| `TaskLevel` | Stricter, by `checkWritten`. `readAsync` was unrecorded in 0.5.0, so `unrecorded()` keeps the old checks as they were. |
+| `BackupIT` | As strict. Generations now leap at random, so "equals 3" was out of date. The restored directory must hold exactly the dropped generation as its last, and the next must be higher. |
