@@ -16,7 +16,7 @@ read each of them. A verdict rests on reading alone, unless it names a run. Test
 |---|---|
 | `an_adopted_standby_ends_when_it_is_idle_and_another_follows` (2f8288c90) | Its alarm went from 60 to 90 seconds. It was written with 90, and had 60 only while it was expected to fail. The bug is a wait without end, which either catches. |
 | `DiskPressureStoriesTest.aBackupThatStopsFetchingDoesNotLetTheLogOutgrowItsLimit` (117daa9c0) | The old lower bound required the backup to pin the log, which was the bug. On the peak, that bound shows only that the writer wrote. The upper bound is the promise, and is stricter: it holds at 900 instants instead of one. |
-| `Takes.hasAskedAgain`, `QueueModel` (4e8278a71, 29a964246, 3b4f6a2c5) | In 0.5.0, a take that got `DELETED` must have found the queue empty. Now one that asked again may have lost its grant to the delete, as the product says. The simulator requires evidence that it asked again. A real cluster's record has none, so there every such take is excused, and one that slept beside a free item until a delete would pass. Only a recorder that sees requests could close that gap. |
+| `Takes.hasAskedAgain`, `QueueModel` (a0d51370e, 29a964246, 3b4f6a2c5) | In 0.5.0, a take that got `DELETED` must have found the queue empty. Now one that asked again may have lost its grant to the delete, as the product says. The simulator requires evidence that it asked again. A real cluster's record has none, so there every such take is excused, and one that slept beside a free item until a delete would pass. Only a recorder that sees requests could close that gap. |
 | `Takes`, for named takes (4e8278a71) | A named take with an unknown outcome is no longer held to an item in its error. It counts as any other named take without an answer. |
 
 ## As strict or stricter, after 4e5f8225
@@ -56,3 +56,21 @@ read each of them. A verdict rests on reading alone, unless it names a run. Test
 | `Receives` | As strict. A request's key leaves out the new second argument, so that renewals still match it. `isCopied` serves the excuse in `Takes`, above. |
 | `TaskLevel` | Stricter, by `checkWritten`. `readAsync` was unrecorded in 0.5.0, so `unrecorded()` keeps the old checks as they were. |
 | `BackupIT` | As strict. Generations now leap at random, so "equals 3" was out of date. The restored directory must hold exactly the dropped generation as its last, and the next must be higher. |
+
+## Read before they were merged
+
+These belong to the fixes for a folder that was started twice, and for repairs without room.
+
+| Check | Verdict |
+|---|---|
+| `CopyThatHeardOfAPrimaryTest.theStatusNamesTheDiskToTrustAndNothingIsLost` | As strict. The old one required the stuck state that was the bug. Its old faults must now mend unaided, and a further reboot leads to the same assertions. |
+| `IdentityStoriesTest.aRebootedPeerThatKnowsOnlyTheOtherCopyCanBeVouchedFor` | The old one needed that stuck state too. The assertions are the same, but the peer is now vouched for before it has met C again. `RefusedByBothPartnersTest` covers vouching after a refusal. The two tests beside it lost a wait of five seconds, which only shortens their time to mend. |
+| `RefusedByBothPartnersTest.theStatusNamesTheDisksToTrust` | Stricter. It names the disks, and follows the advice. |
+| `FittingTest.anyMixOfSizesComesToRestOnThreeMachinesForEachGroup` | The old one was wrong to require repairs past a node's limit. With the same seeds, a group may now stay unrepaired only if no node has room for it, and no node may be overfilled. For such a group, the count of three machines includes the dead one. |
+
+## Variants of two independent scripts
+
+| Script | Verdict |
+|---|---|
+| A drain onto a full disk | As strict. Only the disk's size before it is filled has changed. |
+| The way forward from a refused upgrade | Weaker, so it does not replace the original. It rightly excuses keys that all three replicas lost alike, since no comparison of them can find those. But it also takes the keys from `salvage`, where the original wants them from the refusal, which still names none. |
