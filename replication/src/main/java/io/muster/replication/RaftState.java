@@ -147,12 +147,16 @@ final class RaftState {
     }
 
     void loseTrust(boolean dataLost) {
-        life = host.random().nextLong() | 1;
-        held.clear();
-        trusted = false;
+        beginLife();
         trustedLineage = 0;
         lost |= dataLost;
         save();
+    }
+
+    void beginLife() {
+        life = host.random().nextLong() | 1;
+        held.clear();
+        trusted = false;
     }
 
     /** A newcomer had nothing to lose, and may restart before it hears of its promotion. */

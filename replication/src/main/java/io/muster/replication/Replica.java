@@ -184,6 +184,16 @@ public final class Replica {
     /** Begins a new life, in which the replica must recover before it counts. */
     public void loseTrust(boolean dataLost) {
         state.loseTrust(dataLost);
+        recoverAnew();
+    }
+
+    /** Begins a new life as a restart of its process would, so the replica keeps its mark. */
+    public void restart() {
+        state.beginLife();
+        recoverAnew();
+    }
+
+    private void recoverAnew() {
         election.withdraw();
         leader = null;
         follower = null;

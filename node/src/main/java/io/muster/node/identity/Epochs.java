@@ -181,7 +181,7 @@ public final class Epochs implements Peers.Header {
                 boolean isOld = !hasServed && verdicts.isRefusedByPartnerOtherThan(peer);
                 verifier.judge(peer, origin.address, claim, own.history(), isOld);
             }
-            case Refusal refusal when refusal.claimant() == nonce -> verdicts.onRefused(peer, origin, refusal);
+            case Refusal refusal when refusal.claimant() == nonce -> onRefusal(peer, origin, refusal);
             case InUse inUse when inUse.claimant() == nonce -> verdicts.onInUse(peer, origin, inUse, rank());
             case RejoinRequest request -> rejoin.onRequest(peer, origin, request);
             case RejoinVote vote
@@ -327,6 +327,32 @@ public final class Epochs implements Peers.Header {
                 own.epoch());
     }
 
+    /** Only a process that this folder has itself accepted can make it prove itself again. */
+    private void onRefusal(KnownPeer peer, Origin origin, Refusal refusal) {
+        verdicts.onRefused(peer, origin, refusal);
+        if (refusal.epochToPass() > own.epoch().number()
+                && peer.nonce() == origin.senderNonce
+                && rank().isEstablished()) {
+            restartAbove(refusal.epochToPass(), peer);
+        }
+    }
+
+    /**
+     * The refuser needs this node's word, and cannot vote on a start-over without it. So this does what enough restarts of the
+     * process would do, and is as safe. The higher number counts only once each group has trusted the folder anew, and a
+     * sleeper whose copy has served never gets that far.
+     */
+    private void restartAbove(long number, KnownPeer refuser) {
+        LOG.warn(
+                "Node {} has met a copy of this node's data folder, so the replicas here prove themselves again",
+                refuser.id);
+        peers.flush(); // What is gathered so far names the epoch before.
+        replicas.restart();
+        hasServed = false;
+        own.continueAbove(number);
+        meetPeersAnew();
+    }
+
     private void startOver() {
         LOG.warn(
                 "A majority has agreed to refill this node, so it starts over. Its replicas will count once they have caught up");
@@ -335,6 +361,10 @@ public final class Epochs implements Peers.Header {
         verifier.forgetRunsThatNeverServed();
         // Cluster time is far above any count of starts, so peers that know of still later epochs are satisfied too.
         own.startOverAbove(Math.max(rejoin.highestEpoch(), clock.clusterTime()));
+        meetPeersAnew();
+    }
+
+    private void meetPeersAnew() {
         verdicts.clear();
         nextPartnerQueryAt = 0;
     }

@@ -34,9 +34,10 @@ sealed interface Handshake {
      * The claimant's folder lacks writes that the sender knows of, so the sender will not accept it as it is.
      *
      * @param hasSuccessor whether it lacks a whole run that has served
-     * @param isByTrusted whether the sender has a trusted replica. If not, its own folder may be the wrong one.
+     * @param isByTrusted see {@link LocalReplicas#canOutvote}. If not, the sender's own folder may be the wrong one.
+     * @param epochToPass the sender would accept the folder once that is trusted in an epoch above this one, or never if 0
      */
-    record Refusal(long claimant, boolean hasSuccessor, boolean isByTrusted) implements Handshake {}
+    record Refusal(long claimant, boolean hasSuccessor, boolean isByTrusted, long epochToPass) implements Handshake {}
 
     /** The sender has been refused, and asks these groups whether it may start over. The time is by its clock. */
     record RejoinRequest(long askedAt, long mapVersion, List<Integer> groups) implements Handshake {}

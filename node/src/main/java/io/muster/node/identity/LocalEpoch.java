@@ -126,6 +126,12 @@ final class LocalEpoch {
         begin();
     }
 
+    /** Goes on with this history, in an epoch that is numbered above this. */
+    void continueAbove(long number) {
+        history = history.followedBy(Epoch.after(number, random), countedWrites);
+        begin();
+    }
+
     /** Only for a folder that its peers have checked: an old copy must not shed the epochs that give it away. */
     void trim() {
         if (history.past().size() > PAST_EPOCHS_KEPT) {

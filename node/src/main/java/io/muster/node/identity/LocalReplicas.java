@@ -12,9 +12,10 @@ public interface LocalReplicas {
 
     boolean areAllTrusted();
 
-    boolean isAnyTrusted();
+    /** Whether one is trusted in a group where that node votes, or in any group if it votes in none. */
+    boolean canOutvote(int node);
 
-    /** Whether some replica knows of a primary. */
+    /** Whether some trusted replica knows of a primary. No group has counted on one that only listens. */
     boolean isAnyServing();
 
     /** Whether some replica is trusted, and none is in doubt about what it has promised. */
@@ -25,6 +26,9 @@ public interface LocalReplicas {
 
     /** Every replica durably gives up its trust, and does not get it back in this run. */
     void suspend();
+
+    /** Every replica must prove itself again, as after a restart of the process. */
+    void restart();
 
     boolean hasVoter(int node);
 

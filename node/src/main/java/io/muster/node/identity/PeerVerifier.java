@@ -92,7 +92,8 @@ final class PeerVerifier {
                     new Refusal(
                             history.current().nonce(),
                             watermarks.lacksRunThatServed(peer.id, history),
-                            replicas.isAnyTrusted()));
+                            replicas.canOutvote(peer.id),
+                            epochToPass(peer, claim)));
         }
         // A start-over has had its vote, in which a majority heard no other process.
         boolean isInPlace = address.equals(contacts.addressOf(peer))
@@ -187,18 +188,25 @@ final class PeerVerifier {
 
     /**
      * Of two copies that start from one folder, at most one comes to be trusted. A node that met the other makes that one
-     * start over, but only if it has a trusted replica to vote with. If it has none, it needs the claimant's word, and
+     * start over, but only if it is trusted in a group that they share. If not, it needs the claimant's word, and
      * overlooks a run that it never saw serve. A run with a higher number always binds: it may have taken the claimant's
      * place while that slept, and served out of this node's sight.
      */
     private List<Watermark> binding(KnownPeer peer, Claim claim, List<Watermark> known) {
-        if (!claim.rank().isEstablished() || replicas.isAnyTrusted()) {
+        if (!claim.rank().isEstablished() || replicas.canOutvote(peer.id)) {
             return known;
         }
         Stream<Watermark> later =
                 known.stream().filter(watermark -> watermark.epoch().number() > claim.trustedIn());
         return Stream.concat(watermarks.ofRunThatServed(peer.id).stream(), later)
                 .toList();
+    }
+
+    /** The number of the run that keeps the claimant out, if it is {@link #binding} only by that number, or else 0. */
+    private long epochToPass(KnownPeer peer, Claim claim) {
+        return !replicas.canOutvote(peer.id) && isCurrent(peer, claim, watermarks.ofRunThatServed(peer.id))
+                ? highestEpochOf(peer)
+                : 0;
     }
 
     /** With no watermark, as just after an upgrade, an empty folder must not pass for a voter's own. */

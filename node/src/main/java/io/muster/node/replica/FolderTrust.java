@@ -98,12 +98,17 @@ public final class FolderTrust {
 
     /** Forgets whatever the mark, a ticket or the operator has said. */
     void doubt(boolean dataLost) {
-        excusedWitnesses = null;
+        forgetProof();
         if (dataLost) {
             intact.clear();
         }
-        proven.clear();
         marked.clear();
+    }
+
+    /** Forgets what holds only for one run. */
+    void forgetProof() {
+        excusedWitnesses = null;
+        proven.clear();
     }
 
     boolean isIntact(int group) {

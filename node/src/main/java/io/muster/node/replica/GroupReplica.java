@@ -234,6 +234,12 @@ public final class GroupReplica implements ReplicaView {
         groups.activate(this);
     }
 
+    void restart() {
+        replica.restart();
+        noticeLeadership();
+        groups.activate(this);
+    }
+
     /** Whether a node that shares some group with this one has refused its folder. */
     public boolean isRefusedByPartner() {
         return trust.isRefusedByPartner();

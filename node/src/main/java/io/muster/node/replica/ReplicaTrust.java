@@ -41,14 +41,27 @@ public final class ReplicaTrust implements LocalReplicas {
         return replicas().noneMatch(Replica::isRecovering);
     }
 
-    @Override
     public boolean isAnyTrusted() {
         return !replicas().allMatch(Replica::isRecovering);
     }
 
     @Override
     public boolean isAnyServing() {
-        return replicas().anyMatch(replica -> replica.leaderId() != Membership.NOBODY);
+        return replicas().anyMatch(replica -> !replica.isRecovering() && replica.leaderId() != Membership.NOBODY);
+    }
+
+    @Override
+    public boolean canOutvote(int node) {
+        List<Replica> shared = replicas()
+                .filter(replica -> replica.log().membership().isVoter(node))
+                .toList();
+        return shared.isEmpty() ? isAnyTrusted() : !shared.stream().allMatch(Replica::isRecovering);
+    }
+
+    @Override
+    public void restart() {
+        groups.folder.forgetProof();
+        groups.all().forEach(GroupReplica::restart);
     }
 
     @Override

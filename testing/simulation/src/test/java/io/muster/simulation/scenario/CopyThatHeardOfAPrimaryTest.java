@@ -8,9 +8,7 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node leads groups. C reaches only A, and its copy only B, which is rebooted once the copy has gone. */
 class CopyThatHeardOfAPrimaryTest extends Story {
@@ -19,8 +17,7 @@ class CopyThatHeardOfAPrimaryTest extends Story {
         return new Setup(3).groups(6, 3).foundersMeet();
     }
 
-    @BeforeEach
-    void rebootThePeerOfTheCopy() {
+    private void rebootOnceTheCopyHasGone(Machine... rebooted) {
         add(1);
         c.crash();
         Machine copy = cluster.copyToNewMachine(c);
@@ -28,20 +25,23 @@ class CopyThatHeardOfAPrimaryTest extends Story {
         Stream.of(c, copy).forEach(Machine::start);
         world.runFor(3 * SECOND);
         copy.abandon();
-        b.cutPower();
-        b.start();
+        Stream.of(rebooted).forEach(Machine::cutPower);
+        Stream.of(rebooted).forEach(Machine::start);
         sides.heal();
         world.runFor(5 * SECOND);
     }
 
     @Test
-    @ExpectedToFail("a copy that has heard of a primary counts as having served, so its peer refuses the other")
     void theRebootedPeerCatchesUpUnaided() {
+        rebootOnceTheCopyHasGone(b);
         untilHealthy();
+        assertReturns(send(GET), 1);
     }
 
+    /** Once C has lost its mark too, it is like any old copy beside a rebooted node. */
     @Test
     void theStatusNamesTheDiskToTrustAndNothingIsLost() {
+        rebootOnceTheCopyHasGone(b, c);
         assertThat(cluster.health().stuckGroups())
                 .isNotEmpty()
                 .allSatisfy(stuck -> assertThat(stuck.disksToTrust()).containsExactly(b.id()));

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Folders that are moved, copied, put back or prepared again. Each copy is on a machine of its own, with its own marks. */
 class IdentityStoriesTest extends Story {
@@ -271,22 +270,22 @@ class IdentityStoriesTest extends Story {
 
     @Test
     void aRebootedPeerThatKnowsOnlyTheOtherCopyCatchesUp() {
-        rebootThePeerOfACopyThatHasGone(0);
+        rebootThePeerOfACopyThatHasGone(0).heal();
         untilHealthy();
     }
 
     @Test
-    @ExpectedToFail("the refused copy needs the rebooted peer's vote to start over, and that peer needs its word")
     void aRebootedPeerThatKnowsALaterRunOfTheOtherCopyCatchesUp() {
-        rebootThePeerOfACopyThatHasGone(1);
+        rebootThePeerOfACopyThatHasGone(1).heal();
         untilHealthy();
     }
 
     @Test
     void aRebootedPeerThatKnowsOnlyTheOtherCopyCanBeVouchedFor() {
-        rebootThePeerOfACopyThatHasGone(1);
+        Cut sides = rebootThePeerOfACopyThatHasGone(1);
         assertReturns(send(GET), 1);
         c.crash();
+        sides.heal();
         world.runFor(2 * SECOND);
         assertThat(cluster.operator().trustDisk(b)).isTrue();
         c.start();
@@ -322,7 +321,7 @@ class IdentityStoriesTest extends Story {
         assertNoAnswerFor(20 * SECOND, itsClient.call(GET));
     }
 
-    private void rebootThePeerOfACopyThatHasGone(int restartsOfCopy) {
+    private Cut rebootThePeerOfACopyThatHasGone(int restartsOfCopy) {
         add(1);
         c.crash();
         Machine copy = cluster.copyToNewMachine(c);
@@ -336,8 +335,7 @@ class IdentityStoriesTest extends Story {
         copy.abandon();
         b.cutPower();
         b.start();
-        sides.heal();
-        world.runFor(5 * SECOND);
+        return sides;
     }
 
     @Test

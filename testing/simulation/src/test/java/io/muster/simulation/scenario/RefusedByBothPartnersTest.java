@@ -7,7 +7,6 @@ import io.muster.simulation.cluster.Machine;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While A sleeps, B and C each meet a later run of a copy of its folder. That copy goes, and both are rebooted. */
 class RefusedByBothPartnersTest extends Story {
@@ -30,10 +29,13 @@ class RefusedByBothPartnersTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("a trusted replica does not report that partners which are not trusted refuse it")
     void theStatusNamesTheDisksToTrust() {
         assertThat(cluster.health().stuckGroups())
-                .noneMatch(stuck -> stuck.disksToTrust().isEmpty());
+                .isNotEmpty()
+                .allSatisfy(stuck -> assertThat(stuck.disksToTrust()).containsExactlyInAnyOrder(b.id(), c.id()));
+        assertThat(List.of(b, c)).allMatch(cluster.operator()::trustDisk);
+        untilHealthy();
+        assertReturns(send(GET), 1);
     }
 
     @Test
