@@ -226,7 +226,7 @@ public final class Node {
         replyBatcher.answerPilesThrough(pileReceiver);
         WaveExchange waves = new WaveExchange(pulls, adders, clock::nanos);
         taskBatchers = new AttemptBatchers(clock::nanos, pileMemory, waves);
-        cutOff = new CutOff(id, groups, peers, this::map, this::outliers, settings.timing());
+        cutOff = new CutOff(id, groups, peers, router, this::map, this::outliers, settings.timing());
         readiness = new Readiness(id, this::map, clock, groups, condition, peers, cutOff, relays, waves);
         home = new RelayGateway(
                 id,
@@ -274,7 +274,7 @@ public final class Node {
                 peers,
                 junctions,
                 outside.network(),
-                groups.trust::partners,
+                groups.trust::voters,
                 condition.syncs,
                 settings.timing(),
                 systemCalls,

@@ -22,9 +22,9 @@ import io.muster.placement.map.Member.Aside;
 import io.muster.placement.map.PlacesAside;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.Timing;
+import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -96,7 +96,7 @@ public final class Outliers {
             Peers peers,
             Junctions junctions,
             Network network,
-            Supplier<Set<Integer>> partners,
+            Supplier<List<List<Integer>>> votersOfOwnGroups,
             SyncTimer syncs,
             Timing timing,
             SystemCalls systemCalls,
@@ -110,13 +110,19 @@ public final class Outliers {
         troubles = new Troubles(clock);
         spread = new ClientSpread(relays);
         neighbours = new Neighbours(map).of(self);
-        links = new PulsedLinks(self, peer -> new PulsedLink(peer, peers, network, clock), partners);
+        links = new PulsedLinks(
+                self, peer -> new PulsedLink(peer, peers, network, clock), () -> electorates(votersOfOwnGroups.get()));
         peers.useTrailer((peer, lane, packet, bytes) -> links.to(peer).ride(lane, packet, bytes));
         disk = new DiskScore(syncs, timing);
         unpulsedAt = clock.now();
         warmAt = clock.now() + WARM_AFTER_MILLIS;
         periodBeganNanos = tickedAtNanos = clock.nanos();
         reviewStanding();
+    }
+
+    /** A node with no replicas goes by the directory's. */
+    private Electorates electorates(List<List<Integer>> own) {
+        return new Electorates(own.isEmpty() ? List.of(map.nodesOf(Slots.DIRECTORY)) : own);
     }
 
     public void useMap(ClusterMap newer) {
@@ -156,20 +162,28 @@ public final class Outliers {
         }
     }
 
+    public List<Integer> neighbours() {
+        return neighbours;
+    }
+
     /** How many have left pulses unanswered for so long, or have sent no gossip for longer. */
     public long silentNeighbours(long millis) {
         long now = clock.now();
         long since = now - (now - unpulsedAt >= millis ? millis : peers.patience(SILENT_MILLIS));
-        return since < warmAt - WARM_AFTER_MILLIS
-                ? 0
-                : neighbours.stream()
-                        .filter(node -> peers.lastHeard(node) < since)
-                        .count();
+        boolean wasRunning = since >= warmAt - WARM_AFTER_MILLIS;
+        return neighbours.stream()
+                .filter(node -> (wasRunning && peers.lastHeard(node) < since) || deafMillis(node) >= millis)
+                .count();
     }
 
     /** Has the peer say something, without waking it from its rest. */
     public void hail(int peer) {
         links.to(peer).sendBare();
+    }
+
+    /** For how long the peer has been heard while it left hails unanswered. */
+    public long deafMillis(int peer) {
+        return peer == self ? 0 : links.to(peer).deafMillis();
     }
 
     public boolean isDiskSlow() {

@@ -51,6 +51,9 @@ final class PulsedLink {
     private long provenAt;
     private long answeredAt;
     private long accusedAt;
+    private boolean awaitsEcho;
+    private long unechoedSince;
+    private long lastBareAt;
     boolean isSelfFit = true;
     boolean isPeerFit;
 
@@ -91,7 +94,24 @@ final class PulsedLink {
         return clock.now() - provenAt < 2 * SOUND_TRIAL_GAP_MILLIS && stalledPeriods == 0 && !isFaulty();
     }
 
+    boolean isHeard() {
+        return isRecent(peers.lastHeard(node));
+    }
+
+    /** For how long the peer has gone on speaking, while pulse after pulse got no echo. */
+    long deafMillis() {
+        return isUnechoed() ? Math.min(peers.lastHeard(node), lastBareAt) - unechoedSince : 0;
+    }
+
+    /** After a gap, as when this node was paused or had no cause to ask, earlier pulses say nothing of the link. */
+    private boolean isUnechoed() {
+        return awaitsEcho && clock.now() - lastBareAt < peers.patience(2 * OVERDUE_MILLIS);
+    }
+
     long sendBare() {
+        unechoedSince = isUnechoed() ? unechoedSince : clock.now();
+        lastBareAt = clock.now();
+        awaitsEcho = true;
         return send(Lane.CONTROL, 0, false);
     }
 
@@ -152,6 +172,7 @@ final class PulsedLink {
     }
 
     Echo onEcho(ByteReader in) {
+        awaitsEcho = false;
         boolean isBare = in.bool();
         long pulse = in.i64();
         isPeerFit = in.bool();

@@ -2,7 +2,6 @@ package io.muster.node.outlier;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -11,8 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Judges whether faulty links are this node's fault. While any is faulty, those to all its partners are tried. A node with
- * more faulty links than proven ones is unfit, and to blame if a peer beyond one of them is fit. So when all are unfit, all carry on.
+ * Judges whether faulty links are this node's fault. While any is faulty, those to its fellow voters are tried, and the node is fit
+ * if it can exchange data with a majority in half of its groups. Only a fault on the way to a fit peer counts against a node, so
+ * when all are unfit, all carry on. One such fault puts the blame on an unfit node. A fit one must be outnumbered by them.
  */
 final class PulsedLinks {
     private static final Logger LOG = LoggerFactory.getLogger(PulsedLinks.class);
@@ -22,17 +22,17 @@ final class PulsedLinks {
 
     private final int self;
     private final Function<Integer, PulsedLink> newLink;
-    private final Supplier<Set<Integer>> partners;
+    private final Supplier<Electorates> electorates;
     private final Map<Integer, PulsedLink> links = new TreeMap<>();
     private long noWorseAt;
     List<Integer> faulty = List.of();
     List<Integer> proven = List.of();
     boolean isToBlame;
 
-    PulsedLinks(int self, Function<Integer, PulsedLink> newLink, Supplier<Set<Integer>> partners) {
+    PulsedLinks(int self, Function<Integer, PulsedLink> newLink, Supplier<Electorates> electorates) {
         this.self = self;
         this.newLink = newLink;
-        this.partners = partners;
+        this.electorates = electorates;
     }
 
     PulsedLink to(int peer) {
@@ -52,12 +52,24 @@ final class PulsedLinks {
         }
         faulty = found;
         proven = faulty.isEmpty() ? List.of() : peersWhere(PulsedLink::isProven);
-        boolean isFit = proven.size() >= faulty.size();
-        links.values().forEach(link -> link.isSelfFit = isFit);
+        boolean isFit = true;
         if (!faulty.isEmpty()) {
-            partners.get().stream().filter(peer -> peer != self).forEach(peer -> to(peer).tryIfDue(true));
+            Electorates groups = electorates.get();
+            groups.votersBut(self).forEach(peer -> to(peer).tryIfDue(true));
+            isFit = groups.halfHaveAMajority(node -> node == self || proven.contains(node));
         }
-        if (isFit || faulty.stream().noneMatch(peer -> to(peer).isPeerFit)) {
+        for (PulsedLink link : links.values()) {
+            link.isSelfFit = isFit;
+        }
+        long fitBeyond = faulty.stream().filter(peer -> to(peer).isPeerFit).count();
+        if (isFit) {
+            // Its own side may be larger than its few partners show.
+            links.values().stream()
+                    .filter(link -> !link.isFaulty() && link.isHeard())
+                    .limit(fitBeyond)
+                    .forEach(link -> link.tryIfDue(true));
+        }
+        if (fitBeyond <= (isFit ? proven.size() + 1 : 0)) {
             noWorseAt = now;
         }
         if (isToBlame != (now - noWorseAt >= BLAME_AFTER_MILLIS)) {

@@ -31,6 +31,14 @@ public final class ReplicaTrust implements LocalReplicas {
         return nodes;
     }
 
+    /** Of each replica that knows its group's. */
+    public List<List<Integer>> voters() {
+        return replicas()
+                .map(replica -> replica.log().membership().voters())
+                .filter(voters -> !voters.isEmpty())
+                .toList();
+    }
+
     @Override
     public boolean areAllLost() {
         return replicas().allMatch(replica -> replica.hardState().lost());
@@ -47,7 +55,11 @@ public final class ReplicaTrust implements LocalReplicas {
 
     @Override
     public boolean isAnyServing() {
-        return replicas().anyMatch(replica -> !replica.isRecovering() && replica.leaderId() != Membership.NOBODY);
+        // One that is vouched for may be trusted and counted within a turn, before its packets could say so.
+        boolean isVouchedFor = groups.folder.excusedWitnesses() != null;
+        return replicas()
+                .anyMatch(replica ->
+                        (isVouchedFor || !replica.isRecovering()) && replica.leaderId() != Membership.NOBODY);
     }
 
     @Override

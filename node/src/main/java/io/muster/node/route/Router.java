@@ -45,6 +45,7 @@ public final class Router {
     private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
     private ClusterMap map;
     private int[] groupIds;
+    private long searchesUntil = Long.MIN_VALUE;
 
     /** Hands calls to this node's own replica. */
     public interface LocalCalls {
@@ -164,6 +165,11 @@ public final class Router {
         return groupIds[found >= 0 ? found : -found - 2];
     }
 
+    /** Whether calls are waiting for a group whose primary has left a question unanswered. */
+    public boolean isSearching() {
+        return clock.now() < searchesUntil;
+    }
+
     public void tick() {
         junctions.tick(this::resendAllTo);
     }
@@ -238,6 +244,8 @@ public final class Router {
         }
         if (route.doubtedSince == 0) {
             route.doubtedSince = now;
+        } else {
+            searchesUntil = now + confirmEvery();
         }
         if (seemsCutOff(route, now)) {
             relays.tellAll(relay -> relay.moveOnFrom(route.group, SEARCH_EVERY_MILLIS));

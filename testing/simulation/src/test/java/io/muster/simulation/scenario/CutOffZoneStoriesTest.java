@@ -12,7 +12,6 @@ import io.muster.simulation.cluster.SimulatedNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six nodes in three zones, whose clients reach all of them. */
 class CutOffZoneStoriesTest extends Story {
@@ -47,7 +46,6 @@ class CutOffZoneStoriesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("it still hears its primaries and its neighbour, so it does not take itself to be cut off")
     void andAZoneThatHearsButCannotSend() {
         assertClientsSoonLeaveMuted(List.of(c, cluster.machineOf(5)));
     }

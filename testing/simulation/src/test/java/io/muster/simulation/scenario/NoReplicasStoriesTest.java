@@ -43,6 +43,22 @@ class NoReplicasStoriesTest extends Story {
     }
 
     @Test
+    void andWhileTheTwoHearTheOthersButCannotSend() {
+        SimulatedClient client = clientOf(home);
+        assertReturns(client.call(ADD), 1L);
+        List<Machine> muted = List.of(home, c);
+
+        Cut cut = network.drop(packet -> muted.contains(packet.from()) && !muted.contains(packet.to()));
+        Answer answer = client.call(ADD);
+        within(2 * SECOND, answer::isGiven);
+        assertThat(world.pollUntil(() -> !isCutOff(), 10 * MILLISECOND, 3 * SECOND))
+                .isFalse();
+
+        cut.heal();
+        within(5 * SECOND, () -> !isCutOff());
+    }
+
+    @Test
     void aCallThatWasLostInAnElectionIsSentAgainThoughTheFirstGuessWins() {
         cluster.members().forEach(Machine::cutPower);
         Cut leaderless = network.drop(packet -> List.of(a, b, c).containsAll(List.of(packet.from(), packet.to())));

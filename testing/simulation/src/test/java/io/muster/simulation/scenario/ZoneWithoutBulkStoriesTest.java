@@ -12,7 +12,6 @@ import io.muster.simulation.cluster.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One zone's links to the others lose their large packets, as with a wrong MTU. */
 class ZoneWithoutBulkStoriesTest extends Story {
@@ -22,7 +21,6 @@ class ZoneWithoutBulkStoriesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("a node proves only its partners' links, which all leave its zone")
     void itsClientsMoveOn() {
         Machine[] zone = cluster.members().stream()
                 .filter(machine -> machine.id() % 3 == 0)
