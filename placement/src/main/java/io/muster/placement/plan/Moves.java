@@ -10,22 +10,33 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Lets the intended moves start a few at a time for each node, repairs first, and removes nodes that are drained. */
+/**
+ * Lets the intended moves start a few at a time for each node, repairs first, and removes nodes that are drained. A move waits
+ * until its receivers have room, since an overfull node stops the growth of all its groups, and may run out of memory.
+ */
 final class Moves {
+    private static final Logger LOG = LoggerFactory.getLogger(Moves.class);
+
     /** A move that takes longer may belong to a group that cannot serve, and no longer holds others up. */
     static final long STALLED_MILLIS = 60_000;
 
     private final int perNode;
+    private final Inventory inventory;
     private final Map<Integer, Long> movingSince = new HashMap<>();
     private final Map<Integer, Integer> sending = new HashMap<>();
     private final Map<Integer, Integer> receiving = new HashMap<>();
+    private boolean lacksRoom;
 
-    Moves(HousekeepingSettings settings) {
+    Moves(HousekeepingSettings settings, Inventory inventory) {
+        this.inventory = inventory;
         perNode = settings.movesPerNode();
     }
 
@@ -47,14 +58,70 @@ final class Moves {
                 (Collections.disjoint(dead, group.target()) ? others : repairs).add(group);
             }
         }
-        List<Directive> orders = new ArrayList<>();
-        Stream.concat(repairs.stream(), others.stream()).forEach(group -> {
-            if (GroupPlacement.sameNodes(group.target(), group.intended()) || tryOccupy(group, dead)) {
-                orders.add(Directive.of(Directive.Kind.START, group.id()));
-            }
-        });
+        List<GroupPlacement> waiting =
+                Stream.concat(repairs.stream(), others.stream()).toList();
+        List<Directive> orders = startSomeOf(waiting, map, dead, suspects);
         drained(map).forEach(node -> orders.add(Directive.of(Directive.Kind.REMOVE, node)));
         return orders;
+    }
+
+    /** Whether, when last asked, all the moves that were left waited for room that no move would make. */
+    boolean lacksRoom() {
+        return lacksRoom;
+    }
+
+    private List<Directive> startSomeOf(
+            List<GroupPlacement> waiting, ClusterMap map, Set<Integer> dead, Set<Integer> suspects) {
+        Occupancy occupancy = new Occupancy(map, inventory.sizes());
+        List<Directive> orders = new ArrayList<>();
+        for (GroupPlacement group : waiting) {
+            if (GroupPlacement.sameNodes(group.target(), group.intended())
+                    || (occupancy.hasRoomToMove(group) && tryOccupy(group, dead))) {
+                occupancy.onStarted(group);
+                orders.add(start(group));
+            }
+        }
+        boolean isAtAStandstill = !waiting.isEmpty() && orders.isEmpty() && sending.isEmpty();
+        if (isAtAStandstill) {
+            orders.addAll(wayOutOfStandstill(waiting, map, occupancy, suspects));
+        }
+        boolean lackedRoom = lacksRoom;
+        lacksRoom = isAtAStandstill && orders.isEmpty();
+        if (lacksRoom && !lackedRoom) {
+            LOG.warn(
+                    "{} groups cannot be rebuilt or moved, for want of memory; add nodes or delete data",
+                    waiting.size());
+        }
+        return orders;
+    }
+
+    /** A repair goes to any node with room. Failing that, nodes may only be waiting for each other to give first. */
+    private static List<Directive> wayOutOfStandstill(
+            List<GroupPlacement> waiting, ClusterMap map, Occupancy occupancy, Set<Integer> suspects) {
+        Set<Integer> dead = idsOf(map, Member.State.DEAD);
+        List<Member> candidates = map.activeMembers().stream()
+                .filter(member -> !suspects.contains(member.id()))
+                .toList();
+        for (GroupPlacement group : waiting) {
+            Optional<List<Integer>> repaired = group.target().stream()
+                    .filter(dead::contains)
+                    .findFirst()
+                    .flatMap(node -> occupancy.replacing(node, group, candidates));
+            if (repaired.isPresent()) {
+                return List.of(new Directive(Directive.Kind.INTEND, group.id(), repaired.get()), start(group));
+            }
+        }
+        boolean fitsInTheEnd = occupancy.hasRoomOnceAllHaveMoved();
+        Set<Integer> draining = idsOf(map, Member.State.DRAINING); // The command that began it has weighed the room.
+        return waiting.stream()
+                .filter(group -> fitsInTheEnd || !Collections.disjoint(draining, group.target()))
+                .limit(1)
+                .map(Moves::start)
+                .toList();
+    }
+
+    private static Directive start(GroupPlacement group) {
+        return Directive.of(Directive.Kind.START, group.id());
     }
 
     private boolean tryOccupy(GroupPlacement group, Set<Integer> dead) {

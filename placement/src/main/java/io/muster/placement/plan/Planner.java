@@ -50,7 +50,7 @@ public final class Planner {
         this.balancer = balancer;
         this.watchersOf = watchersOf;
         this.inventory = inventory;
-        moves = new Moves(settings);
+        moves = new Moves(settings, inventory);
         refitting = new Refitting(settings, inventory);
     }
 
@@ -110,7 +110,8 @@ public final class Planner {
             return now - rosterChangedAt < settings.settleMillis() ? List.of() : splitOrDraft(map, now);
         }
         if (map.version() != idleVersion && !map.isSettled()) {
-            return moves.due(map, suspects.keySet(), now);
+            List<Directive> due = moves.due(map, suspects.keySet(), now);
+            return due.isEmpty() && moves.lacksRoom() && suspects.isEmpty() ? refitting.step(map, now) : due;
         }
         idleVersion = map.version();
         List<Directive> refit = suspects.isEmpty() ? refitting.step(map, now) : List.of();

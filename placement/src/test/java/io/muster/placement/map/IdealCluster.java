@@ -80,13 +80,24 @@ public final class IdealCluster {
                 .orElseThrow();
     }
 
+    public boolean hasRoomForAnotherCopyOf(GroupPlacement group) {
+        return map.activeMembers().stream()
+                .filter(member -> !group.target().contains(member.id()))
+                .map(member -> holdingsOf(member.id()))
+                .anyMatch(holdings -> holdings.heldBytes() + bytesOf(group) <= holdings.limitBytes());
+    }
+
+    private long bytesOf(GroupPlacement group) {
+        return density.applyAsLong(group.id()) * group.size() / Slots.COUNT;
+    }
+
     private GossipMessage.Holdings holdingsOf(int node) {
         Map<Integer, Long> densities = new HashMap<>();
         long held = 0;
         for (GroupPlacement group : map.dataGroups()) {
             if (group.target().contains(node)) {
                 densities.put(group.id(), density.applyAsLong(group.id()));
-                held += density.applyAsLong(group.id()) * group.size() / Slots.COUNT;
+                held += bytesOf(group);
             }
         }
         return new GossipMessage.Holdings(held, limitBytes.applyAsLong(node), densities);

@@ -2,15 +2,17 @@ package io.muster.placement.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.placement.map.GroupPlacement;
 import io.muster.placement.map.IdealCluster;
 import io.muster.placement.map.Layouts;
 import io.muster.placement.map.Member;
 import io.muster.placement.map.Zones;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FittingTest {
     private static final long MB = 1_000_000;
@@ -34,7 +36,6 @@ class FittingTest {
     }
 
     @Test
-    @ExpectedToFail("a dead node's replicas are all rebuilt, whatever room is left")
     void repairTakesNoNodePastItsLimit() {
         IdealCluster cluster = holding(4, 0, 110);
         assertThat(cluster.fullest()).isLessThan(1);
@@ -43,6 +44,47 @@ class FittingTest {
         cluster.run(120);
 
         assertThat(cluster.fullest()).as("after the repair").isLessThanOrEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRepairThatLackedRoomGoesOnOnceThereIsSome(boolean byANewNode) {
+        IdealCluster cluster = holding(4, 0, 110);
+        cluster.giveUp(3);
+        cluster.run(120);
+        assertThat(cluster.map.isSettled()).isFalse();
+
+        if (byANewNode) {
+            cluster.join(1, 0);
+        } else {
+            cluster.density = _ -> 90 * MB;
+        }
+        assertComesToRest(cluster);
+        assertThat(cluster.map.groups()).noneMatch(group -> group.target().contains(3));
+    }
+
+    @Test
+    void aNodeOfAFullClusterCanBeReplaced() {
+        IdealCluster cluster = holding(3, 3, 102);
+        cluster.join(1, 3);
+        cluster.giveUp(0);
+        assertComesToRest(cluster);
+    }
+
+    @Test
+    void nodesGiveBeforeTheyReceive() {
+        for (int nodes = 4; nodes < 14; nodes++) {
+            IdealCluster cluster = holding(nodes, 0, 30L * nodes);
+            cluster.run(120);
+            double most = Math.max(1, cluster.fullest());
+            cluster.join(2, 0);
+            cluster.giveUp(1);
+            for (int step = 0; step < 240; step++) {
+                cluster.step();
+                assertThat(cluster.fullest()).as("of %d nodes", nodes).isLessThanOrEqualTo(most);
+            }
+            assertComesToRest(cluster);
+        }
     }
 
     @Test
@@ -111,8 +153,16 @@ class FittingTest {
             assertComesToRest(cluster);
             assertThat(cluster.fullest()).as("seed %d", seed).isLessThanOrEqualTo(Math.max(before, 0.75));
 
-            cluster.giveUp(random.nextInt(nodes));
-            assertComesToRest(cluster);
+            int dead = random.nextInt(nodes);
+            double most = Math.max(1, cluster.fullest());
+            cluster.giveUp(dead);
+            assertStopsChanging(cluster);
+            List<GroupPlacement> unrepaired = cluster.map.groups().stream()
+                    .filter(group -> group.target().contains(dead))
+                    .toList();
+            assertThat(unrepaired).as("seed %d", seed).noneMatch(cluster::hasRoomForAnotherCopyOf);
+            assertThat(cluster.map.isSettled()).as("seed %d", seed).isEqualTo(unrepaired.isEmpty());
+            assertThat(cluster.fullest()).as("seed %d", seed).isLessThanOrEqualTo(most);
             assertThat(Layouts.fewestDomains(cluster.map, Member::machine)).isEqualTo(3);
         }
     }
@@ -126,10 +176,14 @@ class FittingTest {
     }
 
     private static void assertComesToRest(IdealCluster cluster) {
+        assertStopsChanging(cluster);
+        assertThat(cluster.map.isSettled()).isTrue();
+    }
+
+    private static void assertStopsChanging(IdealCluster cluster) {
         cluster.run(120);
         long version = cluster.map.version();
         cluster.run(60);
         assertThat(cluster.map.version()).isEqualTo(version);
-        assertThat(cluster.map.isSettled()).isTrue();
     }
 }
