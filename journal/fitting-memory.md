@@ -16,4 +16,4 @@ at 85% and taken back at 75%. `FittingTest` runs 100 random mixes of limits, zon
 Nodes report densities, not sizes: a plan follows a split at once, when the reported sizes would be twice too large.
 
 **Costs.** Passed replicas leave their copysets, so a cluster of mixed sizes has more replica sets and more than six peers to a node. Moves
-are not ordered by room, so a node may receive before it has given. It was not timed on large clusters.
+were not ordered by room [until later](bugs/repair-overfills-nodes.md). It was not timed on large clusters.

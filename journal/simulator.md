@@ -347,5 +347,5 @@ These ran at the lowest priority on a crowded machine, and each range was stoppe
 | Seed | Cause |
 |---|---|
 | 910009068 | The simulator's, mended. As in 902042654, a client slept while all its addresses went away. |
-| 910009956 | **Open.** As in 900067158, a restarted partner knows a later run of the copy that lost. |
+| 910009956 | [Since fixed](bugs/rebooted-partner-never-catches-up.md). As in 900067158, a restarted partner knows a later run of the copy that lost. |
 | 921001958 | **Open:** [twins starve one another](bugs/known-many-twins-starve-one-another.md). Calls did not finish in a healthy cluster, which had limited links and room for 8 KB of state. |

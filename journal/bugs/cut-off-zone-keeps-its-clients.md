@@ -9,7 +9,7 @@ sends all its clients away at once. The longest round in a cut of 20 s took 0.8 
 
 **Not taken.** The same test for each group would send every client of every node round the cluster while one group is down.
 
-**What is left.** A zone that hears its primaries but cannot send to them is left to `Router`'s slower rule. Its clients waited for 7 to 22 s on six seeds, and that story is
-expected to fail. A single such node sheds them within a second. A node with no replicas now goes by the directory, as `NoReplicasStoriesTest` shows.
+**What was left.** A zone that hears its primaries but cannot send to them is [now fixed](mute-zone-keeps-its-clients.md) too.
+A node with no replicas now goes by the directory, as `NoReplicasStoriesTest` shows.
 
 **Tests.** `CutOffZoneStoriesTest`, whose first story fails if the node does not shed.

@@ -65,11 +65,6 @@ final class Moves {
         return orders;
     }
 
-    /** Whether, when last asked, all the moves that were left waited for room that no move would make. */
-    boolean lacksRoom() {
-        return lacksRoom;
-    }
-
     private List<Directive> startSomeOf(
             List<GroupPlacement> waiting, ClusterMap map, Set<Integer> dead, Set<Integer> suspects) {
         Occupancy occupancy = new Occupancy(map, inventory.sizes());
@@ -95,7 +90,10 @@ final class Moves {
         return orders;
     }
 
-    /** A repair goes to any node with room. Failing that, nodes may only be waiting for each other to give first. */
+    /**
+     * A repair goes to any node with room. Failing that, nodes may only be waiting for each other to give first. If they are
+     * not, groups that have all their replicas stay where they are.
+     */
     private static List<Directive> wayOutOfStandstill(
             List<GroupPlacement> waiting, ClusterMap map, Occupancy occupancy, Set<Integer> suspects) {
         Set<Integer> dead = idsOf(map, Member.State.DEAD);
@@ -113,10 +111,15 @@ final class Moves {
         }
         boolean fitsInTheEnd = occupancy.hasRoomOnceAllHaveMoved();
         Set<Integer> draining = idsOf(map, Member.State.DRAINING); // The command that began it has weighed the room.
+        for (GroupPlacement group : waiting) {
+            if (fitsInTheEnd || !Collections.disjoint(draining, group.target())) {
+                return List.of(start(group));
+            }
+        }
         return waiting.stream()
-                .filter(group -> fitsInTheEnd || !Collections.disjoint(draining, group.target()))
-                .limit(1)
-                .map(Moves::start)
+                .filter(group -> Collections.disjoint(dead, group.target())
+                        && group.target().size() >= group.intended().size())
+                .map(group -> new Directive(Directive.Kind.INTEND, group.id(), group.target()))
                 .toList();
     }
 

@@ -110,8 +110,7 @@ public final class Planner {
             return now - rosterChangedAt < settings.settleMillis() ? List.of() : splitOrDraft(map, now);
         }
         if (map.version() != idleVersion && !map.isSettled()) {
-            List<Directive> due = moves.due(map, suspects.keySet(), now);
-            return due.isEmpty() && moves.lacksRoom() && suspects.isEmpty() ? refitting.step(map, now) : due;
+            return moves.due(map, suspects.keySet(), now);
         }
         idleVersion = map.version();
         List<Directive> refit = suspects.isEmpty() ? refitting.step(map, now) : List.of();

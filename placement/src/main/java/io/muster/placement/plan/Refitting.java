@@ -28,7 +28,7 @@ final class Refitting {
         this.inventory = inventory;
     }
 
-    /** Does a short step of the work on a map that is settled, or whose remaining moves lack room. */
+    /** Does a short step of the work on a settled map. */
     List<Directive> step(ClusterMap map, long now) {
         if (map.version() != basis) {
             basis = map.version();
@@ -39,9 +39,9 @@ final class Refitting {
         }
         if (fitting == null && now >= nextLookMillis && !inventory.isEmpty()) {
             List<GroupPlacement> groups = map.dataGroups();
-            List<List<Integer>> intended =
-                    groups.stream().map(GroupPlacement::intended).toList();
-            fitting = new Fitting(map.activeMembers(), groups, intended, inventory.sizes(), true);
+            List<List<Integer>> targets =
+                    groups.stream().map(GroupPlacement::target).toList();
+            fitting = new Fitting(map.activeMembers(), groups, targets, inventory.sizes(), true);
         }
         if (fitting == null || !fitting.advance()) {
             return List.of();
@@ -67,7 +67,7 @@ final class Refitting {
         List<Directive> orders = new ArrayList<>();
         for (int position = 0; position < groups.size(); position++) {
             GroupPlacement group = groups.get(position);
-            if (!fitted.nodesOf(position).equals(group.intended())) {
+            if (!fitted.nodesOf(position).equals(group.target())) {
                 orders.add(new Directive(Directive.Kind.INTEND, group.id(), fitted.nodesOf(position)));
             }
         }
