@@ -70,7 +70,9 @@ final class CutOff {
         boolean isSuspected = groups.all().stream().anyMatch(GroupReplica::hasState)
                 ? areMostOutOfReach(now, patience)
                 : isDirectoryOutOfReach(now, patience);
-        doubtsUntil = isSuspected ? now + 2 * patience : doubtsUntil; // Once the clients have left, no calls wait.
+        if (isSuspected && isInDoubt(now)) {
+            doubtsUntil = now + 2 * patience; // Once the clients have left, no calls wait.
+        }
         suspectedSince = isSuspected ? Math.min(suspectedSince, now) : Long.MAX_VALUE;
         if (holds != (now - patience / 2 >= suspectedSince)) {
             holds = !holds;
