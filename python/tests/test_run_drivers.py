@@ -544,6 +544,21 @@ with muster.Run(NAME, workers=1) as run:
     assert program(text) == "20"
 
 
+def test_aliases_that_a_reload_leaves_behind_do_not_make_a_module_outdated(program, tmp_path):
+    source = "def price(): return 1\nclass Shop:\n    def cost(self): return 1\n"
+    aliases = "old_price, OldShop, cost = price, Shop, Shop.cost\nclass Gone:\n    borrowed = price"
+    (tmp_path / "pricing.py").write_text(source + aliases)
+    text = f"""
+import importlib, pathlib, pricing
+pathlib.Path(pricing.__file__).write_text({source.replace("1", "20")!r})
+importlib.reload(pricing)
+with muster.Run(NAME, workers=1) as run:
+    future = run.executor.submit(pricing.price)
+    print(future.exception() or future.result())
+"""
+    assert program(text) == "20"
+
+
 def test_a_result_is_not_reused_in_another_folder(program, tmp_path):
     text = """
 with muster.Run(NAME, workers=1) as run:

@@ -46,14 +46,23 @@ def _has_other_function(spec: ModuleSpec, current: CodeType) -> bool:
     in_file: dict[str, list[CodeType]] = {}
     for name, code in _definitions(current, ""):
         in_file.setdefault(name, []).append(code)
-    values = list(object.__getattribute__(sys.modules.get(spec.name, spec), "__dict__").values())
-    members = [member for value in values if issubclass(type(value), type) for member in list(vars(value).values())]
-    for function in (each for each in values + members if type(each) is FunctionType):
+    for function in _functions_under_own_names(spec):
         code = function.__code__
         is_as_written = code.co_filename == spec.origin and code.co_name == function.__name__ != "<lambda>"
         if is_as_written and code not in in_file.get(function.__qualname__, [code]):
             return True
     return False
+
+
+def _functions_under_own_names(spec: ModuleSpec) -> Iterator[FunctionType]:
+    """An alias shows nothing: if the file no longer has it, reloading leaves the old function or class there."""
+    for name, value in list(object.__getattribute__(sys.modules.get(spec.name, spec), "__dict__").items()):
+        is_class = issubclass(type(value), type)
+        for each in list(vars(value).values()) if is_class else [value]:
+            if type(each) is FunctionType:
+                defined_under = each.__qualname__.rpartition(".")[0] if is_class else each.__qualname__
+                if defined_under == name:
+                    yield each
 
 
 def _definitions(outer: CodeType, prefix: str) -> Iterator[tuple[str, CodeType]]:
