@@ -137,6 +137,28 @@ def test_the_driver_and_the_workers_wait_for_room(night, caplog):
     assert "waiting for room" in caplog.text
 
 
+@pytest.mark.parametrize("refused", ["put", "merge"])
+def test_a_result_is_collected_when_its_worker_has_no_room_to_announce_it(name, monkeypatch, refused):
+    kind = muster.Queue if refused == "put" else muster.Map
+    real, has_room = getattr(kind, refused), threading.Event()
+
+    def refusing(*arguments, **keywords):
+        if not has_room.is_set():
+            raise muster.DidNotHappenError(muster.Status.FULL, "there is no room")
+        return real(*arguments, **keywords)
+
+    with muster.Run(name, workers=0) as night, concurrent.futures.ThreadPoolExecutor() as pool:
+        future = night.executor.submit(pow, 2, 3)
+        monkeypatch.setattr(kind, refused, refusing)
+        context = SimpleNamespace(get_remaining_time_in_millis=lambda: 600_000)
+        worker = pool.submit(muster.worker.handler, {**night.event, "idle": 0.3}, context)
+        try:
+            assert future.result(30) == 8
+        finally:
+            has_room.set()
+        worker.result()
+
+
 def test_a_run_outlasts_nodes_that_have_no_room_even_for_its_waits(name, monkeypatch):
     refused = []
 

@@ -83,7 +83,7 @@ class Board:
         self.launches = client.map("run/launches")
         #: How many launched workers have come, however late.
         self.arrivals = client.counter("run/arrivals")
-        #: How often large data has been refused for lack of room.
+        #: How often large data, or a step on the way to announcing a result, has been refused for lack of room.
         self.refusals = client.counter("run/refusals")
 
     def calls(self, driver: int) -> Queue[Blocking]:
@@ -104,6 +104,22 @@ class Board:
     def require_latest(self, driver: int) -> None:
         if patiently(self.drivers.get) != driver:
             raise BrokenExecutor("another driver has opened the run")
+
+    def asking_for_room(self, repeatable: Callable[..., T], *arguments: Any) -> T:
+        """As `patiently`, and tells the driver of each refusal, since a result that it can free may have the room."""
+
+        def counted() -> T:
+            try:
+                return repeatable(*arguments)
+            except MusterError as error:
+                self.count_if_refusal(error)
+                raise
+
+        return patiently(counted)
+
+    def count_if_refusal(self, error: Exception) -> None:
+        if getattr(error, "status", None) is Status.FULL:
+            persistently(self.refusals.add)
 
     def clear_before(self, driver: int, previous: int) -> None:
         """Deletes nothing that this driver or a later one needs, so it does no harm however late it comes."""

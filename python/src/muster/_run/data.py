@@ -47,8 +47,7 @@ class Store:
                 self._for_parts(name, len(data), lambda part, span: persistently(part.set, bytes(data[span])))
         except Exception as error:
             self.delete(digest, len(data))
-            if getattr(error, "status", None) is Status.FULL:
-                persistently(self._board.refusals.add)
+            self._board.count_if_refusal(error)
             raise
 
     def read(self, digest: str, size: int) -> memoryview:

@@ -79,6 +79,7 @@ class Executor(concurrent.futures.Executor):
         self._equal_calls: Counter[str] = Counter()
         self._refusal: BaseException | None = None
         self._ended = False
+        self._refusals_seen = 0
         if follows_unfinished(driver):
             self._results.inherit()
         threading.Thread(target=self._collect, name="muster-results", daemon=True).start()
@@ -302,6 +303,7 @@ class Executor(concurrent.futures.Executor):
         try:
             if key := self._board.finished(self._driver).take(limit=_LOOK_EVERY_SECONDS):
                 return [key]
+            keys = self._unannounced()
         except MusterError as error:
             if error.status is Status.FULL:  # There is no room even to wait, but reads need none.
                 time.sleep(_LOOK_EVERY_SECONDS)
@@ -310,6 +312,14 @@ class Executor(concurrent.futures.Executor):
             keys = list(self._posted)
         self._require_latest()
         return keys
+
+    def _unannounced(self) -> list[str]:
+        """A result may take the room that its announcement needs. Reading every state is too slow to do unasked."""
+        refusals = patiently(self._board.refusals.get)
+        if refusals == self._refusals_seen:
+            return []
+        self._refusals_seen = refusals
+        return [key for key in list(self._posted) if isinstance(self._own_state(key), list)]
 
     def _look_at(self, key: str) -> None:
         if posted := self._posted.get(key):

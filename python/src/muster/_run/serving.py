@@ -98,7 +98,7 @@ class Worker:
 
         end = min(self._end, time.monotonic() + idle_seconds)
         while self.seconds_left() > 0:
-            delivery = patiently(receive)
+            delivery = self.board.asking_for_room(receive)
             if delivery.lease is not None:
                 return delivery
             served = self.attempts
@@ -132,10 +132,10 @@ class Worker:
             answer = self._run(call) if state < MAX_ATTEMPTS else self.attempts.fail(_too_many_attempts(call))
             self.attempts.store(call, answer, state + 1)
             if not math.isinf(self._end):
-                patiently(self.board.durations.merge, call.function, time.monotonic() - start, "max")
+                self.board.asking_for_room(self.board.durations.merge, call.function, time.monotonic() - start, "max")
         elif state is not None:
             self.attempts.judge(Outcome(*state))
-        patiently(self.board.finished(driver).put, call.key)
+        self.board.asking_for_room(self.board.finished(driver).put, call.key)
 
     def _run(self, call: Call) -> Answer:
         self._calls_made += 1
