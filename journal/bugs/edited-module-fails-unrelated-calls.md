@@ -12,7 +12,7 @@ Tracing which modules a call uses was rejected, since it would miss a constant t
 
 **Still open.** Nothing replaces a worker that the user started, and a platform may start the new worker in the old process. Those still fail every call, with an error that says to start them again.
 
-**Cost.** Until the driver reloads an edited module, each call that imports it fails and costs a worker's start. A driver stores one list of its modules whenever they change.
+**Cost.** Until the driver reloads an edited module, each call that imports it fails and [may cost a worker's start](each-failing-call-starts-a-worker.md). A driver stores one list of its modules whenever they change.
 
 **Tests.** In `python/tests/test_run_drivers.py`: `test_an_edited_module_does_not_fail_calls_that_never_use_it`, `test_workers_follow_an_edit_once_the_driver_has_reloaded_the_module`,
 and `test_nor_does_an_edit_fail_other_calls_on_a_worker_that_the_user_started`, which is expected to fail.

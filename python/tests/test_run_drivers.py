@@ -507,6 +507,26 @@ with muster.Run(NAME, workers=1) as run:
     assert program(text).split() == ["ImportError", "0", "20", "300"]
 
 
+UNNAMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only making the call shows what it imports")
+
+
+@pytest.mark.parametrize("function", ["pricing.price", pytest.param("shop.sell", marks=UNNAMED)])
+def test_a_worker_is_not_replaced_by_one_that_would_fail_alike(program, tmp_path, function):
+    source = "print('imported', flush=True)\ndef price(): return 1"
+    (tmp_path / "pricing.py").write_text(source)
+    (tmp_path / "shop.py").write_text("import pricing\ndef sell(): return pricing.price()")
+    text = f"""
+import pathlib, pricing, shop
+with muster.Run(NAME, workers=1) as run:
+    pathlib.Path(pricing.__file__).write_text({source.replace("1", "20")!r})
+    for _ in range(3):
+        print(type(run.executor.submit({function}).exception()).__name__)
+    pathlib.Path(pricing.__file__).write_text({source!r})
+    print(run.executor.submit({function}).result())
+"""
+    assert program(text).split() == ["imported"] * 2 + ["ImportError"] * 3 + ["imported", "1"]
+
+
 UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is left of the code that set a constant")
 
 

@@ -51,7 +51,7 @@ class Attempts:
     def is_outdated_for(self, call: Call) -> bool:
         """Whether earlier calls have left it with other versions of modules, which a new worker would be without."""
         names = self._other_versions(call)
-        return bool(names) and self._first_modules.isdisjoint(names)
+        return bool(names) and self._first_modules.isdisjoint(names) and not self._would_import_again(call, names)
 
     def make(self, call: Call) -> Answer:
         """Nothing shows which of the imported modules a call has used, so all of them count."""
@@ -97,6 +97,13 @@ class Attempts:
                 return []
             self._drivers_codes[call.code] = Code.unpack(packed)
         return self._imports.look().other_versions(self._drivers_codes[call.code])
+
+    def _would_import_again(self, call: Call, names: list[str]) -> bool:
+        """Only a local worker knows its successor's files."""
+        if not self._is_local or set(call.modules).isdisjoint(names):
+            return False
+        own, drivers = self._imports.look().modules, self._drivers_codes[call.code].modules
+        return all(own[name].path == drivers[name].path and own[name].is_in_its_file() for name in names)
 
     def _call(self, call: Call) -> Answer:
         self._inputs = Store(self._board, call.folder, self.driver)

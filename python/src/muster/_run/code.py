@@ -33,6 +33,9 @@ class Module(NamedTuple):
     installation: str
     path: str
 
+    def is_in_its_file(self) -> bool:
+        return _in_file(self.path) == self.digest
+
 
 class Code:
     """The modules that a process had imported at some time."""
@@ -137,7 +140,7 @@ def _matches_workers_copies(spec: ModuleSpec | None, used: Module) -> bool:
     """It also looks where the module was, since the call itself may add that folder to the path."""
     digests = {_on_disk(spec)}
     if spec is None or spec.origin != used.path:
-        digests.add(_on_disk(importlib.util.spec_from_file_location("module", used.path)))
+        digests.add(_in_file(used.path))
     return digests - {None} == {used.digest}
 
 
@@ -157,6 +160,10 @@ def _on_disk(spec: Any) -> str | None:
         return digest_of(spec.loader.get_data(spec.origin))[:16]
     except (AttributeError, OSError):
         return None
+
+
+def _in_file(path: str) -> str | None:
+    return _on_disk(importlib.util.spec_from_file_location("module", path))
 
 
 def _package(spec: ModuleSpec) -> str:
