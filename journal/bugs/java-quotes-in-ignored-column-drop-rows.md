@@ -6,6 +6,6 @@
 
 **Cause.** Only the label was checked for swallowed rows.
 
-**Fix.** Every cell is. A note with several lines still passes while it has fewer separators than a row needs.
+**Fix.** A record is also refused if two of its lines each read as a row.
 
 **Test.** `CsvFileTest.quotesThatSwallowRowsAreRefused`.

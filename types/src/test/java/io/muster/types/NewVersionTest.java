@@ -190,6 +190,18 @@ class NewVersionTest {
         assertThat(deployAndCall("Map<String, Long> f;")).isEqualTo("{a=1, b=2}");
     }
 
+    @Test
+    void aCallThatWouldStoreATieFailsAndLeavesTheObjectUsable() throws IOException {
+        assertThat(deployAndCall("""
+            record R(long[] a) implements Comparable<R> {
+                public int compareTo(R o) { return Long.compare(a[0], o.a[0]); }
+                public String toString() { return "changed to " + (a[0] = 2); }
+            }
+            List<Set<R>> f = List.of(new TreeSet<>(List.of(new R(new long[] {1}), new R(new long[] {2}))));
+            """)).contains("tie in its order");
+        assertThat(state).isEqualTo(Program.BLANK);
+    }
+
     private String deployAndCall(String fields) throws IOException {
         deploy(fields);
         return call();

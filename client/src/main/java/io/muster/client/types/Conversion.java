@@ -248,6 +248,11 @@ public final class Conversion {
                 return Map.of(STACKED, encode.apply(items));
             }
             Order order = Order.of(requireStandard(items));
+            if (order != null && order.kind() == Order.Kind.SET) {
+                List<?> unsorted =
+                        new ArrayList<>((Collection<?>) items); // An item may have been changed in its place.
+                requireNoTies((Set<?>) order.fill(unsorted), unsorted);
+            }
             if (order == null
                     && !(declared.isAssignableFrom(ArrayList.class)
                             && declared.isAssignableFrom(LinkedHashSet.class))) {
@@ -269,13 +274,17 @@ public final class Conversion {
                 default -> Order.named(kind).fill(plain);
             };
             if (items instanceof Set<?> set && declared.isInstance(set)) {
-                if (set.size() < plain.size() && set.size() < new LinkedHashSet<>(plain).size()) {
-                    throw new IllegalArgumentException("a sorted Set cannot hold items that tie in its order");
-                }
+                requireNoTies(set, plain);
                 place.requireAllKept(set, plain.size(), item);
             }
             return declared.isInstance(items) ? items : plain; // A later version may declare another kind.
         });
+    }
+
+    private static void requireNoTies(Set<?> set, Collection<?> items) {
+        if (set.size() < items.size() && set.size() < new LinkedHashSet<>(items).size()) {
+            throw new IllegalArgumentException("a sorted Set cannot hold items that tie in its order");
+        }
     }
 
     /** A map in another order than the natural one is stored in a list, after that order's name. */

@@ -150,17 +150,27 @@ public final class CsvFile {
 
     /** Two stray quotes, such as ditto marks, make one cell of all that lies between them. */
     private void requireOneRow(CSVRecord record, String separator, long lastLine) {
-        for (int column = 0; column < record.size(); column++) {
-            String cell = record.get(column);
-            long breaks = (cell + separator).lines().count() - 1;
-            // A note may have lines and commas of its own, but a cell that has swallowed a row has all of that row's.
-            int telling = column == labelColumn ? 1 : cellsNeeded - 1;
-            if (breaks > 0
-                    && cell.chars().filter(each -> each == separator.charAt(0)).count() >= telling) {
-                throw new IllegalArgumentException(
-                        "line " + (lastLine - breaks) + " has a quote that is not closed on it");
-            }
+        List<String> recordsLines =
+                (String.join(separator, record) + separator).lines().toList();
+        if (recordsLines.size() == 1) {
+            return;
         }
+        String label = labelColumn < record.size() ? record.get(labelColumn) : "";
+        // A note may have lines and separators of its own, but those lines are no rows.
+        if ((label.contains(separator) && (label + separator).lines().count() > 1)
+                || recordsLines.stream()
+                                .filter(line -> looksLikeRow(line, separator))
+                                .count()
+                        > 1) {
+            throw new IllegalArgumentException(
+                    "line " + (lastLine + 1 - recordsLines.size()) + " has a quote that is not closed on it");
+        }
+    }
+
+    private boolean looksLikeRow(String line, String separator) {
+        String[] cells = line.split(Pattern.quote(separator), -1);
+        return cells.length >= cellsNeeded
+                && Arrays.stream(featureColumns).allMatch(column -> isFiniteNumber(tidy(cells[column])));
     }
 
     private static List<String> cells(CSVRecord record) {

@@ -102,6 +102,13 @@ class CsvFileTest {
     }
 
     @Test
+    void aNoteMayHaveLinesAndCommas() throws IOException {
+        assertThat(read("a,kind,\n1,x,\"Flat 2, Oak Road,\nLeeds, England\"\n2,y,\n")
+                        .labels())
+                .containsExactly("x", "y");
+    }
+
+    @Test
     void quotesThatSwallowRowsAreRefused() {
         assertThatThrownBy(() -> read("a,kind\n1,x\n2,\"\n3,y\n4,\"\n")).hasMessageContaining("line 3 has a quote");
         assertThatThrownBy(() -> read("a,kind,\n1,x,\"\n2,y,z\n3,y,\"\n")).hasMessageContaining("line 2 has a quote");
