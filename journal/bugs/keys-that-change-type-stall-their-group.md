@@ -13,8 +13,4 @@ The index keeps 64-bit fingerprints in place of keys, in about 16 bytes for each
 
 **Test.** `PieceShapesTest.aPieceThatClashesWithItsOwnBatchCostsNoMoreForOtherBatches`.
 
-**Still open.** Each was seen on a loaded machine, and has no test yet.
-
-- A task merges 2 million keys of two shapes on nodes of 512 MiB. Release 0.5.0 answers `FULL` after 40 s; now there was no answer in 100 s, and the stacks were in the index.
-  Reserving a piece's room before indexing it gave no answer in 65 s either, and was not kept.
-- Two duplicates of a task that merges into 12,000 keys and sets them to text clash with each other. One was committed, but was still being written after 75 s, and another call of the group waited 9.5 s.
+**Later.** Pieces that were sent again [kept their group busy](waiting-pieces-keep-their-group-busy.md), and that entry lists what is still open.

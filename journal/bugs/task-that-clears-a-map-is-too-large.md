@@ -10,5 +10,6 @@
 always come again in smaller ones.
 
 **What is left.** A merge into keys that its batch has set carries up to a bit for each of its keys. By reckoning, one of over half a million keys that is within 2% of 64 MiB can so pass the limit of a call, which aborts its set.
+`PiledWritesTest.aMergeIntoAKeyThatItsBatchHasSetGrowsByLessThanACallHasToSpare` shows the growth, and is expected to fail.
 
 **Tests.** `PiledWritesTest.theCheckOfMergesAfterADeleteKeepsAndSendsNoKeys`, `ManyPiecesTest.aPieceThatIsTooLargeAbortsTheSetBeforeItsWorkerIsTold`.

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PiledWritesTest {
     private final Random random = new Random(1);
@@ -50,12 +51,7 @@ class PiledWritesTest {
     @Test
     void theCheckOfMergesAfterADeleteKeepsAndSendsNoKeys() {
         byte[] merge = ofMap("merge-all", manyKeys());
-        PiledWrites writes = piled(ofMap("delete"), merge);
-        assertThat(writes.checkReplacedKeys()).isNull();
-        assertThat(writes.stretches().stream()
-                        .mapToLong(stretch -> writes.encode(stretch).length())
-                        .sum())
-                .isLessThan(merge.length + 100L);
+        assertThat(stagedBytes(ofMap("delete"), merge)).isLessThan(merge.length + 100L);
     }
 
     @ParameterizedTest
@@ -65,6 +61,26 @@ class PiledWritesTest {
         byte[] other = ofMap("merge", key, 0.5);
         assertThat(piled(ofMap("delete"), merge, other).checkReplacedKeys()).contains("'" + key + "'");
         assertThat(piled(merge, ofMap("delete"), other).checkReplacedKeys()).isNull();
+    }
+
+    /** A call may exceed 64 MiB by only 64 KiB. */
+    @Test
+    @ExpectedToFail(
+            value = "it carries a bit for each key up to the last that was set",
+            withExceptions = AssertionError.class)
+    void aMergeIntoAKeyThatItsBatchHasSetGrowsByLessThanACallHasToSpare() {
+        byte[] merge =
+                ofMap("merge-all", IntStream.range(0, 600_000).boxed().collect(Collectors.toMap(i -> "k" + i, _ -> 1)));
+        assertThat(stagedBytes(ofMap("set", "k99999", 0), merge) - stagedBytes(merge))
+                .isLessThan(64 << 10);
+    }
+
+    private static long stagedBytes(byte[]... operations) {
+        PiledWrites writes = piled(operations);
+        assertThat(writes.checkReplacedKeys()).isNull();
+        return writes.stretches().stream()
+                .mapToLong(stretch -> writes.encode(stretch).length())
+                .sum();
     }
 
     private static Map<String, Integer> manyKeys() {

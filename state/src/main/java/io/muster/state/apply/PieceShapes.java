@@ -28,17 +28,20 @@ record PieceShapes(GroupNamespaces namespaces, NamespaceState space) {
 
     /** The piece must be among the namespace's pending shapes. */
     void check(StoredObject piece, PieceRoom room) {
-        requireFitWithMaps(room);
         long batch = ((StagedWrites) piece.live).batch;
         boolean mustWait = false;
         for (var map : space.room.shapes.writesOf(piece).entrySet()) {
             MapShapes staged = space.room.shapes.of(map.getKey());
+            boolean hasUncheckedMerges = map.getValue().merges() && !room.isCheckedByHome(map.getKey());
+            if (staged.hasOneBatch() && !hasUncheckedMerges) {
+                continue;
+            }
             Set<Long> rivals = new TreeSet<>();
             List<String> mismatches = new ArrayList<>(0); // A visitor's refusal would be taken for its write's.
             staged.forEachClash(map.getValue(), (key, other, bothMerge) -> {
                 if (other != batch) {
                     rivals.add(other);
-                } else if (bothMerge && mismatches.isEmpty() && !room.isCheckedByHome(map.getKey())) {
+                } else if (bothMerge && mismatches.isEmpty() && hasUncheckedMerges) {
                     mismatchAt(key, staged.writesOf(batch)).ifPresent(mismatches::add);
                 }
             });
@@ -47,7 +50,7 @@ record PieceShapes(GroupNamespaces namespaces, NamespaceState space) {
             }
             for (long rival : rivals) {
                 long patience = batch < rival ? StagedWrites.PATIENCE_MILLIS : LONGER_WAIT_MILLIS;
-                staged.writesOf(rival).forEach(each -> contestIfOlder(each.piece, patience));
+                contestIfOlder(staged.writesOf(rival).getFirst().piece, patience);
                 mustWait = true;
             }
         }
@@ -83,7 +86,7 @@ record PieceShapes(GroupNamespaces namespaces, NamespaceState space) {
                         + "', to which another merge gives " + shapes.first());
     }
 
-    /** Its home may be dead, or waiting for this batch. Its set then gives it up, unless it is committed. */
+    /** Its home may be dead, or waiting for this batch. Its set then gives up its whole batch, unless it is committed. */
     private void contestIfOlder(StoredObject piece, long millis) {
         StagedWrites rival = (StagedWrites) piece.live;
         if (namespaces.clocks.now - rival.stagedAt >= millis) {

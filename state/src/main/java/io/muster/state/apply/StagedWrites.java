@@ -144,6 +144,11 @@ public final class StagedWrites implements LiveObject, PendingShapes.Piece {
     }
 
     @Override
+    public long turn() {
+        return turn;
+    }
+
+    @Override
     public Map<String, List<KeyShapes>> writesToMaps() {
         Map<String, List<KeyShapes>> byMap = new LinkedHashMap<>();
         for (Write write : writes) {

@@ -163,11 +163,16 @@ public final class Staging {
         try {
             if (host.rules().checksShapesByKey()) {
                 staged.stagedAt = namespaces.clocks.now;
-                new PieceShapes(namespaces, space).check(piece, room);
+                PieceShapes.requireFitWithMaps(room);
             } else if (host.rules().checksStagedShapes() && call.method().is(STAGE_BYTES)) {
                 Version5Shapes.check(staged, room, space, Slots.ofKey(key), namespaces.clocks.now);
             }
             reserve(space, call, room, full);
+            if (host.rules().checksShapesByKey()) {
+                // Only now, since a piece that waits for room comes many times.
+                new PieceShapes(namespaces, space).check(piece, room);
+            }
+            host.account.settle();
         } catch (Refusal e) {
             space.room.shapes.remove(piece);
             throw e;
@@ -226,7 +231,6 @@ public final class Staging {
         host.account.admit(Purpose.ORDINARY);
         host.account.reserveFootprint(room.footprint());
         host.requireRoomToSend(room.longestNewValue());
-        host.account.settle();
     }
 
     private void add(NamespaceState space, long key, StoredObject object) {

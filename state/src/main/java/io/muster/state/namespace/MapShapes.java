@@ -3,21 +3,25 @@ package io.muster.state.namespace;
 import io.muster.objects.map.KeyShapes;
 import io.muster.objects.values.Key;
 import io.muster.protocol.Layout;
-import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The staged writes to one map. Two of them clash if they give a key different shapes and one is a merge, which might then be
- * refused. Usually all have one shape or none is a merge, so keys are counted only once that stops being so.
+ * refused. Usually all have one shape or none is a merge, so keys are counted only once that stops being so and clashes are asked for.
  */
 public final class MapShapes {
-    private final Map<Long, Set<Writes>> byBatch = new TreeMap<>();
+    private static final Comparator<Writes> BY_TURN = Comparator.<Writes>comparingLong(writes -> writes.turn)
+            .thenComparing(writes -> writes.piece.name, Arrays::compare);
+
+    private final Map<Long, SortedSet<Writes>> byBatch = new TreeMap<>();
     private final Outline outline = new Outline();
     private @Nullable ShapeCounts counts;
 
@@ -30,12 +34,18 @@ public final class MapShapes {
     public static final class Writes {
         public final StoredObject piece;
         private final List<KeyShapes> calls;
+        private final long turn;
         final long batch;
 
-        Writes(StoredObject piece, long batch, List<KeyShapes> calls) {
+        Writes(StoredObject piece, long batch, long turn, List<KeyShapes> calls) {
             this.piece = piece;
             this.batch = batch;
+            this.turn = turn;
             this.calls = calls;
+        }
+
+        public boolean merges() {
+            return calls.stream().anyMatch(KeyShapes::merges);
         }
 
         public void forEach(KeyShapes.Visitor visitor) {
@@ -60,16 +70,11 @@ public final class MapShapes {
     }
 
     void add(Writes writes) {
-        byBatch.computeIfAbsent(writes.batch, _ -> new LinkedHashSet<>(2)).add(writes);
+        byBatch.computeIfAbsent(writes.batch, _ -> new TreeSet<>(BY_TURN)).add(writes);
         if (counts != null) {
             counts.add(writes);
-            return;
-        }
-        writes.forEach(outline);
-        if (outline.isMixed && outline.merges) {
-            ShapeCounts all = new ShapeCounts();
-            counts = all;
-            byBatch.values().forEach(batch -> batch.forEach(all::add));
+        } else {
+            writes.forEach(outline);
         }
     }
 
@@ -84,12 +89,22 @@ public final class MapShapes {
         return byBatch.isEmpty();
     }
 
-    public Collection<Writes> writesOf(long batch) {
+    public boolean hasOneBatch() {
+        return byBatch.size() == 1;
+    }
+
+    /** In the same order on every replica. */
+    public SortedSet<Writes> writesOf(long batch) {
         return Objects.requireNonNull(byBatch.get(batch));
     }
 
     /** Visits their clashes with any writes, their own included. Keys with the same fingerprint count as one. */
     public void forEachClash(Writes writes, ClashVisitor visitor) {
+        if (counts == null && outline.isMixed && outline.merges) {
+            ShapeCounts fresh = new ShapeCounts();
+            byBatch.values().forEach(batch -> batch.forEach(fresh::add));
+            counts = fresh;
+        }
         ShapeCounts all = counts;
         if (all != null) {
             writes.forEach(

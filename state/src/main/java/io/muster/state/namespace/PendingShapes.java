@@ -21,6 +21,8 @@ public final class PendingShapes {
     public interface Piece {
         long batch();
 
+        long turn();
+
         /** Those that have yet to be made, by map. */
         Map<String, List<KeyShapes>> writesToMaps();
     }
@@ -65,7 +67,7 @@ public final class PendingShapes {
         Piece piece = (Piece) object.live;
         Map<String, MapShapes.Writes> read = new LinkedHashMap<>(2);
         piece.writesToMaps().forEach((map, calls) -> {
-            MapShapes.Writes writes = new MapShapes.Writes(object, piece.batch(), calls);
+            MapShapes.Writes writes = new MapShapes.Writes(object, piece.batch(), piece.turn(), calls);
             byMap.computeIfAbsent(map, _ -> new MapShapes()).add(writes);
             read.put(map, writes);
         });

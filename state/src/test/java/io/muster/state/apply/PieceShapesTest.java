@@ -4,13 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
+import io.muster.state.Replica;
+import io.muster.state.api.AbandonedBatch;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PieceShapesTest extends StagingStory {
     private record Staged(long batch, Object ticket) {}
@@ -76,6 +83,92 @@ class PieceShapesTest extends StagingStory {
         long first = bytesToMergeAndSet(200);
         bytesToMergeAndSet(2000);
         assertThat(bytesToMergeAndSet(200)).isLessThan(3 * first);
+    }
+
+    @Test
+    void aPieceThatHasNoRoomIsNotIndexed() {
+        replica.full = true;
+        assertTwoShapesCostLittleMore(Status.class);
+    }
+
+    @Test
+    void aLoneBatchThatItsHomeHasCheckedIsIndexedOnlyOnceAnotherComes() {
+        stagesAfterDelete = true;
+        long oneShape = assertTwoShapesCostLittleMore(Long.class);
+        stagesAfterDelete = false;
+        bytesToAnswer(Long.class, write("map", "delete"));
+        stagesAfterDelete = true;
+        assertThat(bytesToAnswer(Long.class, mergeOfManyKeys("e", 1), mergeOfManyKeys("f", 1)))
+                .isLessThan(2 * oneShape);
+        batch++;
+        assertThat(stage(write("map", "merge", "d7", 1))).isEqualTo(Status.LATER);
+    }
+
+    @Test
+    void aWaitingPieceContestsOnlyTheFirstPieceOfItsRival() {
+        for (turn = 9; turn > 0; turn--) {
+            stage(write("map", "merge", "k" + turn, 1));
+        }
+        replica.pass(60_000);
+        batch++;
+        assertThat(stage(write("map", "set", "k5", "done"))).isEqualTo(Status.LATER);
+        assertThat(replica.state.view().abandonedBatches())
+                .map(AbandonedBatch.Unsettled.class::cast)
+                .filteredOn(piece -> piece.worker() == TaskCalls.CONTESTED)
+                .map(AbandonedBatch.Unsettled::turn)
+                .containsExactly(1L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the index of shapes is in no footprint", withExceptions = AssertionError.class)
+    void theIndexOfShapesIsCounted() {
+        assertThat(countedForTwoBatches(1, 0.5) + countedForTwoBatches(0.5, 1))
+                .isGreaterThan(countedForTwoBatches(1, 1) + countedForTwoBatches(0.5, 0.5));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a batch that waits goes on staging its other pieces",
+            withExceptions = AssertionError.class)
+    void twoBatchesDoNotWaitForEachOtherInOneMap() {
+        stage(write("map", "merge", "first", 1));
+        batch = BATCH + 1;
+        stage(write("map", "set", "first", "done"));
+        turn++;
+        stage(write("map", "merge", "second", 1));
+        batch = BATCH;
+        assertThat(stage(write("map", "set", "second", "done"))).isInstanceOf(Long.class);
+    }
+
+    private long countedForTwoBatches(Object first, Object second) {
+        replica = new Replica();
+        stage(mergeOfManyKeys("a", first));
+        batch++;
+        stage(mergeOfManyKeys("b", second));
+        return replica.state.view().bytes();
+    }
+
+    /** Returns what one shape costs. */
+    private long assertTwoShapesCostLittleMore(Class<?> answer) {
+        bytesToAnswer(answer, mergeOfManyKeys("warm", 1));
+        long oneShape = bytesToAnswer(answer, mergeOfManyKeys("a", 1), mergeOfManyKeys("b", 1));
+        assertThat(bytesToAnswer(answer, mergeOfManyKeys("c", 1), mergeOfManyKeys("d", 0.5)))
+                .isLessThan(2 * oneShape);
+        return oneShape;
+    }
+
+    private long bytesToAnswer(Class<?> answer, CallView... writes) {
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        assertThat(stage(writes)).isInstanceOf(answer);
+        turn++;
+        return threads.getCurrentThreadAllocatedBytes() - before;
+    }
+
+    private static CallView mergeOfManyKeys(String prefix, Object value) {
+        Map<String, Object> values = new TreeMap<>();
+        IntStream.range(0, 5000).forEach(i -> values.put(prefix + i, value));
+        return write("map", "merge-all", values);
     }
 
     private long bytesToMergeAndSet(int keys) {

@@ -5,6 +5,7 @@ import io.muster.protocol.CallView;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
 import io.muster.state.core.Slots;
+import java.util.BitSet;
 
 /** The two steps of a task's writes to one object, for tests to take. */
 public abstract class StagingStory {
@@ -19,6 +20,9 @@ public abstract class StagingStory {
     /** Whether the arguments of the writes that are staged are those of combined calls. */
     protected boolean stagesTotals;
 
+    /** Whether their home has found that the merges that are staged follow a delete. */
+    protected boolean stagesAfterDelete;
+
     protected static CallView write(String type, String method, Object... arguments) {
         return Caller.reader().call(type, NAME, method, arguments);
     }
@@ -32,6 +36,9 @@ public abstract class StagingStory {
         CallView head = Caller.logged().call("$range", SLOT, Staging.STAGE, batch, turn, new byte[] {'t'}, 1);
         ByteWriter out = new ByteWriter().raw(head.bytes());
         for (CallView write : writes) {
+            if (stagesAfterDelete) {
+                new CheckedKeys(true, new BitSet()).writeTo(out);
+            }
             int begun = Staging.beginWrite(out, stagesTotals, ofDifferentTasks);
             out.raw(write.bytes(), write.operationOffset(), write.end() - write.operationOffset());
             out.endSection(begun);
