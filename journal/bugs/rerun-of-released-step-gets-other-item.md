@@ -28,7 +28,7 @@ runs that job again replays it from the same attempt.
 
 **Cost.** One more read before each recorded call, which needs the map's group, once the client has been pickled. Forks share a byte of memory, so they pay only
 after one has left a note. A note that its copy did not settle stays until the namespace goes. On a full node such a `release` takes effect, but gets `NO_ROOM`.
-A release that its caller gave up may leave no note.
+A release that its caller gave up may leave no note, so `test_every_run_gets_an_item_whose_release_a_copy_gave_up` is expected to fail.
 
 **Tests.** `test_every_run_gets_the_item_that_a_step_released` and the one after it.
 

@@ -18,6 +18,7 @@ At first a checkpoint left the loops' keys out, and a resumed run was excused ha
 They now go with the checkpoint's state. Among its other keys, whose length orders checkpoints, they would let a slow run with many tasks replace a later one.
 
 **Cost.** One more step for each numbered call that follows both a loop and a step. It keeps eight bytes for each key, and needs two groups, as any step does.
-A checkpoint before that call has eight bytes for each of the loops' keys. Past 2^19 steps inside loops, a faithful run can still be refused.
+A checkpoint before that call has eight bytes for each of the loops' keys. Past 2^19 steps inside loops, a faithful run can still be refused, so
+`test_a_step_may_fall_inside_a_loop_that_has_had_very_many` is expected to fail.
 
 **Tests.** `RerunStoriesTest.aStepMayComeBesideALoopInOneRunAndOutsideItInAnother` and the one after it, and five in `python/tests/test_places.py`.

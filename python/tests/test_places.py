@@ -139,6 +139,78 @@ def test_no_run_may_add_or_skip_a_step_outside_a_loop(run, first, second):
     assert [call_after_step_and_loop(run, how) for how in (first + "+saves", "resumes")] == [1, 1]
 
 
+def pass_step_and_loop(first, second, is_inside_in_first):
+    inside, outside = (first, second) if is_inside_in_first else (second, first)
+    inside.tasks("t", 1).run(lambda task: inside.step("beside").counter("c").add())
+    outside.step("beside").counter("c").add()
+    outside.tasks("t", 1).run(lambda task: None)
+
+
+@pytest.mark.parametrize("is_inside", [False, True])
+def test_a_late_twin_cannot_replace_a_later_checkpoint_wherever_its_step_fell(run, is_inside):
+    with worker(run) as ahead, worker(run) as late:
+        pass_step_and_loop(ahead, late, is_inside)
+        for state in b"1", b"2":
+            ahead.checkpoint(state)
+        assert status_of(late.checkpoint, b"1") == "SUPERSEDED"
+        assert late.resume() == b"2"
+
+
+@pytest.mark.parametrize("is_inside", [False, True])
+def test_a_late_twin_may_save_the_checkpoint_from_which_a_rerun_went_on(run, is_inside):
+    with worker(run) as ahead, worker(run) as late:
+        pass_step_and_loop(ahead, late, is_inside)
+        ahead.checkpoint(b"")
+        assert call_after_step_and_loop(run, "resumes") == 1
+        late.checkpoint(b"")
+        assert late.counter("ends").add() == 1
+    assert call_after_step_and_loop(run, "resumes") == 1
+
+
+def test_a_step_may_come_while_a_receive_waits_in_one_run_and_holds_its_item_in_another(run, client):
+    with worker(run) as first, ThreadPoolExecutor() as pool:
+        waiting = pool.submit(first.queue("jobs").receive)
+        eventually(lambda: has_waiter(client, "jobs"))
+        first.step("beside").counter("c").add()
+        client.queue("jobs").put("a")
+        first.queue("jobs").confirm(waiting.result().lease)
+        first.counter("ends").add()
+    with worker(run) as rerun:
+        with rerun.queue("jobs").receive():
+            rerun.step("beside").counter("c").add()
+        assert rerun.counter("ends").add() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run with more steps counts as the later")
+def test_a_late_twin_cannot_replace_a_checkpoint_that_came_before_another_threads_step(run):
+    with worker(run) as ahead, worker(run) as late:
+        for state in b"1", b"2":
+            ahead.checkpoint(state)
+        late.step("beside").counter("c").add()
+        assert status_of(late.checkpoint, b"1") == "SUPERSEDED"
+
+
+@pytest.mark.xfail(strict=True, raises=DidNotHappenError, reason="only so many keys of steps inside loops are kept")
+def test_a_step_may_fall_inside_a_loop_that_has_had_very_many(run, monkeypatch):
+    monkeypatch.setattr("muster._engine.keys._MOST_IN_LOOPS", 1)
+    with worker(run) as first:
+        first.tasks("t", 1).run(lambda task: [first.step(key).counter("c").add() for key in ("own", "beside")])
+        first.counter("ends").add()
+    assert call_after_step_and_loop(run, "before") == 1
+
+
+def test_a_run_that_repeats_the_step_of_a_twins_task_is_still_ahead(run):
+    with worker(run) as late, worker(run) as ahead:
+        for me in late, ahead:
+            me.tasks("t", 1).run(lambda task, me=me: me.step("task").counter("c").add())
+        for state in b"1", b"2":
+            late.checkpoint(state)
+            ahead.checkpoint(state)
+        ahead.step("task").counter("c").add()
+        ahead.checkpoint(b"3")
+        assert late.resume() == b"3"
+
+
 def test_a_keyed_receive_in_a_task_is_not_expected_of_a_rerun(run, client):
     def body(task):
         with me.step("job").queue("jobs").receive():

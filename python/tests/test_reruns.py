@@ -14,6 +14,7 @@ from conftest import eventually, fails_with
 
 import muster
 from muster import OutcomeUnknownError, Status
+from muster._engine.release_notes import ReleaseNotes
 from muster._wire.frames import Result
 
 
@@ -559,3 +560,66 @@ def test_an_item_of_which_a_copy_died_can_still_be_confirmed(run, client, retry)
         with (pickle.loads(pickled) if retry == "by another copy" else rerun).step("job").queue("q").receive() as item:
             assert item == "x"
     assert client.queue("q").poll() is None
+
+
+@pytest.mark.parametrize("is_pickled", [False, True])
+def test_a_resume_forgives_a_released_item_for_its_reruns_too(run, client, is_pickled):
+    client.queue("q").put("x")
+    for fails in True, False:
+        with worker(run) as named:
+            if is_pickled:
+                pickle.dumps(named)
+            if fails:
+                release_one(named)
+            named.resume()
+            with named.step("job").queue("q").receive() as item:
+                assert item == "x"
+            assert named.counter("done").add() == 1
+
+
+def test_a_worker_without_copies_leaves_no_notes(run, client, monkeypatch):
+    notes = []
+    monkeypatch.setattr(ReleaseNotes, "add", lambda *note: notes.append(note) or ())
+    client.queue("q").put("x")
+    with worker(run) as named:
+        release_one(named)
+    assert not notes
+
+
+KEEPS_ATTEMPTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy keeps the attempts that it spent")
+
+
+@pytest.mark.parametrize("goes_on", [False, pytest.param(True, marks=KEEPS_ATTEMPTS)])
+def test_a_copy_gets_its_released_item_again_after_a_resume(run, client, goes_on):
+    for item in "xy":
+        client.queue("q").put(item)
+    with worker(run) as named:
+        pickled = pickle.dumps(named)
+        for _ in range(2):
+            named.resume()
+            assert release_one(pickle.loads(pickled)) == "x"
+            if goes_on:
+                pickle.loads(pickled).step("next").counter("c").add()
+            assert named.counter("done").add() == 1
+            client.queue("q").poll()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a release that is given up does not finish its note")
+def test_every_run_gets_an_item_whose_release_a_copy_gave_up(run, client, monkeypatch):
+    def never_arrives(*note):
+        while True:
+            yield
+
+    for item in "xy":
+        client.queue("q").put(item)
+    with worker(run) as first, monkeypatch.context() as patch:
+        patch.setattr(ReleaseNotes, "add", never_arrives)
+        copy = pickle.loads(pickle.dumps(first))
+        got = copy.step("job").queue("q").receive()
+        with pytest.raises(muster.MusterError):
+            copy.with_deadline(0.5).queue("q").release(got.lease)
+        first.counter("done").add()
+    assert {client.queue("q").take() for _ in "xy"} == set("xy")
+    client.queue("q").put("z")
+    with worker(run) as rerun:
+        assert release_one(rerun) == got.value

@@ -33,7 +33,8 @@ def _record_own(follower: InLine) -> Course[None]:
             yield
         while program.unconfirmed_steps:
             step, item = next(iter(program.unconfirmed_steps.items()))
-            yield from _record(follower, step, item)
+            if not (program.inherited and (yield from notes.is_forgiven(follower, step, item))):
+                yield from _record(follower, step, item)
             if notes.are_in_use():  # A copy that is run again must begin with the same attempt.
                 yield from notes.remove(follower, step, item)
             if program.unconfirmed_steps.get(step) is item:

@@ -49,9 +49,7 @@ class Checkpoint(_OnCheckpoint):
         # These go with the state, because the other keys' length orders checkpoints, and runs get different tasks.
         in_loops = self.keys.encode_in_loops()
         stored = [state, in_loops] if in_loops and size + len(in_loops) <= primitives.MAX_PAYLOAD_BYTES else state
-        last = program.last_checkpoint
-        if last[:2] != (program.next, len(keys)):
-            last = CheckpointPlace(program.next, len(keys), 0)
+        last = program.last_checkpoint.moved_to(program.next, len(keys))
         program.moves += 1
         # A repeat keeps its serial. Otherwise its late copy would pass for a later checkpoint than a rerun's equal one.
         is_repeat = program.unanswered_store == (last, keys, state)
@@ -119,12 +117,16 @@ class Resume(_OnCheckpoint):
         call = Call(self.operation("load"), frames.UNRECORDED)
         yield from self.make(call)
         number, serial, keys, state = self.value_of(call) or (1, 0, b"", None)
-        program = self.program
+        program, notes = self.program, self.program.release_notes
+        loaded, spent_attempts = Keys.decode(keys)
+        if notes.are_in_use():  # Copies' items are forgiven too. The map stays, since copies that live on write to it.
+            for step, item in (yield from notes.unspent(self, spent_attempts)):
+                yield from notes.remove(self, step, item)
         self.is_settled = True
         program.moves += 1
         program.next = program.floor = number
         program.last_checkpoint = CheckpointPlace(number, len(keys), serial)
-        loaded, program.spent_attempts = Keys.decode(keys)
+        program.spent_attempts = spent_attempts
         if isinstance(state, list) and len(state) == 2 and isinstance(state[1], bytes):
             loaded.load_in_loops(state[1])
             state = state[0]

@@ -22,7 +22,9 @@ class CallContext:
         self.own = self.current = keys.context()
 
     def must_compare(self) -> bool:
-        return self._keys.has_loop and self._keys.has_step and not self._has_compared
+        """A twin may yet replace the checkpoint from which this run has its keys, by an equal one with other keys."""
+        keys = self._keys
+        return (keys.are_resumed or (keys.has_loop and keys.has_step)) and not self._has_compared
 
     def compare(self, request: InLine) -> Course[Result]:
         target = frames.target("queue", f"$keys/{key_of(STEP, request.program.name):x}")
@@ -33,9 +35,7 @@ class CallContext:
             self._has_compared = True
         return result
 
-    def try_another(self, request: InLine) -> Course[bool]:
-        """After DIVERGED. A run that differed may have recorded the keys, or this run's may be from a checkpoint."""
+    def try_another(self) -> bool:
+        """After DIVERGED. A run that differed may have recorded the keys."""
         tried, self.current = self.current, self.own
-        if self._keys.are_resumed and not self._has_compared:
-            yield from self.compare(request)
         return self.current != tried

@@ -21,6 +21,9 @@ class Unconfirmed:
     release: Request[Any] | None = None
     was_lost = False
 
+    #: The process that has left a release note for it.
+    noted_by: int | None = None
+
     def __init__(self, number: int, keys: Keys | None, lease: int, operation: bytes) -> None:
         #: For a step, the attempts that its key had spent before.
         self.number = number

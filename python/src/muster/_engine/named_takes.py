@@ -9,6 +9,7 @@ from .._wire.frames import Result
 from .calls import CUT_OFF, Call
 from .debts import Debtor
 from .items import Received, Unconfirmed
+from .keys import Keys
 from .leases import HeldLeases, LeaseName, Leasing
 from .numbered import Numbered
 from .procedures import Course, Debt, Procedures, RequestFailedError
@@ -164,6 +165,7 @@ class _NamedTake(Recorded, Leasing):
         name = self._given = LeaseName(self._target, grant[0])
         if isinstance(self, Numbered):
             self.program.numbered_item = name
+            self._forget_later_keys()
         received = self.program.items[name] = Received(self.request.options, record, self._if_unconfirmed(grant))
         for earlier, item in list(self.program.unanswered_confirms.items()):
             if item.identity() == received.identity():  # This one's confirm takes its place.
@@ -173,6 +175,12 @@ class _NamedTake(Recorded, Leasing):
         if record is None and self.lease is not None:
             self._held.hand_out(self.lease)
         return grant
+
+    def _forget_later_keys(self) -> None:
+        """A run that gets the item sooner makes those steps while it is held, when they do not count."""
+        self.program.keys = Keys()
+        for later in self.queued_behind():
+            later.keys = Keys()
 
     def _if_unconfirmed(self, grant: list[Any]) -> Unconfirmed | None:
         """Encodes the item before its caller can change it."""

@@ -89,7 +89,7 @@ class Numbered(Recorded):
                 return result
             if result.status is Status.DIVERGED or (result.status is Status.NOT_YOURS and program.unseen):
                 program.drop_turn()
-                if (yield from context.try_another(self)):
+                if context.try_another():
                     continue
                 raise self._diverged()
             if result.status is not Status.NOT_YOURS:

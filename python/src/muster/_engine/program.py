@@ -18,12 +18,21 @@ from .release_notes import ReleaseNotes
 from .request import Request
 from .timing import NEVER
 
+_LOW_BITS = 40
+_MOST_EARLIER = (1 << 63 - _LOW_BITS) - 1
+
 
 class CheckpointPlace(NamedTuple):
     number: int
     key_bytes: int
-    #: Counts the checkpoints at that number with as many keys.
+    #: Its low bits count the checkpoints at that number with as many keys, and the others those with fewer.
     serial: int
+
+    def moved_to(self, number: int, key_bytes: int) -> CheckpointPlace:
+        if self[:2] == (number, key_bytes):
+            return self
+        earlier = sum(divmod(self.serial, 1 << _LOW_BITS)) if number == self.number else 0
+        return CheckpointPlace(number, key_bytes, min(earlier, _MOST_EARLIER) << _LOW_BITS)
 
 
 class Program:

@@ -38,6 +38,11 @@ class ReleaseNotes:
     def add(self, writer: Procedure, step: str, item: Unconfirmed, was_lost: bool) -> Course[None]:
         self._is_in_use[0] = True
         yield from self._call(writer, "put", _key(step, item), [step, item.lease, item.operation_if(was_lost)])
+        item.noted_by = os.getpid()
+
+    def is_forgiven(self, reader: Procedure, step: str, item: Unconfirmed) -> Course[bool]:
+        """The original's resume removes the notes of copies that live on."""
+        return item.noted_by == os.getpid() and (yield from self._call(reader, "get", _key(step, item))) is None
 
     def remove(self, writer: Procedure, step: str, item: Unconfirmed) -> Course[None]:
         yield from self._call(writer, "remove", _key(step, item))

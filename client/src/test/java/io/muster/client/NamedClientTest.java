@@ -130,6 +130,9 @@ class NamedClientTest {
         cluster.next().answer(save.call().arguments());
         rerun.counter("trees").incrementAndGetAsync();
         assertThat(state.join()).hasValue(STATE);
+        Received keys = cluster.next();
+        assertThat(keys.call().identity()).isEqualTo("ada/$keys/2");
+        keys.answer(keys.call().arguments().get(0));
         assertThat(List.of(firstRun, cluster.next().call())).allSatisfy(call -> {
             assertThat(call.identity()).isEqualTo("ada#2");
             assertThat(call.view().context()).isEqualTo(TurnCalls.keyOfStep("one"));

@@ -33,6 +33,9 @@ public final class TurnCalls {
     /** The most keys between two numbered calls. */
     public static final int MAX_KEYS = 1 << 20;
 
+    /** Among a checkpoint's keys, this one begins those of spent attempts. */
+    public static final long ATTEMPTS_FOLLOW = 2;
+
     private static final byte[] TYPE_BYTES = TYPE.getBytes(UTF_8);
 
     private TurnCalls() {}

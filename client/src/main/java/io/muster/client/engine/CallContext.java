@@ -37,8 +37,9 @@ final class CallContext {
         return current;
     }
 
+    /** A twin may yet replace the checkpoint from which this run has its keys, by an equal one with other keys. */
     boolean mustCompare() {
-        return !hasCompared && keys.mixStepsWithLoops();
+        return !hasCompared && (keys.areResumed() || keys.mixStepsWithLoops());
     }
 
     void compare(Call.Listener listener) {
@@ -54,21 +55,13 @@ final class CallContext {
         calls.add(call);
     }
 
-    /** After {@code DIVERGED}. The keys may have been recorded by a run that differed, or this run's come from a checkpoint. */
+    /** After {@code DIVERGED}. The keys may have been recorded by a run that differed. */
     void tryAnother(LongConsumer sendAgain, Result diverged, Call.Listener listener, long now) {
         if (current != own) {
             current = own;
             sendAgain.accept(now);
-        } else if (hasCompared || !keys.areResumed()) {
-            listener.answered(diverged, now);
         } else {
-            compare((result, then) -> {
-                if (current == own) {
-                    listener.answered(diverged, then);
-                } else {
-                    sendAgain.accept(then);
-                }
-            });
+            listener.answered(diverged, now);
         }
     }
 

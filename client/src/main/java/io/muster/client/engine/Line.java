@@ -91,6 +91,13 @@ final class Line extends LinkedItems<Line.Entry> {
         return inOrder == 0 || last == null ? keys : last.laterKeys();
     }
 
+    /** For a receive. A run that gets its item sooner makes those steps while it is held, when they do not count. */
+    void forgetKeysAfter(Entry entry) {
+        for (Entry each = entry; each != null; each = each.newer) {
+            each.laterKeys = null;
+        }
+    }
+
     void leave(Entry entry, long now) {
         if (entry.laterKeys != null) {
             (entry.older == null ? keys : entry.older.laterKeys()).addAll(entry.laterKeys);

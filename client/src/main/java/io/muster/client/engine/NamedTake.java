@@ -170,7 +170,7 @@ final class NamedTake extends LeaseRequest implements Line.Starter {
                 number,
                 new ReceivedItems.Item(terms, request.options, place, recorded, recordOf(number, result.get(1))));
         succeed(result);
-        place.leave(Place.Use.UNUSED, now);
+        place.leave(Place.Use.HELD, now);
     }
 
     private @Nullable UnconfirmedItem recordOf(long number, Object item) {

@@ -136,6 +136,9 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
             line.leaveSettled(this, now);
             return;
         }
+        if (use == Use.HELD) {
+            line.forgetKeysAfter(this);
+        }
         if (use == Use.IN_DOUBT && waiting == null) {
             number = series.next();
             series.leaveInDoubt(asked, context().own);

@@ -7,6 +7,8 @@ interface Place {
         SETTLED,
         /** It may be, now or later. */
         IN_DOUBT,
+        /** Its item is with the caller, whose confirm will settle it. */
+        HELD,
         UNUSED
     }
 

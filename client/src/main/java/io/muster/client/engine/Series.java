@@ -3,6 +3,7 @@ package io.muster.client.engine;
 import static io.muster.client.engine.Time.MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.protocol.CheckpointSerial;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ final class Series {
     private long next = 1;
     private long floor = 1;
 
-    /** How many checkpoints have been sent since {@link #next} or the count of keys last changed. */
+    /** The {@link CheckpointSerial} of the last checkpoint that was sent since {@link #next} changed. */
     private long serial;
 
     private int storedKeyBytes;
@@ -173,7 +174,7 @@ final class Series {
 
     /** A repeat keeps its serial. Otherwise its late copy would pass for a later checkpoint than a rerun's equal one. */
     CallBody nextStore(int keyBytes, LongFunction<CallBody> withSerial) {
-        serial = keyBytes == storedKeyBytes ? serial : 0;
+        serial = keyBytes == storedKeyBytes ? serial : CheckpointSerial.afterNewKeys(serial);
         storedKeyBytes = keyBytes;
         if (unansweredStore == null || !unansweredStore.equals(withSerial.apply(serial))) {
             unansweredStore = withSerial.apply(serial + 1);

@@ -16,7 +16,7 @@ import java.util.function.LongConsumer;
 final class StepKeys {
     // A checkpoint has these among its keys.
     private static final long HAS_RECEIVE = 1;
-    static final long ATTEMPTS_FOLLOW = 2;
+    static final long ATTEMPTS_FOLLOW = TurnCalls.ATTEMPTS_FOLLOW;
 
     /** So many fit in one call beside the others. */
     private static final int MOST_IN_LOOPS = TurnCalls.MAX_KEYS / 2;

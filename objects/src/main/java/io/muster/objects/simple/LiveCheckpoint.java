@@ -106,7 +106,7 @@ public final class LiveCheckpoint implements LiveObject {
             throw arguments.bad("KEYS must have 8 bytes for each key");
         }
         long floor = floor(call.rules());
-        if (number < floor || (number == floor && isLaterThan(keys, offeredSerial, call.rules()))) {
+        if (number < floor || (number == floor && isLaterThan(offeredSerial, keys, state, call.rules()))) {
             return false;
         }
         ByteWriter all = CommonResults.begin(keys.length + state.length + 48)
@@ -124,20 +124,22 @@ public final class LiveCheckpoint implements LiveObject {
         return true;
     }
 
-    /** At one number, the run with more keys has made more steps, or finished more loops. */
-    private boolean isLaterThan(byte[] offeredKeys, long offeredSerial, LogRules rules) {
-        int keyBytes = serial > 0 && rules.ordersCheckpointsByKeys() ? storedKeyBytes() : offeredKeys.length;
-        return keyBytes == offeredKeys.length ? serial > offeredSerial : keyBytes > offeredKeys.length;
+    private boolean isLaterThan(long offeredSerial, byte[] keys, byte[] state, LogRules rules) {
+        if (serial == 0 || !rules.ordersCheckpointsByKeys()) {
+            return serial > offeredSerial;
+        }
+        var offered = CheckpointPlace.of(offeredSerial, new ByteReader(keys), CommonResults.valueOf(state));
+        return storedPlace().isLaterThan(offered);
     }
 
-    private int storedKeyBytes() {
+    private CheckpointPlace storedPlace() {
         ByteReader list = CommonResults.valueOf(StoredValues.result(stored));
         list.u8();
         list.varint();
         Values.read(list); // NUMBER
         Values.read(list); // SERIAL
         list.u8();
-        return list.natural();
+        return CheckpointPlace.of(serial, list.slice(list.natural()), list);
     }
 
     @Override

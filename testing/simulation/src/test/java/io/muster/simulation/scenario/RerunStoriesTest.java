@@ -158,6 +158,62 @@ class RerunStoriesTest extends TaskStory {
         assertThat(callAfterStepAndLoop("resumes").number()).isEqualTo(original);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateTwinCannotReplaceALaterCheckpointWhereverItsStepFell(boolean isInside) {
+        SimulatedClient ahead = runPastStepAndLoop(!isInside);
+        SimulatedClient late = runPastStepAndLoop(isInside);
+        valueOf(ahead.muster().checkpointAsync(STATE));
+        valueOf(ahead.muster().checkpointAsync(new byte[] {2}));
+
+        var saved = late.follow(late.muster().checkpointAsync(STATE));
+
+        assertThat(resultOf(saved).status()).isEqualTo(Status.SUPERSEDED);
+        assertThat(valueOf(late.muster().resumeAsync())).contains(new byte[] {2});
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateTwinMaySaveTheCheckpointFromWhichARerunWentOn(boolean isInside) {
+        valueOf(runPastStepAndLoop(!isInside).muster().checkpointAsync(STATE));
+        SimulatedClient late = runPastStepAndLoop(isInside);
+        assertThat(callAfterStepAndLoop("resumes").number()).isEqualTo(2);
+
+        assertReturns(late.follow(late.muster().checkpointAsync(STATE)), null);
+
+        assertReturns(late.follow(late.muster().counter(ON_B).incrementAndGetAsync()), 2);
+        assertThat(callAfterStepAndLoop("resumes").number()).isEqualTo(2);
+    }
+
+    @Test
+    void aStepMayComeWhileAReceiveWaitsInOneRunAndHoldsItsItemInAnother() {
+        for (boolean waits : new boolean[] {true, false}) {
+            SimulatedClient ada = clientNamed("ada", c);
+            SharedQueue jobs = ada.muster().queue(ON_A);
+            var item = jobs.receiveAsync();
+            world.runFor(SECOND);
+            assertThat(item.isDone()).isNotEqualTo(waits);
+            grow(ada, "steps", 0);
+            valueOf(clientOf(c).muster().queue(ON_A).putAsync("job"));
+            valueOf(jobs.confirmAsync(valueOf(item).lease()));
+
+            assertReturns(ada.follow(ada.muster().counter(ON_B).incrementAndGetAsync()), 2);
+        }
+    }
+
+    private SimulatedClient runPastStepAndLoop(boolean isInside) {
+        SimulatedClient ada = clientNamed("ada", c);
+        if (!isInside) {
+            grow(ada, "steps", 0);
+        }
+        var loop = work(ada, 2, _ -> {});
+        if (isInside) {
+            grow(ada, "steps", 0);
+        }
+        assertReturns(loop, null);
+        return ada;
+    }
+
     private ModelResult callAfterStepAndLoop(String run) {
         SimulatedClient ada = clientNamed("ada", c);
         Consumer<String> stepIf = time -> {
