@@ -9,7 +9,8 @@
 **Fix.** A key that the other run has inside a loop puts neither ahead (`CheckpointPlace`). It began a new serial in one run only, so a serial now also counts
 all checkpoints at its number, and that count breaks such a tie. A run that resumes with keys records them before its first numbered call.
 
-**Cost.** One more step after such a resume. In such a tie, the run that has saved more often wins, even if it saves by the clock.
+**Cost.** One more step after such a resume. With no room the run goes on without it, or it could never reach the checkpoint that makes room.
+In such a tie, the run that has saved more often wins, even if it saves by the clock.
 
 **Tests.** Those that begin with `aLateTwin` in `RerunStoriesTest`, and with `test_a_late_twin` in `python/tests/test_places.py`.
 

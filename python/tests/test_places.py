@@ -1,5 +1,6 @@
 """A named worker's place in its program depends on the program alone, and not on timing or on faults."""
 
+import itertools
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -361,3 +362,15 @@ def test_the_repeat_of_a_call_in_doubt_is_never_said_not_to_have_happened(script
     if refusal != "close":
         script.reply(refusal)
     assert isinstance(repeat.error, OutcomeUnknownError)
+
+
+def test_a_run_that_resumes_with_keys_gets_its_results_over_a_quota(client):
+    token = muster.Client().namespaces.create("resumed-over-quota", quota=1 << 20).token
+    with worker(token) as first, muster.Client(namespace=token) as other:
+        first.step("before").counter("c").add()
+        first.checkpoint(b"")
+        first.counter("ends").add()
+        fill = (status_of(other.value(f"v{at}").set, random.randbytes(100_000)) for at in itertools.count())
+        steps = (status_of(first.step(f"s{at}").counter("c").get) for at in itertools.count())
+        eventually(lambda: all(next(fill) == "FULL" for _ in range(50)) and next(steps) == "NO_ROOM")
+    assert call_after_step_and_loop(token, "resumes") == 1

@@ -6,6 +6,7 @@ the request records both kinds of keys, and any that differs only in that way us
 
 from __future__ import annotations
 
+from .._errors import Status
 from .._wire import frames
 from .._wire.frames import Result
 from .attempts import call_of_step
@@ -30,6 +31,9 @@ class CallContext:
         target = frames.target("queue", f"$keys/{key_of(STEP, request.program.name):x}")
         operation = frames.operation(target, "confirm-take", (self._keys.record(),))
         result = yield from request.make(call_of_step(operation, request.program, f"$keys/{self._number}", None))
+        if result.status is Status.NO_ROOM and not (self._keys.has_loop and self._keys.has_step):
+            self._has_compared = True  # A resumed run must get its recorded results, to reach a later checkpoint.
+            return Result(Status.OK, None)
         if not result.status:
             self.current = self._keys.context_beside(result.value)
             self._has_compared = True

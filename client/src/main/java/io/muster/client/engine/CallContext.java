@@ -3,6 +3,7 @@ package io.muster.client.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.protocol.LeaseCalls;
+import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -49,6 +50,8 @@ final class CallContext {
             if (result.value() instanceof List<?> recorded) {
                 hasCompared = true;
                 current = keys.contextBeside(recorded);
+            } else if (result.status() == Status.NO_ROOM && !keys.mixStepsWithLoops()) {
+                hasCompared = true; // A resumed run must get its recorded results, to reach a later checkpoint.
             }
             listener.answered(result, now);
         });
