@@ -1,5 +1,6 @@
 package io.muster.server;
 
+import java.util.concurrent.TimeUnit;
 import io.muster.storage.Store;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -23,7 +24,12 @@ final class FolderEdit implements AutoCloseable {
         store.flush();
         try {
             while (store.synced() < store.written()) {
-                completions.take().run();
+                Runnable completion = completions.poll(1, TimeUnit.SECONDS);
+                if (completion == null) {
+                    store.freeBytes(); // Tries again if the disk was full.
+                } else {
+                    completion.run();
+                }
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

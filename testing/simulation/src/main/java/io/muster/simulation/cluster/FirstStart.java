@@ -113,6 +113,9 @@ final class FirstStart {
 
     private void onceSynced(Runnable then) {
         store.flush();
+        if (store.isOutOfRoom()) {
+            store.freeBytes(); // Tries again.
+        }
         life.after(MILLISECOND, store.synced() < store.written() ? () -> onceSynced(then) : then);
     }
 }
