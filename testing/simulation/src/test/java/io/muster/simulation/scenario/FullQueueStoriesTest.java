@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A queue has taken all the room that there is. */
 class FullQueueStoriesTest extends Story {
@@ -43,22 +44,9 @@ class FullQueueStoriesTest extends Story {
 
     @Test
     void leasesOfSmallItemsKeepNearTheQuotaAndEveryReceiverGetsItsTurn() {
-        SimulatedClient driver = cluster.connect("driver", null);
-        Answer created = driver.follow(driver.muster().namespaces().createAsync("night", Duration.ofDays(1), MIB));
-        SimulatedClient client =
-                cluster.connect("client", (Namespace) resultOf(created).value());
+        SimulatedClient client = clientWithQuota();
         int smallItems = 1500;
-        for (int item = 0; item < smallItems; item++) {
-            assertThat(onQueue(client, "put", item).status()).isEqualTo(Status.OK);
-        }
-        fill(client, 16384);
-
-        List<Answer> receives = new ArrayList<>();
-        while (receives.size() < smallItems) {
-            receives.add(client.follow(client.muster().callAsync("queue", "jobs", "receive", 3_600_000)));
-            world.runFor(2 * MILLISECOND);
-        }
-        world.runFor(MINUTE);
+        List<Answer> receives = receiveOverTheQuota(client, smallItems);
         assertThat(receives).filteredOn(Answer::isGiven).hasSizeBetween(500, 1000);
 
         for (int confirmed = 0; confirmed < smallItems; confirmed++) {
@@ -72,6 +60,17 @@ class FullQueueStoriesTest extends Story {
     }
 
     @Test
+    @ExpectedToFail("a request that is put off is not yet in the queue's line")
+    void aTakeFarOverTheQuotaEndsAtItsWaitLimit() {
+        SimulatedClient client = clientWithQuota();
+        receiveOverTheQuota(client, 1500);
+
+        Answer take = client.follow(client.muster().queue("jobs").pollAsync(Duration.ofSeconds(1)));
+        world.runFor(5 * SECOND);
+        assertThat(take.isGiven()).isTrue();
+    }
+
+    @Test
     void aHolderKeepsItsItemOnFullNodesAndCanReleaseIt() {
         SimulatedClient client = cluster.connect("client", null);
         fill(client, 16384);
@@ -79,6 +78,27 @@ class FullQueueStoriesTest extends Story {
         fill(client, 300);
         world.runFor(MINUTE);
         assertThat(onQueue(client, "release", grant.getFirst())).isEqualTo(ModelResult.ok(true));
+    }
+
+    private SimulatedClient clientWithQuota() {
+        SimulatedClient driver = cluster.connect("driver", null);
+        Answer created = driver.follow(driver.muster().namespaces().createAsync("night", Duration.ofDays(1), MIB));
+        return cluster.connect("client", (Namespace) resultOf(created).value());
+    }
+
+    private List<Answer> receiveOverTheQuota(SimulatedClient client, int smallItems) {
+        for (int item = 0; item < smallItems; item++) {
+            assertThat(onQueue(client, "put", item).status()).isEqualTo(Status.OK);
+        }
+        fill(client, 16384);
+
+        List<Answer> receives = new ArrayList<>();
+        while (receives.size() < smallItems) {
+            receives.add(client.follow(client.muster().callAsync("queue", "jobs", "receive", 3_600_000)));
+            world.runFor(2 * MILLISECOND);
+        }
+        world.runFor(MINUTE);
+        return receives;
     }
 
     private void fillAndDrain(SimulatedClient client, String method, int itemBytes) {
