@@ -1,12 +1,12 @@
 package io.muster.server;
 
-import java.util.concurrent.TimeUnit;
 import io.muster.storage.Store;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 
 /** A data folder that the calling thread writes to before any node runs on it. */
 final class FolderEdit implements AutoCloseable {

@@ -30,8 +30,8 @@ record PieceShapes(GroupNamespaces namespaces, NamespaceState space) {
     void check(StoredObject piece, PieceRoom room) {
         long batch = ((StagedWrites) piece.live).batch;
         boolean mustWait = false;
-        for (var map : space.room.shapes.writesOf(piece).entrySet()) {
-            MapShapes staged = space.room.shapes.of(map.getKey());
+        for (var map : space.shapes.writesOf(piece).entrySet()) {
+            MapShapes staged = space.shapes.of(map.getKey());
             boolean hasUncheckedMerges = map.getValue().merges() && !room.isCheckedByHome(map.getKey());
             if (staged.hasOneBatch() && !hasUncheckedMerges) {
                 continue;

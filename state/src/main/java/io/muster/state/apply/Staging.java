@@ -159,7 +159,7 @@ public final class Staging {
     private void admit(
             NamespaceState space, CallView call, long key, StoredObject piece, PieceRoom room, boolean full) {
         StagedWrites staged = (StagedWrites) piece.live;
-        space.room.shapes.add(piece);
+        space.shapes.add(piece);
         try {
             if (host.rules().checksShapesByKey()) {
                 staged.stagedAt = namespaces.clocks.now;
@@ -174,7 +174,7 @@ public final class Staging {
             }
             host.account.settle();
         } catch (Refusal e) {
-            space.room.shapes.remove(piece);
+            space.shapes.remove(piece);
             throw e;
         }
         add(space, key, piece);
@@ -260,7 +260,7 @@ public final class Staging {
             }
         }
         space.objects.reweigh(key, object);
-        space.room.shapes.onChanged(object);
+        space.shapes.onChanged(object);
         if (staged.failure() != null) {
             return Values.result(staged.failure());
         }

@@ -21,7 +21,11 @@ public final class NamespaceState {
 
     public final long generation;
     public final KeyTable<StoredObject> objects = new KeyTable<>();
-    public final WaitingRoom room = new WaitingRoom();
+
+    /** Each staged piece has a timer for as long as it exists. */
+    public final PendingShapes shapes = new PendingShapes();
+
+    public final WaitingRoom room = new WaitingRoom(shapes::add, shapes::remove);
     public final Clients clients;
     public boolean sealed;
 

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One namespace's waiters and timers, by object and by time. */
@@ -16,9 +17,8 @@ public final class WaitingRoom {
     private static final int BYTES_PER_WAITER = 128;
     private static final int BYTES_PER_OBJECT = 320;
 
-    /** Each staged piece has a timer for as long as it exists. */
-    public final PendingShapes shapes = new PendingShapes();
-
+    private final Consumer<StoredObject> onListed;
+    private final Consumer<StoredObject> onUnlisted;
     private final Set<Waits> byObject = new LinkedHashSet<>();
     private final TreeSet<Alarm> alarms = new TreeSet<>(Alarm.ORDER);
 
@@ -28,6 +28,12 @@ public final class WaitingRoom {
     private final IntSet lockedSlots = new IntOpenHashSet(0);
 
     private long waiterCount;
+
+    /** They hear when an object begins and ceases to have waiters or a timer. */
+    WaitingRoom(Consumer<StoredObject> onListed, Consumer<StoredObject> onUnlisted) {
+        this.onListed = onListed;
+        this.onUnlisted = onUnlisted;
+    }
 
     public Collection<Intent> intents() {
         return intents;
@@ -143,7 +149,7 @@ public final class WaitingRoom {
     private void list(Waits waits) {
         byObject.add(waits);
         waits.room = this;
-        shapes.add(waits.object);
+        onListed.accept(waits.object);
         if (waits.object.live instanceof Intent intent && intents.add(intent) && intent.locks) {
             lockedSlots.add(Slots.ofKey(waits.key));
         }
@@ -151,7 +157,7 @@ public final class WaitingRoom {
 
     private void unlist(Waits waits) {
         byObject.remove(waits);
-        shapes.remove(waits.object);
+        onUnlisted.accept(waits.object);
         if (waits.object.live instanceof Intent intent && intents.remove(intent) && intent.locks) {
             lockedSlots.remove(Slots.ofKey(waits.key));
         }
