@@ -13,3 +13,15 @@ Figures are milliseconds, in the order of the runs. The last row is how long the
 
 A round's p99 is higher in all six pairs, and that has not been traced. `mix` follows the waiting more closely than the build, so these runs
 do not show what the log's padding costs, which only the second build has.
+
+## With the fixes to disks, queues and checkpoints
+
+| | 31de2fe4 | 88e7fc35 |
+|---|---|---|
+| `round`, median | 53, 52, 53 | 52, 62, 54 |
+| Its p99 | 83, 95, 82 | 102, 122, 111 |
+| `mix`, median | 6.1, 5.9, 7.1 | 6.2, 13.2, 8.3 |
+| Its p99 | 19, 19, 37 | 17, 44, 29 |
+| Waiting | 3, 2, 2 | 3, 56, 12 |
+
+The one quiet pair is level, apart from a round's p99, which is now higher in all nine pairs.

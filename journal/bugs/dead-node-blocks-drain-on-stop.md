@@ -10,3 +10,5 @@
 of that the node stops, and says why. Counting moved replicas instead would give up a sound move that takes longer.
 
 **Tests.** `DrainIT.aNodeThatCannotDrainBesideADeadOneStopsAndSaysWhy`.
+
+**The case no longer measures,** probably because it sizes its disk by the space in use, which now includes the room that a node holds in advance.

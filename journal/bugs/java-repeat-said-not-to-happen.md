@@ -12,3 +12,6 @@ after `close`, got `DidNotHappenException`.
 **Tests.** `RerunStoriesTest.aRepeatOfWhatMayHaveHappenedIsNeverSaidNotToHave`.
 
 **Python's client** has the same fix, shown by `test_the_repeat_of_a_call_in_doubt_is_never_said_not_to_have_happened` in `python/tests/test_places.py`. It had made the same mistake for a checkpoint after `close`, and for a checkpoint, step or chosen number that got `DENIED`.
+
+**The case no longer measures.** It drops all replies, and a checkpoint now waits for one before it sends its store, so the store is truly not sent.
+`RerunStoriesTest.aRepeatOfWhatMayHaveHappenedIsNeverSaidNotToHave` stalls the store's own answer instead.
