@@ -188,6 +188,9 @@ public final class SeededRun {
                 "the exit of drained nodes",
                 () -> cluster.members().stream()
                         .noneMatch(machine -> cluster.newestMap().hasRemoved(machine.id())));
+        await(
+                "the proof of every copied folder",
+                () -> cluster.members().stream().noneMatch(Machine::runsOnUnprovenCopy));
         cluster.compareReplicas();
         if (endsWithRestore) {
             nemesis.dismissOperator();

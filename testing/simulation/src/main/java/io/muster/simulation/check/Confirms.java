@@ -17,6 +17,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class Confirms {
 
     private final List<Grant> owed = new ArrayList<>();
     private final Set<Owned> inErrors = new HashSet<>();
+    private final Set<Owned> putBack = new HashSet<>();
     private final List<String> breaches = new ArrayList<>();
 
     private record Owned(
@@ -77,6 +79,11 @@ public final class Confirms {
             }
         }
         return result;
+    }
+
+    boolean hasPutBack(Exchange take) {
+        return putBack.contains(
+                new Owned(take.caller(), take.request().name(), take.result().item()));
     }
 
     /** The caller may do as it likes with an error's item. */
@@ -175,13 +182,18 @@ public final class Confirms {
 
         private void notePut(long requestId, CallView call) {
             String queue = call.name().toString();
-            if ((owed.isEmpty() && inErrors.isEmpty()) || !grants.containsKey(List.of(caller, queue))) {
+            if (!grants.containsKey(List.of(caller, queue))) {
                 return;
             }
             Owned item = new Owned(
                     caller, queue, ModelResult.ok(Values.read(call.arguments())).item());
             if (inErrors.contains(item)) {
                 breaches.add("an error's item was put back too: " + item);
+            }
+            // The put may leave before the take's end has reached the history.
+            if (Stream.concat(owed.stream(), grantsOf(caller, queue).values().stream())
+                    .anyMatch(grant -> grant.confirmedAt > 0 && grant.owned.equals(item))) {
+                putBack.add(item);
             }
             byRequestId.put(requestId, result -> {
                 if (result.isOk() || result.saysNamespaceIsGone()) {

@@ -43,6 +43,7 @@ public final class History {
     private final Map<List<String>, Long> lastConfirms = new HashMap<>();
 
     private final ClusterTime time;
+    private final boolean hasFrames;
 
     private record Span(long from, long to) {}
 
@@ -63,12 +64,17 @@ public final class History {
     }
 
     public History(ClusterTime time) {
+        this(time, true);
+    }
+
+    private History(ClusterTime time, boolean hasFrames) {
         this.time = time;
+        this.hasFrames = hasFrames;
     }
 
     /** The history of a record from a real cluster. At a tie a sending comes before an answer, which assumes the least. */
     public static History of(List<Exchange> record) {
-        History history = new History(new ClusterTime(() -> 0));
+        History history = new History(new ClusterTime(() -> 0), false);
         for (Exchange exchange : record) {
             history.attemptsAt(0, exchange).add(exchange.during(exchange.sent(), exchange.answered() + 1));
             ModelRequest request = exchange.request();
@@ -258,6 +264,7 @@ public final class History {
                 .filter(attempts -> attempts.getFirst().request().isTake()
                         && attempts.getFirst().request().name().equals(first.name()))
                 .toList();
+        var wire = new Takes.Wire(hasFrames, receives.at(first.name()), this::hasSentConfirm, confirms::hasPutBack);
         Linearizability.check(
                 Model.of(first.type()),
                 first.type().equals("queue")
@@ -265,9 +272,8 @@ public final class History {
                                         calls,
                                         takes,
                                         take -> time.mostRepeats(millisTaken(take), LeaseLedger.TERM_MILLIS),
-                                        this::hasSentConfirm,
                                         this::lastInstantWithinLimit,
-                                        receives.at(first.name()))
+                                        wire)
                                 .inSteps()
                         : calls);
     }

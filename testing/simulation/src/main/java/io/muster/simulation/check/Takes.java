@@ -23,28 +23,35 @@ final class Takes {
     private final List<List<Exchange>> takes;
 
     private final ToLongFunction<Exchange> mostRepeats;
-    private final Predicate<Exchange> hasSentConfirm;
     private final ToLongFunction<Exchange> lastInstantWithinLimit;
 
-    /** Empty if the clients' frames were not seen. */
-    private final List<Receive> receives;
+    private final Wire wire;
 
     /** Those of the takes that are known to have made just one, and were told what became of it. */
     private final Set<Receive> followed = new HashSet<>();
+
+    /**
+     * What the clients' frames showed.
+     *
+     * @param wasSeen false for a real cluster's record, which has no frames
+     */
+    record Wire(
+            boolean wasSeen,
+            List<Receive> receives,
+            Predicate<Exchange> hasSentConfirm,
+            Predicate<Exchange> hasPutBack) {}
 
     Takes(
             List<Exchange> calls,
             List<List<Exchange>> takes,
             ToLongFunction<Exchange> mostRepeats,
-            Predicate<Exchange> hasSentConfirm,
             ToLongFunction<Exchange> lastInstantWithinLimit,
-            List<Receive> receives) {
+            Wire wire) {
         this.calls = calls;
         this.takes = takes;
         this.mostRepeats = mostRepeats;
-        this.hasSentConfirm = hasSentConfirm;
         this.lastInstantWithinLimit = lastInstantWithinLimit;
-        this.receives = receives;
+        this.wire = wire;
         calls.stream()
                 .filter(call -> call.request().isTake()
                         && call.isConclusive()
@@ -80,9 +87,12 @@ final class Takes {
         } else if (!call.request().isTake()) {
             return List.of(call.request());
         } else if (call.isUnknown() && item != null && call.identity() == null) {
-            return List.of(step(call, "take-in-hand", taker, item), step(call, "put-back", taker, item));
+            ModelRequest removal = step(call, "take-in-hand", taker, item);
+            return !wire.wasSeen || wire.hasPutBack.test(call)
+                    ? List.of(removal, step(call, "put-back", taker, item))
+                    : List.of(removal);
         } else if (call.isUnknown()) {
-            return call.identity() != null || hasSentConfirm.test(call)
+            return call.identity() != null || wire.hasSentConfirm.test(call)
                     ? List.of(step(call, "take-unseen", taker, itemsReturned()))
                     : List.of();
         } else if (item != null) {
@@ -99,7 +109,7 @@ final class Takes {
     /** Only a further request, or a copy of the first, can learn that a delete took the take's grant. */
     private boolean hasAskedAgain(Exchange take) {
         List<Receive> made = receivesOf(take);
-        return receives.isEmpty() || made.size() > 1 || made.stream().anyMatch(each -> each.isCopied);
+        return !wire.wasSeen || made.size() > 1 || made.stream().anyMatch(each -> each.isCopied);
     }
 
     private List<Exchange> attemptsAt(Exchange take) {
@@ -115,7 +125,7 @@ final class Takes {
     /** All that may have brought the take its answer, in any run of its client. */
     private List<Receive> receivesOf(Exchange take) {
         List<Exchange> attempts = attemptsAt(take);
-        return receives.stream()
+        return wire.receives.stream()
                 .filter(each -> each.sent < take.answered())
                 .filter(each -> attempts.stream()
                         .anyMatch(attempt -> each.caller.equals(attempt.caller()) && attempt.sent() < each.sent))
@@ -146,9 +156,9 @@ final class Takes {
 
     /** How many leases that the model does not follow may not have expired by the call's start. */
     private long straysDuring(Exchange call) {
-        return receives.isEmpty()
+        return !wire.wasSeen
                 ? Long.MAX_VALUE
-                : receives.stream()
+                : wire.receives.stream()
                         .filter(each -> each.sent < call.answered() && call.sent() < each.expired)
                         .filter(each -> !followed.contains(each))
                         .count();

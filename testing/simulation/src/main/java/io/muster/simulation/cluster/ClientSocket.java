@@ -33,6 +33,7 @@ public final class ClientSocket implements Link {
     private final Machine machine;
     private final Listener listener;
     private final Consumer<byte[]> afterSending;
+    private final Consumer<byte[]> onArrival;
     private final Stream toNode = new Stream();
     private final Stream toClient = new Stream();
     private @Nullable NodeEnd nodeEnd;
@@ -47,7 +48,9 @@ public final class ClientSocket implements Link {
             SimulatedProcess client,
             Machine machine,
             Listener listener,
-            Consumer<byte[]> afterSending) {
+            Consumer<byte[]> afterSending,
+            Consumer<byte[]> onArrival) {
+        this.onArrival = onArrival;
         this.afterSending = afterSending;
         this.cluster = cluster;
         confirms = cluster.history().confirms.newTap(client.toString());
@@ -169,6 +172,13 @@ public final class ClientSocket implements Link {
         }
     }
 
+    private void deliver(byte[] frames, int from, int to) {
+        if (to == frames.length) {
+            onArrival.accept(frames);
+        }
+        listener.received(frames, from, to - from);
+    }
+
     private void tellClient(Runnable news) {
         toClient.send(() -> client.run(() -> {
             if (!closedAtClient) {
@@ -266,9 +276,9 @@ public final class ClientSocket implements Link {
                 world.witness(bytes);
                 confirms.fromNode(bytes);
                 int cut = cluster.dice().nextInt(4 * length + 1);
-                tellClient(() -> listener.received(bytes, 0, Math.min(cut + 1, length)));
+                tellClient(() -> deliver(bytes, 0, Math.min(cut + 1, length)));
                 if (cut + 1 < length) {
-                    tellClient(() -> listener.received(bytes, cut + 1, length - cut - 1));
+                    tellClient(() -> deliver(bytes, cut + 1, length));
                 }
             }
         }

@@ -35,6 +35,11 @@ public final class Cluster {
     /** A node takes the rest of a step for a pause of its own, and does not count it. */
     private static final long MILLIS_PER_CLOCK_STEP = 110;
 
+    /** It is kept current, and leads to any member. */
+    static final String DNS_NAME = "cluster:7400";
+
+    private static final int CLIENTS_PER_USER_OF_DNS = 8;
+
     private final World world;
     private final Setup setup;
     private final Dice dice;
@@ -193,7 +198,7 @@ public final class Cluster {
         return clients.stream().filter(client -> client.process().isAlive()).toList();
     }
 
-    /** For a client that knows every member, and never gives up on a call. */
+    /** For a client that knows every member or a name for them all, and never gives up on a call. */
     public Muster.Builder builder() {
         // A stray copy of a folder is at no member's address. An old run's token would clash with a new cluster's id.
         String id = members().stream()
@@ -202,6 +207,9 @@ public final class Cluster {
                 .map(each -> each + "@")
                 .findFirst()
                 .orElse("");
+        if (setup.hasDnsName && !id.isEmpty() && clients.size() % CLIENTS_PER_USER_OF_DNS == 0) {
+            return Muster.builder().addresses(id + DNS_NAME).deadline(SimulatedClient.PATIENT);
+        }
         // Without an id, only the founders' first addresses are sure to count as members'.
         boolean isBeingFounded = id.isEmpty() && earlierClusterIds.isEmpty();
         Stream<String> addresses = isBeingFounded

@@ -164,6 +164,10 @@ public final class Machine {
         return running == null ? List.of() : running.status().replicas();
     }
 
+    public boolean runsOnUnprovenCopy() {
+        return replicas().stream().anyMatch(ReplicaReport::copied);
+    }
+
     public Optional<ReplicaReport> replica(int group) {
         return running == null
                 ? Optional.empty()

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -20,7 +21,7 @@ final class ReplicaAudit {
     private final World world;
     private final Map<EntryId, List<Copy>> entries = new HashMap<>();
 
-    /** The machines that were given a folder after the entry had been logged in it. */
+    /** The machines that were given a folder after the entry had been logged in it, and have not logged it again. */
     private final Map<EntryId, List<Machine>> heirs = new HashMap<>();
 
     private final Map<StateId, Digest> digests = new HashMap<>();
@@ -57,6 +58,7 @@ final class ReplicaAudit {
             }
         }
         copies.add(copy);
+        Optional.ofNullable(heirs.get(id)).ifPresent(machines -> machines.remove(copy.machine));
         firstOfTerm.putIfAbsent(List.of((long) id.group, id.term), id);
     }
 

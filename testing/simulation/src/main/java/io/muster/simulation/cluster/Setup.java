@@ -54,6 +54,7 @@ public final class Setup {
     boolean foundersMeet;
 
     boolean keepsTwins;
+    boolean hasDnsName;
 
     private final List<ObjectType> moreTypes = new ArrayList<>();
     NodeSettings node = NodeSettings.defaults(MEMORY_BYTES);
@@ -76,6 +77,7 @@ public final class Setup {
             setup.groups(dice.oneOf(1, 1, 2, 3, 4), setup.nodes >= 5 && dice.chance(0.5) ? 5 : ClusterMap.REPLICAS);
         }
         setup.foundersMeet = true;
+        setup.hasDnsName = true;
         setup.relays = dice.between(1, 2);
         setup.networkLatency = dice.spread(50 * MICROSECOND, 10 * MILLISECOND);
         setup.diskLatency = dice.spread(100 * MICROSECOND, 20 * MILLISECOND);

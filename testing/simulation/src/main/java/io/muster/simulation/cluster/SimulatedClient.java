@@ -277,7 +277,7 @@ public final class SimulatedClient {
 
     private final class Surroundings implements Environment {
         private final List<String> firstAddresses = cluster.memberAddresses();
-        private boolean sleptThroughReplacement;
+        private final KnownAddresses known = new KnownAddresses(cluster);
 
         @Override
         public long nanoTime() {
@@ -302,11 +302,8 @@ public final class SimulatedClient {
         @Override
         public Link open(String address, Link.Listener listener) {
             world.note(process, "connects to " + address);
-            List<String> beforeSleep = socket == null ? firstAddresses : socket.addressesWhenClosed();
-            sleptThroughReplacement |= !beforeSleep.isEmpty()
-                    && beforeSleep.stream().map(cluster::machineAt).noneMatch(Machine::isMember);
-            socket =
-                    new ClientSocket(cluster, process, resolve(address), listener, frame -> afterSending.accept(frame));
+            socket = new ClientSocket(
+                    cluster, process, resolve(address), listener, frame -> afterSending.accept(frame), known::read);
             sockets.removeIf(ClientSocket::isClosed);
             sockets.add(socket);
             return socket;
@@ -314,8 +311,15 @@ public final class SimulatedClient {
 
         /** The manual says that a client which sleeps while all nodes change needs a name that is kept current. */
         private Machine resolve(String address) {
-            Machine named = cluster.machineAt(address);
-            return sleptThroughReplacement && !named.isMember() ? dice.pick(cluster.members()) : named;
+            if (address.equals(Cluster.DNS_NAME)) {
+                world.count(process, "client dialed the cluster's name");
+            } else if (known.isStranded(socket == null ? firstAddresses : socket.addressesWhenClosed())
+                    && !cluster.machineAt(address).isMember()) {
+                world.count(process, "stranded client led to a member");
+            } else {
+                return cluster.machineAt(address);
+            }
+            return dice.pick(cluster.members());
         }
 
         @Override

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,33 +93,53 @@ final class DiskLosses {
     /** Null if no disk may be lost now. The node that is still recovering can always lose its disk again. */
     @Nullable
     Machine claim(Machine wanted) {
-        claimAll(List.of(wanted));
-        return harmed.size() == 1 ? cluster.machineOf(harmed.getFirst()) : null;
+        boolean granted = claimAll(List.of(wanted));
+        return granted || harmed.size() == 1 ? cluster.machineOf(harmed.getFirst()) : null;
     }
 
     /** Returns false if some disk is harmed already. */
     boolean claimAll(List<Machine> wanted) {
         noticeStartOver();
+        List<Machine> doubtful =
+                Stream.concat(wanted.stream(), excusedCopiesBeside(wanted)).toList();
         boolean granted = harmed.isEmpty()
                 && !reserved
                 && (cluster.haveFoundersMet() || wanted.stream().noneMatch(machine -> machine.id() == 0))
                 && wanted.stream().allMatch(machine -> machine.id() >= 0)
-                && mayHarm(wanted);
+                && mayHarm(doubtful);
         if (granted) {
             isSoleVoterHarmed = isSoleVoter(wanted.getFirst().id());
             if (!isEverythingReplicated()) {
                 cluster.world().count(wanted, "disk harmed while a group may have under three voters");
             }
-            harmed = wanted.stream().map(Machine::id).toList();
+            if (copiesBeside(wanted).findAny().isPresent()) {
+                cluster.world()
+                        .count(
+                                wanted,
+                                "disk harmed beside an unproven copy"
+                                        + (doubtful.equals(wanted) ? " in a healthy cluster" : ""));
+            }
+            harmed = doubtful.stream().map(Machine::id).toList();
             watchRecovery();
         }
         return granted;
     }
 
+    /** A learner's old folder is in no group's voters yet, and may still be refused. That is no excuse once {@code status} says healthy. */
+    private Stream<Machine> excusedCopiesBeside(List<Machine> wanted) {
+        return copiesBeside(wanted).filter(_ -> !cluster.health().isHealthy());
+    }
+
+    private Stream<Machine> copiesBeside(List<Machine> wanted) {
+        return cluster.members().stream()
+                .filter(machine ->
+                        machine.runsOnUnprovenCopy() && wanted.stream().noneMatch(other -> other.id() == machine.id()));
+    }
+
     /** Two wrong folders give no wrong answer only where a third replica is left. */
     private boolean mayHarm(List<Machine> wanted) {
         return wanted.size() > 1
-                ? !keepsRepairable && isEverythingReplicated()
+                ? wanted.size() == 2 && !keepsRepairable && isEverythingReplicated()
                 : (!keepsRepairable && harmsSoleVoters)
                         || !isSoleVoter(wanted.getFirst().id());
     }
@@ -309,9 +330,6 @@ final class DiskLosses {
                 .filter(replica -> !replica.recovering() && !replica.lost())
                 .map(ReplicaReport::group)
                 .toList();
-        if (machine.replicas().stream().anyMatch(ReplicaReport::copied)) {
-            return false; // A learner's old folder is in no group's voters yet, and may still be refused.
-        }
         // A folder left behind takes itself for trusted, so it is the primaries that tell whether it has been let in.
         return cluster.members().stream()
                 .flatMap(member -> member.replicas().stream())

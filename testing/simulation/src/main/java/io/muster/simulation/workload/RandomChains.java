@@ -42,9 +42,9 @@ final class RandomChains implements Workload {
     private boolean finishing;
 
     private record Chain(List<List<ModelRequest>> stages, List<String> identities) {
-        boolean beginsLike(@Nullable Chain other) {
+        boolean beginsLike(Chain other) {
             List<ModelRequest> own = stages.getFirst();
-            List<ModelRequest> others = other == null ? List.of() : other.stages.getFirst();
+            List<ModelRequest> others = other.stages.getFirst();
             return IntStream.range(0, Math.min(own.size(), others.size()))
                     .anyMatch(i ->
                             own.get(i).withWaitLimit(0).equals(others.get(i).withWaitLimit(0)));
@@ -76,11 +76,9 @@ final class RandomChains implements Workload {
             }
             program.add(draw());
         }
-        Chain chain = program.get(place);
-        if (chain.beginsLike(leftInDoubt.get(run))) {
-            play(run, place + 1); // It has that chain's numbers, so an equal call is a retry, and may get its record.
-            return;
-        }
+        // It has the numbers of the one left in doubt, so an equal call is that one's retry, and may get its record.
+        Chain inDoubt = leftInDoubt.get(run);
+        Chain chain = inDoubt != null && program.get(place).beginsLike(inDoubt) ? inDoubt : program.get(place);
         Muster view = !finishing && dice.chance(impatience)
                 ? run.muster().withDeadline(Duration.ofMillis(dice.spread(2, 500)))
                 : run.muster();

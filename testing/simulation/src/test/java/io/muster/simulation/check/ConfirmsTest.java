@@ -40,7 +40,21 @@ class ConfirmsTest {
     }
 
     @Test
-    void orUntilTheCloserHasIt() {
+    void anItemWhosePutWasSeenReturnsOnce() {
+        history.answered(
+                history.sent("bob", 0, null, ModelRequest.of("queue", "jobs", "put", "job")), ModelResult.ok(1));
+        history.answered(take, ModelResult.NO_ANSWER);
+        call("size", 0);
+        call("poll", "job");
+        assertThatThrownBy(history::check).hasMessageContaining("not linearizable");
+        send("put", "job");
+        history.check();
+        call("poll", "job");
+        assertThatThrownBy(history::check).hasMessageContaining("not linearizable");
+    }
+
+    @Test
+    void anItemIsNotOwedOnceTheCloserHasIt() {
         history.answered(take, ModelResult.NO_ANSWER);
         confirms.gaveCloser("ada", List.of("another"));
         assertThat(confirms.owedBy("ada")).containsExactly("job");
@@ -61,6 +75,11 @@ class ConfirmsTest {
         history.answered(take, new ModelResult(Status.NO_ANSWER, "job"));
         confirms.gaveCloser("ada", List.of("job"));
         assertThatThrownBy(history::check).hasMessageContaining("closer too");
+    }
+
+    private void call(String method, Object result) {
+        history.answered(
+                history.sent("bob", 0, null, ModelRequest.of("queue", "jobs", method)), ModelResult.ok(result));
     }
 
     private void send(String method, Object argument) {

@@ -212,14 +212,29 @@ class HistoryTest {
     }
 
     @Test
-    void anItemThatATakeHadNoTimeToReturnIsPutBackOnce() {
+    void anItemThatNobodyPutBackDoesNotReturn() {
         call(put(1), 1);
         call(put(2), 2);
         history.answered(send(TAKE), new ModelResult(Status.NO_ANSWER, 1L));
         call(SIZE, 1);
         call(POLL, 2);
-        call(POLL, 1);
         isBrokenBy(() -> call(POLL, 1), "not linearizable");
+    }
+
+    @Test
+    void onlyARecordWithoutFramesLetsAnyTakeHaveAskedAgain() {
+        List<Exchange> record = new ArrayList<>();
+        IntStream.range(0, 10)
+                .forEach(item -> record.add(new Exchange(
+                        "ada", false, null, put(item), 3L * item, 3L * item + 1, ModelResult.ok(item + 1))));
+        record.add(new Exchange("bob", false, null, TAKE, 40, 50, ModelResult.error(Status.DELETED)));
+        record.add(new Exchange("ada", false, null, DELETE, 42, 44, ModelResult.ok(true)));
+        assertThatCode(History.of(record)::check).doesNotThrowAnyException();
+
+        putMoreThanStraysCanHold();
+        Exchange take = send(TAKE);
+        call(DELETE, true);
+        isBrokenBy(() -> fail(take, Status.DELETED), "not linearizable");
     }
 
     @Test

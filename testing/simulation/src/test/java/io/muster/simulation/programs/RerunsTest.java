@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * A faithful rerun must get the original results and finish. Any other gets them or a refusal, which changes nothing.
  */
 class RerunsTest {
-    private static final int PROGRAMS = Integer.getInteger("programs", 20);
+    private static final int PROGRAMS = Integer.getInteger("programs", 40);
     private static final int LENGTH = 10;
 
     private final Tally tally = new Tally();
