@@ -148,6 +148,7 @@ def test_tasks_share_one_client_across_loops(run):
 
 @pytest.mark.parametrize("name", [None, "worker"])
 def test_a_take_cancelled_at_any_moment_loses_no_item(client, run, name):
+    cancelled = set()
     for item in range(100):
         client.queue("q").put(item)
 
@@ -159,7 +160,9 @@ def test_a_take_cancelled_at_any_moment_loses_no_item(client, run, name):
                 for _ in range(attempt % 5):
                     await asyncio.sleep(0)
                     time.sleep(0.002)
-                taken.append(await taker.queue("q").take(limit=5) if await was_cancelled(take) else take.result())
+                if await was_cancelled(take):
+                    cancelled.add(attempt)
+                taken.append(await taker.queue("q").take(limit=5) if attempt in cancelled else take.result())
         return taken
 
     async def was_cancelled(task):
@@ -168,7 +171,12 @@ def test_a_take_cancelled_at_any_moment_loses_no_item(client, run, name):
         return task.cancelled()
 
     taken = asyncio.run(take_all())
-    assert (taken if name else sorted(taken)) == list(range(100))  # What is put back goes to the end.
+    assert (taken if name else sorted(taken)) == list(range(100))
+    in_place = list(range(100))
+    for attempt, item in enumerate(taken):
+        if attempt in cancelled and in_place[:1] != [item]:
+            del in_place[:1]  # The cancelled take has put it back, at the end.
+        assert not in_place or in_place.pop(0) == item, (attempt, taken, cancelled)
     assert client.queue("q").size() == 0
 
 

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,11 @@ class FullHeapsIT extends LocalClusterFixture {
                             MusterException.class,
                             refusal -> assertThat(refusal.status()).isEqualTo(Status.NO_ROOM));
             named.checkpoint(new byte[1]);
+            int firstRefused = (int) queued.stream()
+                    .takeWhile(call -> !call.isCompletedExceptionally())
+                    .count();
+            assertThat(onceThereIsRoom(() -> named.callAsync("map", "model", "put-if-absent", "k" + firstRefused, 0)))
+                    .isEqualTo(vector(firstRefused));
 
             assertThatThrownBy(() -> IntStream.range(0, MEBIBYTES)
                             .forEach(i -> named.call("map", "model", "put-if-absent", "k" + i, 0)))
@@ -73,13 +79,7 @@ class FullHeapsIT extends LocalClusterFixture {
                             .thenCompose(_ -> muster.callAsync("map", "model", "set", "k" + i, vector(i))));
             // The merge needs a vector under every key, and there is room again once the burst's results are freed.
             for (int i : refused) {
-                IntFunction<CompletableFuture<?>> set =
-                        _ -> muster.callAsync("map", "model", "set", "k" + i, vector(i));
-                assertThat(Polling.await(
-                                DEADLINE,
-                                Duration.ofMillis(100),
-                                () -> burst(1, set).isEmpty()))
-                        .isTrue();
+                onceThereIsRoom(() -> muster.callAsync("map", "model", "set", "k" + i, vector(i)));
             }
             burst(1, _ -> muster.callAsync("map", "model", "merge-all", sparseUpdate()));
             burst(1, _ -> muster.callAsync("map", "counts", "merge-all", manyCounts()));
@@ -126,6 +126,16 @@ class FullHeapsIT extends LocalClusterFixture {
                 .contains("-OOM ");
         assertThat(endOfReplies(port, "MUSTER.CALL value k set " + text + "\r\n"))
                 .contains("-FULL ");
+    }
+
+    private static Object onceThereIsRoom(Supplier<CompletableFuture<?>> call) throws Exception {
+        List<CompletableFuture<?>> tries = new ArrayList<>();
+        assertThat(Polling.await(DEADLINE, Duration.ofMillis(100), () -> {
+                    tries.add(call.get());
+                    return burst(1, _ -> tries.getLast()).isEmpty();
+                }))
+                .isTrue();
+        return tries.getLast().join();
     }
 
     /** Each call is made or refused for want of room. Returns the numbers of the latter. */

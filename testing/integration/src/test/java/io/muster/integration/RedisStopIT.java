@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RedisStopIT {
     @Test
-    void theTakeOfARedisClientWhoseNodeStoppedRemovesNoItem(@TempDir Path scratch) throws Exception {
+    void theTakeOfARedisClientWhoseNodeStopsIsWithdrawnAndRemovesNoItem(@TempDir Path scratch) throws Exception {
         LocalCluster cluster = LocalCluster.create(scratch.resolve("cluster"), 1);
         try {
             cluster.startAll();
@@ -26,6 +26,9 @@ class RedisStopIT {
                         .write("PING\r\nMUSTER.CALL CLIENT ada SEQ 1 queue jobs take\r\n".getBytes(UTF_8));
                 assertThat(taker.getInputStream().readNBytes(7)).asString(UTF_8).isEqualTo("+PONG\r\n");
                 cluster.stop();
+                assertThat(taker.getInputStream().readAllBytes())
+                        .asString(UTF_8)
+                        .startsWith("-WITHDRAWN");
             }
             cluster.startAll();
             cluster.awaitHealthy();

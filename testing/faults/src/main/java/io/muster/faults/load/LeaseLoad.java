@@ -7,6 +7,7 @@ import io.muster.simulation.check.ClusterTime;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.model.ModelResult;
 import io.muster.simulation.workload.LeaseContest;
+import io.muster.simulation.workload.LeaseContest.Closing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,13 +140,15 @@ public final class LeaseLoad implements Load, LeaseContest.Host {
         }
 
         @Override
-        public void close(Consumer<Boolean> next) {
+        public void close(Consumer<Closing> next) {
             Thread.startVirtualThread(() -> {
                 try {
+                    long began = System.nanoTime();
                     muster.close();
-                    onceAnswered(() -> next.accept(true));
+                    boolean wasPrompt = System.nanoTime() - began < LeaseContest.PROMPT_CLOSE.toNanos();
+                    onceAnswered(() -> next.accept(wasPrompt ? Closing.PROMPT : Closing.SLOW));
                 } catch (MusterException _) {
-                    onceAnswered(() -> next.accept(false));
+                    onceAnswered(() -> next.accept(Closing.THREW));
                 }
             });
         }

@@ -67,7 +67,7 @@ public final class History {
         this(time, true);
     }
 
-    private History(ClusterTime time, boolean hasFrames) {
+    History(ClusterTime time, boolean hasFrames) {
         this.time = time;
         this.hasFrames = hasFrames;
     }

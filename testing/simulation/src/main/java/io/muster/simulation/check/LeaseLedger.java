@@ -30,6 +30,7 @@ public final class LeaseLedger {
     private final List<Request> requests = new ArrayList<>();
     private final Map<String, Long> closings = new HashMap<>();
     private final Set<String> closedCleanly = new HashSet<>();
+    private final Map<String, Long> finishedClosings = new HashMap<>();
     private long ticks;
 
     public enum Verb {
@@ -149,7 +150,8 @@ public final class LeaseLedger {
         }
 
         private boolean hadEndedBefore(Instant instant) {
-            return calls.stream().anyMatch(call -> call.showsTheEnd() && call.answered.isBefore(instant));
+            return (ttlMillis == 0 && finishedClosings.getOrDefault(client, NEVER) < instant.tick)
+                    || calls.stream().anyMatch(call -> call.showsTheEnd() && call.answered.isBefore(instant));
         }
 
         /** The grants that it may have had without its caller's seeing them. */
@@ -189,6 +191,15 @@ public final class LeaseLedger {
     /** Its {@code close} did not throw, so no request that it gave up has left a lease for longer than a term. */
     public void closedCleanly(String client) {
         closedCleanly.add(client);
+    }
+
+    /** Its {@code close} did not run out of time. Returns the leases which that must have ended: all that had no time to live. */
+    public List<Request> finishedClosing(String client) {
+        Instant instant = now();
+        finishedClosings.put(client, instant.tick);
+        return grants().filter(
+                        grant -> grant.client.equals(client) && grant.ttlMillis == 0 && !grant.hadEndedBefore(instant))
+                .toList();
     }
 
     /** The permits that may be held for long, since their callers asked for that and never learned their numbers. */

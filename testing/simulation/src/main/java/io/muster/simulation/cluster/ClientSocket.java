@@ -88,6 +88,7 @@ public final class ClientSocket implements Link {
 
     /** Holds up what the client sends. */
     public void stallCalls(long duration) {
+        cluster.disturbances().reach(client, duration);
         toNode.stall(duration);
     }
 
@@ -99,11 +100,13 @@ public final class ClientSocket implements Link {
 
     /** Holds up what the node sends. */
     public void stallReplies(long duration) {
+        cluster.disturbances().reach(client, duration);
         toClient.stall(duration);
     }
 
     /** Resets the connection. What was on its way is lost. */
     public void sever() {
+        cluster.disturbances().reach(client, 0);
         toNode.inFlight.clear();
         toClient.inFlight.clear();
         if (nodeEnd != null) {

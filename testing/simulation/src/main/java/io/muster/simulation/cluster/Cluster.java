@@ -46,6 +46,7 @@ public final class Cluster {
     private final SimulatedNetwork network;
     private final ReplicaAudit audit;
     private final History history;
+    private final Disturbances disturbances;
     private final Operator operator = new Operator(this);
     private final JoinOptions joinOptions = new JoinOptions(this);
     private final List<Machine> machines = new ArrayList<>();
@@ -66,6 +67,7 @@ public final class Cluster {
         this.world = world;
         this.setup = setup;
         this.history = new History(time());
+        this.disturbances = new Disturbances(world);
         this.dice = world.newDice();
         this.network = new SimulatedNetwork(world, setup.networkLatency);
         this.audit = new ReplicaAudit(world);
@@ -86,6 +88,10 @@ public final class Cluster {
 
     public History history() {
         return history;
+    }
+
+    public Disturbances disturbances() {
+        return disturbances;
     }
 
     public ClusterTime time() {

@@ -206,6 +206,7 @@ public final class Machine {
 
     /** Stalls every client's connection to this machine, new ones too. */
     public void hideFromClients(long duration) {
+        cluster.disturbances().reachAll(duration);
         hiddenFromClientsUntil = Math.max(hiddenFromClientsUntil, world.now() + duration);
     }
 
@@ -438,6 +439,7 @@ public final class Machine {
 
     private void end() {
         if (process != null) {
+            cluster.disturbances().reachAll(0);
             process.kill();
             process = null;
             firstStart = null;

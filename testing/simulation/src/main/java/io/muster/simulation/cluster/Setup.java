@@ -104,7 +104,9 @@ public final class Setup {
 
     /** About how long so much bulk takes to be logged: a window for each commit, whose write and sync wait for the ones before. */
     public long nanosToLog(long bytes) {
-        return bytes / node.bulkWindowBytes() * (2 * networkLatency + 4 * diskLatency);
+        // Not the node's own figure, which would excuse a window that is too narrow.
+        long windowBytes = Math.max(4 << 10, node.queuedBytes() / 2);
+        return Math.ceilDiv(bytes, windowBytes) * (2 * networkLatency + 4 * diskLatency);
     }
 
     /** In place of the usual first map: group i is on the nodes from i on, and the directory is with group 0. */

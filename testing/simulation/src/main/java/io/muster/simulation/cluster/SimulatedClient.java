@@ -46,6 +46,7 @@ public final class SimulatedClient {
     private final List<ClientSocket> sockets = new ArrayList<>(1);
     private @Nullable ClientSocket socket;
     private int unanswered;
+    private long wakesAt = Long.MIN_VALUE;
     private final Map<String, BarrierDoubts> barriers = new HashMap<>();
     private final List<MusterException> reported = new ArrayList<>();
     private Consumer<byte[]> afterSending = _ -> {};
@@ -83,6 +84,11 @@ public final class SimulatedClient {
     /** A simulated {@code close} cannot block, so it reports what it would have thrown. */
     public List<MusterException> thrownByClose() {
         return List.copyOf(reported);
+    }
+
+    /** A client that is still closing has asked to be woken by its time limit. */
+    public boolean hasNothingPlanned() {
+        return process.isRunning() && wakesAt < process.nanoTime();
     }
 
     /** Comes after the client's work. What it has taken for callers who had given up must reach the queue or the closer. */
@@ -340,6 +346,7 @@ public final class SimulatedClient {
 
         @Override
         public void wakeAt(long nanos, Runnable tick) {
+            wakesAt = nanos;
             process.after(nanos - process.nanoTime(), tick);
         }
     }

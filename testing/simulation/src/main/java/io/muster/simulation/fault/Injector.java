@@ -50,6 +50,9 @@ final class Injector {
 
     void inject(Fault fault, Machine victim) {
         world.count(victim, fault.description());
+        if (fault != Fault.CLIENT_CONNECTION_BREAK && fault != Fault.CLIENT_CONNECTION_STALL) {
+            cluster.disturbances().reachAll(0);
+        }
         if (dice.chance(0.5)) {
             diskLosses.backUp(dice.pick(cluster.machines()));
         }
@@ -90,7 +93,11 @@ final class Injector {
             }
             case CLIENT_CONNECTION_BREAK -> someSockets().forEach(this::sever);
             case CLIENT_CONNECTION_STALL -> someSockets().forEach(this::stall);
-            case STALLED_DISK -> victim.drive().stall(duration());
+            case STALLED_DISK -> {
+                long duration = duration();
+                cluster.disturbances().reachAll(duration);
+                victim.drive().stall(duration);
+            }
             case FAILED_WRITE -> disk.failNextWrite();
             case FAILED_SYNC -> disk.failNextSync();
             case FULL_DISK -> {
@@ -305,12 +312,15 @@ final class Injector {
     }
 
     void undoAfter(long delay, Runnable undo) {
-        undos.add(undo);
+        if (undos.add(undo)) {
+            cluster.disturbances().begin();
+        }
         world.after(delay, () -> undo(undo));
     }
 
     private void undo(Runnable undo) {
         if (undos.remove(undo)) {
+            cluster.disturbances().end();
             undo.run();
         }
     }

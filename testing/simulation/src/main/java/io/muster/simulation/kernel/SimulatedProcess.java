@@ -10,6 +10,7 @@ public final class SimulatedProcess {
     private final List<Runnable> overdue = new ArrayList<>();
     private boolean alive = true;
     private int pauses;
+    private long resumedAt = Long.MIN_VALUE;
     private long clockOffset;
     private final double clockDrift;
 
@@ -49,6 +50,7 @@ public final class SimulatedProcess {
 
     public void resume() {
         if (--pauses == 0) {
+            resumedAt = world.now();
             List<Runnable> due = List.copyOf(overdue);
             overdue.clear();
             due.forEach(this::run);
@@ -66,6 +68,11 @@ public final class SimulatedProcess {
 
     public boolean isRunning() {
         return alive && pauses == 0;
+    }
+
+    /** Whether it has been neither paused nor killed since that time of the world's. */
+    public boolean hasRunSince(long time) {
+        return isRunning() && resumedAt < time;
     }
 
     @Override

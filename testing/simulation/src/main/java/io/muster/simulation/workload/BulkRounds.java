@@ -1,6 +1,7 @@
 package io.muster.simulation.workload;
 
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.client.Muster;
 import io.muster.protocol.Frames;
@@ -22,13 +23,14 @@ import java.util.stream.IntStream;
 public final class BulkRounds implements Workload {
     private static final int ROUNDS = 4;
     private static final int RARE_KEYS = 3;
+    private static final int FEWEST_WORKERS = 4;
+    private static final long MOST_LOGGING_NANOS = 80 * SECOND;
     private static final long ELEMENT = 1L << 40;
 
     private final Cluster cluster;
     private final Dice dice;
     private final int workers;
     private final long mostPause;
-    private final long loggingNanos;
     private final long[] vector = new long[Frames.BULK_BYTES / 2 / Long.BYTES];
     private int deathsLeft = 2;
     private int finished;
@@ -36,9 +38,9 @@ public final class BulkRounds implements Workload {
     public BulkRounds(Cluster cluster, Setup setup, Dice dice) {
         this.cluster = cluster;
         this.dice = dice;
-        workers = dice.between(4, 12);
+        long workersThatFit = MOST_LOGGING_NANOS / setup.nanosToLog((long) ROUNDS * Frames.BULK_BYTES);
+        workers = Math.clamp(workersThatFit, FEWEST_WORKERS, dice.between(FEWEST_WORKERS, 12));
         mostPause = dice.spread(1, 300 * MILLISECOND);
-        loggingNanos = setup.nanosToLog((long) ROUNDS * workers * Frames.BULK_BYTES);
         Arrays.fill(vector, ELEMENT);
         IntStream.range(0, workers).forEach(this::launch);
     }
@@ -83,12 +85,6 @@ public final class BulkRounds implements Workload {
         var _ = chain.awaitAsync("barrier", "bulk-step", "await", workers, worker, round);
         return chain.callAsync("map", "bulk-" + rare, "get", key)
                 .thenApply(total -> total instanceof long[] sums && sums[0] == sum && sums[sums.length - 1] == sum);
-    }
-
-    /** The narrowest logs take minutes to log each merge once. */
-    @Override
-    public long deadline(long usual) {
-        return usual + loggingNanos;
     }
 
     @Override

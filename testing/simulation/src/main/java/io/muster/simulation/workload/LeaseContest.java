@@ -27,6 +27,9 @@ import java.util.stream.LongStream;
  * each user's last life has no deadline and must finish, whatever the dead were holding.
  */
 public final class LeaseContest {
+    /** {@code close} tries for a second to release ordinary leases, so one that takes less than this has done so. */
+    public static final Duration PROMPT_CLOSE = Duration.ofMillis(900);
+
     private static final Duration DAY = Duration.ofDays(1);
     private static final int MOST_LIVES = 3;
     private static final long AUDIT_PAUSE_MILLIS = 500;
@@ -38,7 +41,6 @@ public final class LeaseContest {
 
     private final Host host;
     private final Client auditor;
-    private final String name;
     private final Dice dice;
     private final boolean isQueue;
     private final String type;
@@ -46,9 +48,16 @@ public final class LeaseContest {
     private final boolean playedOut;
     private final LeaseLedger ledger;
     private final List<String> found = new ArrayList<>();
+    private String name;
     private int users;
     private boolean over;
-    private boolean calledOff;
+    private boolean hasKeeper;
+
+    public enum Closing {
+        PROMPT,
+        SLOW,
+        THREW
+    }
 
     /** A simulated world or a real one. It runs all that it is given on one thread. */
     public interface Host {
@@ -59,6 +68,11 @@ public final class LeaseContest {
         ClusterTime time();
 
         void count(String event);
+
+        /** Runs the work once the faults are over. Returns false instead if this host has no time for long work then. */
+        default boolean afterFaults(Runnable work) {
+            return false;
+        }
     }
 
     public interface Client {
@@ -66,8 +80,8 @@ public final class LeaseContest {
 
         void follow(CompletableFuture<?> call, Consumer<ModelResult> next);
 
-        /** Goes on once all calls have ended, and says whether closing threw nothing. */
-        void close(Consumer<Boolean> next);
+        /** Goes on once all calls have ended. */
+        void close(Consumer<Closing> next);
 
         /** Returns false if this host cannot. */
         default boolean kill() {
@@ -101,10 +115,6 @@ public final class LeaseContest {
 
     /** Call it once the contest and the faults are over. */
     public void judge(Consumer<List<String>> violations) {
-        if (calledOff) {
-            violations.accept(List.of());
-            return;
-        }
         audit(0, () -> {
             found.addAll(ledger.violations());
             violations.accept(found.isEmpty() ? found : List.of(found.getFirst() + "\nin " + this));
@@ -116,7 +126,6 @@ public final class LeaseContest {
         return type + " " + name + " with " + ledger;
     }
 
-    /** A put of unknown outcome leaves the stock unknown. */
     private void put(int item) {
         if (item == stock) {
             start();
@@ -126,12 +135,24 @@ public final class LeaseContest {
             if (result.isOk()) {
                 put(item + 1);
             } else if (result.status().outcome() == Status.Outcome.UNKNOWN) {
-                calledOff = true;
-                over = true;
+                insist(() -> auditor.muster().readAsync(type, name, "size"), size -> settlePut(item, size.number()));
             } else {
                 host.after(AUDIT_PAUSE_MILLIS, () -> put(item));
             }
         });
+    }
+
+    private void settlePut(int item, long size) {
+        host.count("queue's stock in doubt");
+        if (size == item + 1) {
+            put(item + 1);
+            return;
+        }
+        if (size != item) {
+            found.add("the queue held " + size + " items after the put of item " + item);
+        }
+        name += "-again"; // The put may yet arrive.
+        put(0);
     }
 
     private void start() {
@@ -223,9 +244,11 @@ public final class LeaseContest {
         private final boolean mustFinish;
         private final Client client = host.connect();
         private final Queue<Request> leasesOfADay = new ArrayDeque<>();
+        private final Queue<Request> endedByClose = new ArrayDeque<>();
         private final Set<Request> endingsInDoubt = new HashSet<>();
         private int roundsLeft = dice.between(1, 4);
         private boolean mayEnd;
+        private boolean isKeeping;
         private boolean ended;
         private boolean missedLeaseOfADay;
 
@@ -265,8 +288,43 @@ public final class LeaseContest {
                 if (ttlMillis == DAY.toMillis()) {
                     leasesOfADay.add(request);
                 }
-                later(() -> hold(request, ttlMillis, dice.oneOf(0, 1, 2)));
+                if (ttlMillis == 0
+                        && !hasKeeper
+                        && dice.chance(0.02)
+                        && host.afterFaults(() -> later(() -> keep(request)))) {
+                    hasKeeper = isKeeping = true;
+                } else {
+                    later(() -> hold(request, ttlMillis, dice.oneOf(0, 1, 2)));
+                }
             });
+        }
+
+        /** If the lease has outlived the faults, the client's own renewals must keep it for three terms more. */
+        private void keep(Request request) {
+            renewPatiently(
+                    request,
+                    first -> host.after(
+                            first.isOk() ? 3 * LeaseLedger.TERM_MILLIS : 0,
+                            () -> renewPatiently(request, last -> {
+                                if (first.isOk() && last.status() == Status.LEASE_LOST) {
+                                    found.add(label + " lost a lease that no fault had reached");
+                                } else if (first.isOk()) {
+                                    host.count("lease kept for three terms");
+                                }
+                                isKeeping = false;
+                                hold(request, 0, 0);
+                            })));
+        }
+
+        private void renewPatiently(Request request, Consumer<ModelResult> next) {
+            LeaseLedger.Call call = request.sent(Verb.RENEW);
+            follow(
+                    Verb.RENEW,
+                    callOnLease(client.muster().withDeadline(DAY), Verb.RENEW, request.number(), 0),
+                    result -> {
+                        call.answered(result);
+                        next.accept(result);
+                    });
         }
 
         private void hold(Request request, long ttlMillis, int renewals) {
@@ -318,6 +376,9 @@ public final class LeaseContest {
         }
 
         private void suffer() {
+            if (isKeeping) {
+                return;
+            }
             if (dice.chance(0.2) && !ended) {
                 client.freeze(dice.nextLong(LeaseLedger.TERM_MILLIS * 3 / 2));
             } else if (mayEnd) {
@@ -352,7 +413,11 @@ public final class LeaseContest {
             }
         }
 
-        private void closed(boolean cleanly) {
+        private void closed(Closing closing) {
+            if (closing == Closing.PROMPT) {
+                endedByClose.addAll(ledger.finishedClosing(label));
+            }
+            boolean cleanly = closing != Closing.THREW;
             host.count(cleanly ? "lease's user closed" : "lease's user warned by close");
             if (cleanly) {
                 ledger.closedCleanly(label);
@@ -363,7 +428,10 @@ public final class LeaseContest {
         }
 
         private void gone() {
-            if (!leasesOfADay.isEmpty()) {
+            if (!endedByClose.isEmpty()) { // The ledger requires that the auditor finds them lost.
+                host.count("lease looked for after a close");
+                endAsAuditor(endedByClose.remove(), Verb.RELEASE, this::gone);
+            } else if (!leasesOfADay.isEmpty()) {
                 endAsAuditor(leasesOfADay.remove(), Verb.RELEASE, this::gone);
             } else if (number < MOST_LIVES && (playedOut || dice.chance(0.3))) {
                 new Life(user, number + 1).nextRound();

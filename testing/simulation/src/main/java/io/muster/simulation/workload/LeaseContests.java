@@ -11,6 +11,7 @@ import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
 import io.muster.simulation.model.ModelResult;
+import io.muster.simulation.workload.LeaseContest.Closing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +83,20 @@ public final class LeaseContests implements Workload, LeaseContest.Host {
     }
 
     @Override
+    public boolean afterFaults(Runnable work) {
+        if (!finishing) {
+            awaitCalm(work);
+        }
+        return !finishing;
+    }
+
+    private void awaitCalm(Runnable work) {
+        boolean isCalm = finishing
+                && cluster.disturbances().haveSparedNodesSince(cluster.world().now());
+        after(500, isCalm ? work : () -> awaitCalm(work));
+    }
+
+    @Override
     public void count(String event) {
         cluster.world().count("leases", event);
     }
@@ -103,16 +118,20 @@ public final class LeaseContests implements Workload, LeaseContest.Host {
         }
 
         @Override
-        public void close(Consumer<Boolean> next) {
+        public void close(Consumer<Closing> next) {
             client.process().run(() -> {
                 world.note(client, "closes");
                 client.muster().close();
+                Closing[] pace = {Closing.SLOW};
+                world.after(
+                        LeaseContest.PROMPT_CLOSE.toNanos(),
+                        () -> pace[0] = client.hasNothingPlanned() ? Closing.PROMPT : Closing.SLOW);
                 client.process().after(DEADLINE.toNanos() + SECOND / 10, () -> {
                     if (client.awaitsAnswers()) {
                         throw new Violation(client + " has closed, but left a call");
                     }
                     client.kill();
-                    next.accept(client.thrownByClose().isEmpty());
+                    next.accept(client.thrownByClose().isEmpty() ? pace[0] : Closing.THREW);
                 });
             });
         }

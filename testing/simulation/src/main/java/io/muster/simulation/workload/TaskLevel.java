@@ -6,8 +6,10 @@ import io.muster.client.Muster;
 import io.muster.client.SharedMap.Merge;
 import io.muster.client.Task;
 import io.muster.client.Tasks;
+import io.muster.simulation.cluster.Disturbances;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
 import io.muster.simulation.model.ModelResult;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one level's tasks write, and what must hold once they are done. No two attempts are alike: each writes its own
- * number, in its own order, and under its own key. In some levels each also picks its own object. In most, some or
+ * number, in its own order, and under its own key. In some levels each also picks its own object. In others, some or
  * all attempts make only sums, and long ones, so that they join waves.
  */
 final class TaskLevel {
@@ -54,16 +56,16 @@ final class TaskLevel {
     private final Map<Long, String> workerOfAttempt = new HashMap<>();
     private final Set<Long> attemptsWithOrder = new HashSet<>();
     private final Set<Integer> tasksThatThrew = new HashSet<>();
-    private final Set<String> workers = new HashSet<>();
+    private final Map<SimulatedProcess, Long> joinedAt = new HashMap<>();
     private @Nullable ModelResult firstSeen;
 
-    TaskLevel(String name, int count, World world, Dice dice) {
+    TaskLevel(String name, int count, double waveChance, World world, Dice dice) {
         this.name = name;
         this.count = count;
         this.world = world;
         this.dice = dice;
         objectsDiffer = dice.chance(0.25);
-        waveChance = dice.oneOf(0, 0, 70, 100, 100) / 100.0;
+        this.waveChance = waveChance;
         length = waveChance > 0 ? WAVE_LENGTH : dice.oneOf(2 * count, Math.max(2 * count, Stampedes.LENGTH));
     }
 
@@ -71,8 +73,8 @@ final class TaskLevel {
         return muster.tasks(name, count);
     }
 
-    void noteWorker(String worker) {
-        workers.add(worker);
+    void noteWorker(SimulatedProcess worker) {
+        joinedAt.putIfAbsent(worker, world.now());
     }
 
     Exception failureOf(Task task) {
@@ -80,14 +82,16 @@ final class TaskLevel {
         return new WorkFailed();
     }
 
-    /** Only a task that threw, or the lapse of a worker's lease, may abort the set. */
-    void checkAbort(String reason) {
+    /** Only a task that threw, or the lapse of a worker that a fault has reached, may abort the set. */
+    void checkAbort(String reason, Disturbances disturbances) {
         Matcher failure = FAILED_TASK.matcher(reason);
         require(failure.find(), "was aborted with no failed task: " + reason);
         String cause = failure.group(2);
         boolean threw = cause.contains(WorkFailed.class.getSimpleName())
                 && tasksThatThrew.contains(Integer.valueOf(failure.group(1)));
-        boolean lapsed = workers.stream().anyMatch(worker -> cause.startsWith("its worker " + worker + " died"));
+        boolean lapsed = joinedAt.entrySet().stream()
+                .filter(joined -> cause.startsWith("its worker " + joined.getKey() + " died"))
+                .anyMatch(joined -> !disturbances.haveSparedSince(joined.getKey(), joined.getValue()));
         require(threw || lapsed, "was aborted for a failure that never was: " + reason);
     }
 

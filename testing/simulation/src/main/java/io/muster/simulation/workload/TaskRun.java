@@ -16,9 +16,11 @@ import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Levels of tasks, on a platform whose workers die for good, freeze, dawdle, throw and leave. Whoever sees a level end
@@ -35,6 +37,10 @@ public final class TaskRun implements Workload {
     private final long taskTime;
     private final long leaseMillis;
     private final double mishapChance;
+
+    /** A fragile run's last. Its one task takes three leases once the faults are over, so that a lapse has no excuse. */
+    private @Nullable TaskLevel longLevel;
+
     private int latestLevel;
     private boolean finishing;
     private boolean finished;
@@ -49,9 +55,14 @@ public final class TaskRun implements Workload {
         int fleet = dice.between(2, 6);
         int count = dice.between(1, 4 * fleet);
         for (int level = 0; level < levelCount; level++) {
-            levels.add(new TaskLevel("level-" + level, count, world, dice.split()));
+            levels.add(new TaskLevel("level-" + level, count, 0, world, dice.split()));
+            if (dice.chance(0.6)) {
+                levels.add(
+                        new TaskLevel("waves-" + level, count, dice.oneOf(70, 100, 100) / 100.0, world, dice.split()));
+            }
         }
-        taskTime = duration / levelCount / Math.ceilDiv(count, fleet);
+        Collections.shuffle(levels, dice);
+        taskTime = duration / levels.size() / Math.ceilDiv(count, fleet);
         leaseMillis = dice.oneOf(30, 200, 1500);
         mishapChance = dice.oneOf(0, 10, 30) / 100.0;
         for (int worker = 0; worker < fleet; worker++) {
@@ -89,11 +100,15 @@ public final class TaskRun implements Workload {
     }
 
     private void launch() {
+        work(newWorker(), 0);
+    }
+
+    private SimulatedClient newWorker() {
         SimulatedClient worker = dice.chance(0.3)
                 ? cluster.connectAs("task-worker-" + workers.size(), namespace)
                 : cluster.connect("task-worker", namespace);
         workers.add(worker);
-        work(worker, 0);
+        return worker;
     }
 
     private void work(SimulatedClient worker, int number) {
@@ -102,7 +117,7 @@ public final class TaskRun implements Workload {
             return;
         }
         TaskLevel level = levels.get(number);
-        level.noteWorker(worker.toString());
+        level.noteWorker(worker.process());
         latestLevel = Math.max(latestLevel, number);
         Tasks tasks = level.tasks(worker.muster())
                 .withLease(Duration.ofMillis(leaseMillis))
@@ -142,7 +157,7 @@ public final class TaskRun implements Workload {
     }
 
     private void reopen(SimulatedClient client, TaskLevel level, CompletableFuture<?> aborted, Runnable then) {
-        level.checkAbort(String.valueOf(aborted.exceptionNow().getMessage()));
+        level.checkAbort(String.valueOf(aborted.exceptionNow().getMessage()), cluster.disturbances());
         client.follow(level.tasks(client.muster()).reopenAsync()).then(result -> {
             if (!result.isOk() && !isPassing(result.status())) {
                 throw new Violation(level + " was aborted for good: " + result);
@@ -155,7 +170,7 @@ public final class TaskRun implements Workload {
     private CompletableFuture<?> attempt(SimulatedClient worker, TaskLevel level, Task task, boolean[] left) {
         world.note(worker, "begins " + task + " of " + level);
         CompletableFuture<Object> done = new CompletableFuture<>();
-        long time = finishing ? 0 : dice.nextLong(2 * taskTime) * (dice.chance(0.05) ? 10 : 1);
+        long time = drawTaskTime(level);
         int mishap = !finishing && dice.chance(mishapChance) ? dice.nextInt(5) : -1;
         if (mishap >= 2) {
             // Often within the few milliseconds that its writes take.
@@ -176,6 +191,13 @@ public final class TaskRun implements Workload {
             done.complete(task);
         });
         return done;
+    }
+
+    private long drawTaskTime(TaskLevel level) {
+        if (level.equals(longLevel)) {
+            return 3 * leaseMillis * MILLISECOND;
+        }
+        return finishing ? 0 : dice.nextLong(2 * taskTime) * (dice.chance(0.05) ? 10 : 1);
     }
 
     private void strike(SimulatedClient worker, boolean dies) {
@@ -225,6 +247,8 @@ public final class TaskRun implements Workload {
             });
         } else if (again && (hasAbandonedBatches() || holdsPiles())) {
             driver.process().after(200 * MILLISECOND, () -> watch(driver, number, true));
+        } else if (again && isFragile() && longLevel == null) {
+            beginLongLevel(driver);
         } else if (again) {
             world.count(driver, "task run completed");
             finished = true;
@@ -234,6 +258,17 @@ public final class TaskRun implements Workload {
         } else {
             driver.process().after(3 * SECOND, () -> watch(driver, 0, true));
         }
+    }
+
+    private void beginLongLevel(SimulatedClient driver) {
+        if (!finishing || !cluster.disturbances().haveSparedNodesSince(world.now())) {
+            driver.process().after(200 * MILLISECOND, () -> beginLongLevel(driver));
+            return;
+        }
+        longLevel = new TaskLevel("long", 1, 0, world, dice.split());
+        levels.add(longLevel);
+        work(newWorker(), levels.size() - 1);
+        watch(driver, levels.size() - 1, true);
     }
 
     /** A node may be full for a while, and a worker that has been frozen may find that its claim is too old. */

@@ -35,7 +35,7 @@ class HistoryTest {
 
     private long millis;
     private int takers;
-    private final History history = new History(new ClusterTime(() -> millis));
+    private History history = new History(new ClusterTime(() -> millis));
     private final Receives.LogReader replica = history.receives.newReader();
 
     @Test
@@ -164,6 +164,7 @@ class HistoryTest {
 
     @Test
     void aTakeThatWasGivenUpHidesOneItemAtMost() {
+        seeNoFrames();
         fail(send(TAKE), Status.NO_ANSWER);
         call(put(1), 1);
         call(POLL, null);
@@ -174,8 +175,13 @@ class HistoryTest {
 
     @Test
     void onlyATakeThatLastsAWholeTermMayHoldTwoItemsInTurn() {
+        seeNoFrames();
         holdOneAndTakeAnother(1, LeaseLedger.TERM_MILLIS);
         isBrokenBy(() -> holdOneAndTakeAnother(3, LeaseLedger.TERM_MILLIS - 1), "not linearizable");
+    }
+
+    private void seeNoFrames() {
+        history = new History(new ClusterTime(() -> millis), false);
     }
 
     private void holdOneAndTakeAnother(int first, long millisTaken) {

@@ -63,6 +63,17 @@ class LeaseLedgerTest {
     }
 
     @Test
+    void aCloseThatFinishesHasEndedEveryOrdinaryLease() {
+        ledger = new LeaseLedger(1, 2, new ClusterTime(() -> millis));
+        Request ordinary = grant("ada", 0, 1);
+        Request withTerm = grant("ada", 5000, 2);
+        ledger.closing("ada");
+        assertThat(ledger.finishedClosing("ada")).containsExactly(ordinary);
+        withTerm.sent(Verb.RELEASE).answered(ok(true));
+        isBrokenBy(() -> ordinary.sent(Verb.RELEASE).answered(ok(true)), "after its end");
+    }
+
+    @Test
     void closingFreesNoLeaseThatHasATimeToLive() {
         grant("ada", 0, 1);
         ledger.closing("ada");

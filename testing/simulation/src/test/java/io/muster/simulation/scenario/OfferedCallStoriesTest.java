@@ -14,7 +14,10 @@ import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.simulation.cluster.SimulatedNetwork.Packet;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.Test;
 class OfferedCallStoriesTest extends CombiningStory {
     private static final int BYTES = 200 << 10;
     private static final int QUEUED_BYTES = 1 << 20;
+    private static final int PULLED_AT_ONCE = 3;
     private static final byte[] ITEM = new byte[BYTES];
 
     static {
@@ -66,6 +70,29 @@ class OfferedCallStoriesTest extends CombiningStory {
                 .as("the first home is not favoured")
                 .filteredOn(place -> (Long) place <= 6)
                 .hasSizeLessThanOrEqualTo(3);
+    }
+
+    /** Each pull takes so long that its home is passed as slow. */
+    @Test
+    void neitherOfTwoEquallySlowHomesGetsFarAhead() {
+        List<SimulatedClient> writers = workers(6, this::clientOnlyOf, d, e);
+        network.uplinks().limit(1 << 20);
+        SortedMap<Long, Machine> homeByPlace = new TreeMap<>();
+        writers.forEach(writer -> keepPutting(writer, homeByPlace));
+        within(MINUTE, () -> homeByPlace.size() >= 100);
+        writers.forEach(SimulatedClient::kill);
+        int lead = 0;
+        for (Machine home : homeByPlace.values()) {
+            lead += home.equals(d) ? 1 : -1;
+            assertThat(lead).as("%s", homeByPlace).isBetween(-PULLED_AT_ONCE, PULLED_AT_ONCE);
+        }
+    }
+
+    private static void keepPutting(SimulatedClient writer, Map<Long, Machine> homeByPlace) {
+        writer.follow(put(writer)).then(place -> {
+            homeByPlace.put(place.number(), writer.socket().machine());
+            keepPutting(writer, homeByPlace);
+        });
     }
 
     @Test

@@ -21,6 +21,7 @@ class RefillBesideReadsTest extends Story {
 
     private final SimulatedClient client = clientOnlyOf(a);
     private int reads;
+    private long lastChunkAt;
 
     @Override
     Setup setup() {
@@ -50,6 +51,7 @@ class RefillBesideReadsTest extends Story {
         network.drop(packet -> {
             if (packet.to().equals(c) && packet.bytes() != null && packet.bytes().length >= CHUNK_BYTES) {
                 readsBeforeChunks.add(reads);
+                lastChunkAt = world.now();
             }
             return false;
         });
@@ -59,6 +61,7 @@ class RefillBesideReadsTest extends Story {
         assertThat(readsBeforeChunks.last()).isBetween(1, CHUNKS / 3);
         assertThat(readsBeforeChunks).hasSizeLessThan(CHUNKS / 10);
         assertThat(reads - readsBeforeChunks.last()).isLessThanOrEqualTo(3 * READERS);
+        assertThat(world.now() - lastChunkAt).isLessThan(500 * MILLISECOND);
     }
 
     private void change(String type, String name, String method, Object argument) {

@@ -11,18 +11,27 @@ import io.muster.client.Namespace;
 import io.muster.client.OutcomeUnknownException;
 import io.muster.client.Task;
 import io.muster.client.engine.Operations;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Frames;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.ClientSocket;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.workload.Bulky;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -95,12 +104,32 @@ class StagedRoomStoriesTest extends TaskStory {
                 .toList();
     }
 
+    private static void onFinishOverSecondConnection(SimulatedClient worker, Runnable note) {
+        Map<ByteBuffer, ClientSocket> firstSentOn = new HashMap<>();
+        worker.afterSending(frame -> {
+            ByteReader in = new ByteReader(frame, Integer.BYTES, frame.length - Integer.BYTES);
+            if (in.u8() == Frames.CALL) {
+                in.varint(); // The request id.
+                CallView call = new CallView().wrap(frame, in.position(), in.remaining());
+                ByteBuffer arguments = ByteBuffer.wrap(frame, call.argumentsOffset(), call.argumentsLength());
+                if (call.method().toString().equals("finish")
+                        && !firstSentOn
+                                .computeIfAbsent(arguments, _ -> worker.socket())
+                                .equals(worker.socket())) {
+                    note.run();
+                }
+            }
+        });
+    }
+
     @Test
     void aSetThatFillsTheSmallestNodeGoesOnOnceThereIsRoom() {
         limit(b, 6 << 20);
         limit(c, 200 << 20);
         List<SimulatedClient> fleet = workers(4, this::clientOf, a, b, c);
         var homes = fleet.stream().map(worker -> worker.muster().node()).toList();
+        Set<SimulatedClient> finishedTwice = new HashSet<>();
+        fleet.forEach(worker -> onFinishOverSecondConnection(worker, () -> finishedTwice.add(worker)));
         var refused = fleet.stream()
                 .map(worker -> tasksOf(worker, 64).withMaxAttempts(1000).runAsync(task -> {
                     writeSparsely(task);
@@ -113,8 +142,8 @@ class StagedRoomStoriesTest extends TaskStory {
                     .isInstanceOfSatisfying(
                             MusterException.class,
                             refusal -> assertThat(refusal.status()).isEqualTo(Status.FULL));
-            // Only a worker that has moved, and so has sent its writes twice, may be left unsure.
-            if (fleet.get(i).muster().node().equals(homes.get(i))) {
+            // Only a worker that has moved, and has sent its writes twice, may be left unsure.
+            if (fleet.get(i).muster().node().equals(homes.get(i)) || !finishedTwice.contains(fleet.get(i))) {
                 assertThat(told).isEqualTo(Status.FULL);
             }
         }
