@@ -56,6 +56,7 @@ final class Takes {
                 .filter(call -> call.request().isTake()
                         && call.isConclusive()
                         && attemptsAt(call).size() == 1)
+                .filter(take -> !(take.ended(Status.DELETED) && hasAskedAgain(take))) // It may have held an item.
                 .map(this::receivesOf)
                 .filter(made -> made.size() == 1)
                 .forEach(followed::addAll);
