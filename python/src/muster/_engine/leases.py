@@ -196,6 +196,8 @@ class Leasing(Debtor):
             self.send(release)
             while was_granted == (lease.grant() is not None):  # Or the release may have overtaken the request.
                 lease.is_released |= release.result is not None and not release.result.status
+                if release.result and release.result.status is Status.EXPIRED and self.is_before(limit):
+                    break  # It may not have run, and does no harm if it runs twice.
                 if (release.result and (lease.request.result or self.procedures.is_closing)) or not self.is_before(
                     limit
                 ):

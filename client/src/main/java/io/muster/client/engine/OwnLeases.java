@@ -144,7 +144,13 @@ final class OwnLeases {
     }
 
     private void sendForATerm(CallBody ending, Call.Listener listener, long now) {
-        Call call = Call.generated(ending, listener);
+        Call call = Call.generated(ending, (result, then) -> {
+            if (result.status() == Status.EXPIRED) { // It may not have run, and does no harm if it runs twice.
+                sendForATerm(ending, listener, then);
+            } else {
+                listener.answered(result, then);
+            }
+        });
         call.outlastsClose = true;
         calls.add(call);
         calls.expireAt(call, now + TERM);
