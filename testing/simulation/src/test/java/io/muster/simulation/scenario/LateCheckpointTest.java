@@ -1,6 +1,7 @@
 package io.muster.simulation.scenario;
 
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Setup;
@@ -27,7 +28,10 @@ class LateCheckpointTest extends Story {
         c.hideFromClients(3 * RECORDS_KEPT_MILLIS * MILLISECOND);
         SimulatedClient timekeeper = keepAdding(100 * MILLISECOND);
 
-        valueOf(ada.muster().checkpointAsync(STATE));
+        var saved = ada.muster().checkpointAsync(STATE);
+        world.runFor(SECOND);
+        add(1); // Once this client is forgotten, every older call has expired.
+        valueOf(saved);
 
         timekeeper.kill();
         assertThat(valueOf(clientNamed("ada", a).muster().resumeAsync())).contains(STATE);
