@@ -21,7 +21,13 @@ final class OwedCalls {
 
     /** Takes over a call that is under way, and that is needless from the given time on. */
     void keepUntil(Call call, long time) {
-        keep(call, (result, now) -> underWay.remove(call.body, call));
+        keep(call, (result, now) -> {
+            if (underWay.remove(call.body, call) && result.status() == Status.EXPIRED) {
+                Call again = Call.generated(call.body, Call.Listener.NOBODY);
+                calls.add(again);
+                keepUntil(again, time);
+            }
+        });
         calls.expireAt(call, time);
     }
 
