@@ -137,3 +137,36 @@ A model that wrote neither change read both, and ran nothing.
 The verdicts under "The changes after 52ae3a81" and just before it cover e3fd26f6 (`CallListTest`), d48ae47b (`Takes`, `History`), b34a4574 (`TaskLevel`, `TaskRun`) and dedc72a1 (limited links, `ClientSocket`).
 
 Commit d823a8b0 was read by someone other than its author. With `CI` set it leaves out no test. Without it, it leaves out only those that the interpreter or its libraries cannot run.
+
+## The nineteen checks that had become weaker by 0.5.0
+
+These mends have yet to be read by someone other than their author.
+
+| | Check | Outcome | Shown by |
+|---|---|---|---|
+| 1 | `SimulatedWorker` | Mended earlier, in 4e8278a71. Two tries at a story never made the checkpoint expire, so none was kept. | The published trace fails if the client does not repeat it. |
+| 2 | `OpenSeedsTest` | Mended earlier. Three seeds' cause is fixed, and `ManyTwinsTest` holds the fourth's. | Reading |
+| 3 | Failures asserted as right | The long delete was mended in a22c1fbe6 and 06f559216, and unnumbered Redis takes are refused. The rest have no fix. | Reading |
+| 4 | `BulkRounds` | It gets no extra time, and has fewer workers on the narrowest logs. The bytes logged are not bounded. | No bug was planted. |
+| 5 | Homes' turns | At 1 MiB/s, neither of two busy homes may lead by over three calls of a hundred. | A line that keeps its turn fails. |
+| 6 | `SimulatedClient` | A client is led to a member for one connection, and only if it was sent no member's address. One client in eight has a DNS name. | Ignoring the addresses in `MOVE_ON` fails the sleeper's story. |
+| 7 | `ReplicaAudit` | A copy loses its credit for an entry that it logs again. It keeps entries that the original had not synced, which its own disk has durably. | `ReplicaAuditTest` |
+| 8 | `DiskLosses` | A second disk is harmed beside an unproven copy, which is no excuse if the cluster was healthy. Every copy must be proven in the end. Only one of 200 aimed seeds reached the second fault. | A flag that sticks fails 9 seeds of 24. |
+| 9 | `UserTypesIT` on two cores | Not mended. | |
+| 10 | `StagedRoomStoriesTest` | An unsure worker must also have sent one `finish` over two connections. | Not shown. The one planted bug passed. |
+| 11 | `FullHeapsIT` | The first refused call is repeated after the checkpoint, and must give its vector. | No bug was planted. |
+| 12 | `RefillBesideReadsTest` | The refill must end within 500 simulated ms of its last chunk. It takes 280. | No bug was planted. |
+| 13 | `LeaseContest` | A prompt close must have ended every ordinary lease, which [found a bug](bugs/expired-release-is-dropped.md). Some simulated holders keep a lease for three terms after the faults. A put in doubt calls nothing off. | Releasing nothing, and renewing nothing, each fail at least 3 seeds of 24. |
+| 14 | `TaskLevel` | Levels with waves are added to the ordered ones. | Not shown. Letting all staged pieces go side by side passed 24 seeds. |
+| 15 | `TaskRun` | A lapse needs a fault since the worker joined the level, and a last task takes three leases with no faults. A fault at any node still counts for every worker. | Renewing nothing fails 1 seed of 74. |
+| 16 | `RedisStopIT` | It requires `WITHDRAWN` again, which the port already gave. | No bug was planted. |
+| 17 | `Takes` | An item may return only if its `put` was on the wire. Python's test checks the order of the other items. | `HistoryTest`, `ConfirmsTest` |
+| 18 | `RandomChains` | It repeats the chain in doubt under its first identities. Beginnings are still not recorded once the namespace has gone. | No bug was planted. |
+| 19 | `RerunsTest` | It runs 40 programs again. | |
+
+`OldPipelinesTest` does check that a refused trial leaves no snapshot, and fails if a trial may save.
+
+A flag now tells `Takes` that a record has no frames. Two stories in `HistoryTest` had relied on the empty list, and now set it.
+
+`Takes` became **weaker** in one way. A take whose one request was sent twice, and that ended `DELETED`, may have held an item meanwhile. The check
+had not allowed that, which failed seeds 1100006323 and 1100008425 at ace5b33df.

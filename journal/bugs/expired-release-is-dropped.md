@@ -1,0 +1,12 @@
+# A clean close left a lease held
+
+**Found by** the simulator's seeds 101 and 130, once `LeaseContest` looked for a closed client's leases.
+
+**How it showed.** A holder was paused for seven or eight seconds, and then closed at once and without an error. Its item stayed held.
+Real nodes keep records for two minutes, so it should be far rarer there. It was not tried on processes.
+
+**Cause.** A release that no caller awaited was dropped when it got `EXPIRED`, though it might not have run. Java dropped a given-up `release` or `confirm` likewise.
+
+**Fix.** Both clients send such a call again under a new number.
+
+**Tests.** The published traces "closing lets go again if that call has expired" and "a release that was given up is sent again if it has expired".
