@@ -349,3 +349,16 @@ These ran at the lowest priority on a crowded machine, and each range was stoppe
 | 910009068 | The simulator's, mended. As in 902042654, a client slept while all its addresses went away. |
 | 910009956 | [Since fixed](bugs/rebooted-partner-never-catches-up.md). As in 900067158, a restarted partner knows a later run of the copy that lost. |
 | 921001958 | **Open:** [twins starve one another](bugs/known-many-twins-starve-one-another.md). Calls did not finish in a healthy cluster, which had limited links and room for 8 KB of state. |
+
+## The campaign from seed 1,100,000,000
+
+It ran 37,982 seeds, 2,000 at a time, each range on the newest code from 4e5f8225 to ba90cef2. Fifteen failed.
+
+| Seeds | Cause |
+|---|---|
+| 1100003504 and seven with its message | [A poll got `DELETED`](bugs/poll-gets-deleted.md). None has failed so since the fix. |
+| 1100004956 | The simulator's: [its operator vouched for an old copy](bugs/simulated-operator-vouches-for-an-old-copy.md). |
+| 1100006323, 1100008425, 1100026984 | The checker's: a resent take that ends with `DELETED` may have held an item. |
+| 1100028742 | [A first write waited for ever](bugs/first-write-waits-for-ever-on-a-full-disk.md). |
+| 1100031539, on c255862e1 | **Open, not traced.** With disks of 19 ms and segments of 2 KB, primaries keep changing, and nodes hold calls back for minutes. |
+| 1100037363, on ba90cef23 | **Open, not traced.** Two groups stay due to move, in a cluster that was short of room. Moves had just begun to wait for room. |
