@@ -74,3 +74,14 @@ These belong to the fixes for a folder that was started twice, and for repairs w
 |---|---|
 | A drain onto a full disk | As strict. Only the disk's size before it is filled has changed. |
 | The way forward from a refused upgrade | Weaker, so it does not replace the original. It rightly excuses keys that all three replicas lost alike, since no comparison of them can find those. But it also takes the keys from `salvage`, where the original wants them from the refusal, which still names none. |
+
+## The mends of the nineteen weaker checks
+
+These verdicts rest on reading alone.
+
+| Check | Verdict |
+|---|---|
+| `Takes`, for a resent take that ends with `DELETED` | **Weaker than it need be, and not yet narrowed.** The old check was inconsistent, but the excuse outlives the delete. It should count only for calls that were sent before the take was answered, and needs doctored records in `HistoryTest`. |
+| `BulkRounds`, `OfferedCallStoriesTest`, `SimulatedClient`, `KnownAddresses`, `DiskLosses`, `SeededRun`, `StagedRoomStoriesTest`, `FullHeapsIT`, `RefillBesideReadsTest`, `RedisStopIT`, `RerunsTest`, `TaskLevel`, `Confirms`, the put-back in `Takes`, `RandomChains`, and Python's test of cancelled takes | Stricter, as was asked. `DiskLosses` needs a story, and the planted bugs of `TaskLevel` and `StagedRoomStoriesTest` were not caught. |
+| `ReplicaAudit`, `TaskRun`, `LeaseContest`, `LeaseLedger`, `LeaseLoad` | Stricter, but partial. Unsynced entries are still credited, a fault at any node excuses every worker, and a close of over 900 ms is exempt. |
+| `HistoryTest`, `ConfirmsTest`, `FirstStart`, `NamedClientTest`, `PiledWritesTest`, `StagingStory` | As strict. |
