@@ -17,7 +17,7 @@ read each of them. A verdict rests on reading alone, unless it names a run. Test
 | `an_adopted_standby_ends_when_it_is_idle_and_another_follows` (2f8288c90) | Its alarm went from 60 to 90 seconds. It was written with 90, and had 60 only while it was expected to fail. The bug is a wait without end, which either catches. |
 | `DiskPressureStoriesTest.aBackupThatStopsFetchingDoesNotLetTheLogOutgrowItsLimit` (117daa9c0) | The old lower bound required the backup to pin the log, which was the bug. On the peak, that bound shows only that the writer wrote. The upper bound is the promise, and is stricter: it holds at 900 instants instead of one. |
 | `Takes.hasAskedAgain`, `QueueModel` (a0d51370e, 29a964246, 3b4f6a2c5) | In 0.5.0, a take that got `DELETED` must have found the queue empty. Now one that asked again may have lost its grant to the delete, as the product says. The simulator requires evidence that it asked again. A real cluster's record has none, so there every such take is excused, and one that slept beside a free item until a delete would pass. Only a recorder that sees requests could close that gap. |
-| `Takes`, for named takes (4e8278a71) | A named take with an unknown outcome is no longer held to an item in its error. It counts as any other named take without an answer. |
+| `Takes`, for named takes (4e8278a71) | It reads as if a named take with an unknown outcome were no longer held to an item in its error. It never was: `Attempts.asOneCall`, which is unchanged since 0.5.0, drops that item before `Takes` sees it. A doctored record passed with the old condition as with the new. |
 
 ## As strict or stricter, after 4e5f8225
 
@@ -81,7 +81,11 @@ These verdicts rest on reading alone.
 
 | Check | Verdict |
 |---|---|
-| `Takes`, for a resent take that ends with `DELETED` | **Weaker than it need be, and not yet narrowed.** The old check was inconsistent, but the excuse outlives the delete. It should count only for calls that were sent before the take was answered, and needs doctored records in `HistoryTest`. |
+| `Takes`, for a resent take that ends with `DELETED` | The old check was inconsistent, but the new excuse outlived the delete. It now counts only for calls that were sent before the take was answered. `aGrantThatADeleteTookHidesAnItemOnlyUntilItsTakeIsAnswered` fails without that. |
 | `BulkRounds`, `OfferedCallStoriesTest`, `SimulatedClient`, `KnownAddresses`, `DiskLosses`, `SeededRun`, `StagedRoomStoriesTest`, `FullHeapsIT`, `RefillBesideReadsTest`, `RedisStopIT`, `RerunsTest`, `TaskLevel`, `Confirms`, the put-back in `Takes`, `RandomChains`, and Python's test of cancelled takes | Stricter, as was asked. `DiskLosses` needs a story, and the planted bugs of `TaskLevel` and `StagedRoomStoriesTest` were not caught. |
 | `ReplicaAudit`, `TaskRun`, `LeaseContest`, `LeaseLedger`, `LeaseLoad` | Stricter, but partial. Unsynced entries are still credited, a fault at any node excuses every worker, and a close of over 900 ms is exempt. |
 | `HistoryTest`, `ConfirmsTest`, `FirstStart`, `NamedClientTest`, `PiledWritesTest`, `StagingStory` | As strict. |
+| `ClientSocket` | As strict. |
+| `Cluster` | Slightly weaker, as entry 6 asked: one client in eight has only a DNS name, which always leads to a member. |
+| `Setup`, `BulkRounds` | A stricter deadline, but fewer workers on slow logs, as entry 4 asked. |
+| `History` | Stricter overall. It lets a take without an answer put back an item that was inferred from its frames. |

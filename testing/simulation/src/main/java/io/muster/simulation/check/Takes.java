@@ -6,10 +6,10 @@ import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -27,8 +27,8 @@ final class Takes {
 
     private final Wire wire;
 
-    /** Those of the takes that are known to have made just one, and were told what became of it. */
-    private final Set<Receive> followed = new HashSet<>();
+    /** The sole request of each take that was told what became of it, and from when the model knows its grant. */
+    private final Map<Receive, Long> followedSince = new HashMap<>();
 
     /**
      * What the clients' frames showed.
@@ -56,10 +56,15 @@ final class Takes {
                 .filter(call -> call.request().isTake()
                         && call.isConclusive()
                         && attemptsAt(call).size() == 1)
-                .filter(take -> !(take.ended(Status.DELETED) && hasAskedAgain(take))) // It may have held an item.
-                .map(this::receivesOf)
-                .filter(made -> made.size() == 1)
-                .forEach(followed::addAll);
+                .forEach(this::follow);
+    }
+
+    private void follow(Exchange take) {
+        List<Receive> made = receivesOf(take);
+        if (made.size() == 1) {
+            boolean mayHaveHeldAnItem = take.ended(Status.DELETED) && hasAskedAgain(take);
+            followedSince.put(made.getFirst(), mayHaveHeldAnItem ? take.answered() : 0);
+        }
     }
 
     List<Exchange> inSteps() {
@@ -161,7 +166,7 @@ final class Takes {
                 ? Long.MAX_VALUE
                 : wire.receives.stream()
                         .filter(each -> each.sent < call.answered() && call.sent() < each.expired)
-                        .filter(each -> !followed.contains(each))
+                        .filter(each -> call.sent() < followedSince.getOrDefault(each, Exchange.NEVER))
                         .count();
     }
 

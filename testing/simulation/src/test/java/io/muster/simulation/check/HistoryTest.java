@@ -341,6 +341,22 @@ class HistoryTest {
         onlyATakeThatAsksAgainLosesItsGrant(take -> history.receives.sent(take.caller(), receive(-1)));
     }
 
+    @Test
+    void aGrantThatADeleteTookHidesAnItemOnlyUntilItsTakeIsAnswered() {
+        call(put(1), 1);
+        Exchange take = sendAndLog(TAKE);
+        answer(sendAndLog(POLL), null);
+        call(DELETE, true);
+        history.receives.sent(take.caller(), receive(take.sent()));
+        fail(take, Status.DELETED);
+
+        Exchange other = sendAndLog(TAKE);
+        call(DELETE, true);
+        fail(other, Status.DELETED); // Leaves an unused stray, so that only the first take's grant is in question.
+        call(put(2), 1);
+        isBrokenBy(() -> answer(sendAndLog(POLL), null), "not linearizable");
+    }
+
     private void onlyATakeThatAsksAgainLosesItsGrant(Consumer<Exchange> askAgain) {
         putMoreThanStraysCanHold();
         Exchange take = sendAndLog(TAKE);
