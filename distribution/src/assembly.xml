@@ -32,6 +32,9 @@
         <include>python/LICENSE</include>
         <include>python/src/muster/**/*.py</include>
         <include>python/src/muster/py.typed</include>
+        <include>python/src/muster.pth</include>
+        <include>python/setup.py</include>
+        <include>python/MANIFEST.in</include>
         <include>python/examples/*.py</include>
       </includes>
     </fileSet>

@@ -6,12 +6,13 @@
 
 **Cause.** A worker with another version of a module always made way, even for one that would import the same.
 
-**Fix.** A call lists the program's modules that its pickle names. A local worker stays if the call names one of its other versions, and all of those are still in their files.
-Asking only whether the files are unchanged was rejected, since calls that never use the module would fail again. So was judging by the function's name, since its imports may depend on its arguments.
+**First fix.** A local worker stayed if the call's pickle named the module. That missed indirect imports and launched workers, and has been deleted.
 
-**Still open.** A call that reaches the module only through another, or imports it as it runs, still costs a start. So does each such failure on launched workers, whose successors may have other files.
-The earlier fix stays, since failing sound calls is worse than starting workers for calls that fail anyway.
+**Fix.** During a call, a worker refuses to import a file that differs from the driver's version. The call fails, and the worker stays fit for others.
+The refusal is no `Exception`, so that a fallback for a missing module does not catch it. If code catches it all the same, the worker counts as having another version, and is replaced as before.
+So is one that imports the module on another thread. A refusal may leave a package half imported, so the worker also makes way, once, when the file and the driver agree again.
 
-**Cost.** Each call carries the names of those modules.
+**Cost.** A call that only asks `importlib` whether such a module exists fails too.
 
-**Tests.** `test_a_worker_is_not_replaced_by_one_that_would_fail_alike` in `python/tests/test_run_drivers.py`. Its variant with an indirect import is expected to fail.
+**Tests.** In `python/tests/test_run_drivers.py`: `test_a_worker_is_not_replaced_by_one_that_would_fail_alike`, `test_nor_is_a_launched_worker_whose_files_differ`
+and `test_no_call_goes_on_without_a_module_that_its_worker_refused`.

@@ -6,8 +6,6 @@
 
 **Cause.** Reloading leaves the old function under the old alias, and it was compared with the file's new function.
 
-**Fix.** Only functions and classes that are bound under their own names are compared.
-
-**Cost.** With no bytecode, an edit is missed in a function that has only an alias, as when a wrapper has taken its name. Decorated functions were in that known issue already.
+**Fix.** At first, only functions and classes that were bound under their own names were compared. Now none is, since [the reload itself is witnessed](module-edited-before-run.md).
 
 **Tests.** `test_aliases_that_a_reload_leaves_behind_do_not_make_a_module_outdated` in `python/tests/test_run_drivers.py`.

@@ -16,7 +16,7 @@ import cloudpickle
 import joblib
 import numpy
 import pytest
-from conftest import eventually, python
+from conftest import eventually, output_of, python
 from proxy import Proxy
 
 import muster
@@ -468,7 +468,7 @@ with muster.Run(NAME, workers=1) as run:
     assert program(text) == "9"
 
 
-@pytest.mark.xfail(strict=True, raises=ImportError, reason="nothing replaces a worker that no driver has started")
+@pytest.mark.xfail(strict=True, raises=ImportError, reason="nothing can replace a process of the user's own")
 def test_nor_does_an_edit_fail_other_calls_on_a_worker_that_the_user_started(name, tmp_path, monkeypatch):
     (tmp_path / "edited_by_hand.py").write_text("def price(): return 1")
     monkeypatch.syspath_prepend(tmp_path)
@@ -507,10 +507,33 @@ with muster.Run(NAME, workers=1) as run:
     assert program(text).split() == ["ImportError", "0", "20", "300"]
 
 
-UNNAMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only making the call shows what it imports")
+def test_the_workers_program_follows_edits_though_the_user_started_it(name, tmp_path, monkeypatch):
+    source = "import os\ndef price(): return os.chdir('/') or {}"
+    (tmp_path / "followed_by_hand.py").write_text(source.format(1))
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.chdir(tmp_path)
+    pricing = importlib.import_module("followed_by_hand")
+
+    def edit(price):
+        (tmp_path / "followed_by_hand.py").write_text(source.format(price))
+        importlib.reload(pricing)
+
+    with contextlib.ExitStack() as ending:
+        with muster.Run(name, workers=0) as first:
+            monkeypatch.setenv("MUSTER_NAMESPACE", first.event["namespace"])
+            worker = ending.enter_context(python("-m", "muster.worker", "--idle", 600, "--seconds", 900))
+            ending.callback(worker.kill)
+            assert first.executor.submit(pricing.price).result() == 1
+            edit(20)
+            assert first.executor.submit(pow, 3, 2).result() == 9
+            assert first.executor.submit(pricing.price).result() == 20
+        edit(300)
+        with muster.Run(name, workers=0) as second:
+            assert second.executor.submit(pricing.price).result() == 300
+            assert second.executor.submit(muster.worker.seconds_left).result() < 900
 
 
-@pytest.mark.parametrize("function", ["pricing.price", pytest.param("shop.sell", marks=UNNAMED)])
+@pytest.mark.parametrize("function", ["pricing.price", "shop.sell"])
 def test_a_worker_is_not_replaced_by_one_that_would_fail_alike(program, tmp_path, function):
     source = "print('imported', flush=True)\ndef price(): return 1"
     (tmp_path / "pricing.py").write_text(source)
@@ -524,10 +547,56 @@ with muster.Run(NAME, workers=1) as run:
     pathlib.Path(pricing.__file__).write_text({source!r})
     print(run.executor.submit({function}).result())
 """
-    assert program(text).split() == ["imported"] * 2 + ["ImportError"] * 3 + ["imported", "1"]
+    assert program(text).split() == ["imported", *["ImportError"] * 3, "imported", "1"]
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is left of the code that set a constant")
+LAUNCHING = """
+import importlib, pathlib, subprocess, pricing
+
+def launch(event):
+    variables = {"MUSTER_" + key.upper(): value for key, value in event.items()}
+    path = os.pathsep.join([os.environ["PYTHONPATH"], sys.argv[1]])
+    subprocess.run([sys.executable, "-m", "muster.worker"], env={**os.environ, **variables, "PYTHONPATH": path})
+
+with muster.Run(NAME, workers=1, launch=lambda event: launch({**event, "idle": "600"})) as run:
+    first = run.executor.submit(os.getpid).result()
+    for _ in range(3):
+        print(type(run.executor.submit(pricing.price).exception()).__name__)
+    print(run.executor.submit(os.getpid).result() == first)
+"""
+
+
+@pytest.mark.parametrize("folder", ["deployed", "site-packages"])
+def test_nor_is_a_launched_worker_whose_files_differ(program, tmp_path, folder):
+    (tmp_path / "pricing.py").write_text("def price(): return 1")
+    (tmp_path / folder).mkdir()
+    (tmp_path / folder / "pricing.py").write_text("def price(): return 20")
+    assert program(LAUNCHING, tmp_path / folder).split() == [*["ImportError"] * 3, "True"]
+
+
+@pytest.mark.parametrize("caught", ["ImportError", "BaseException"])
+def test_no_call_goes_on_without_a_module_that_its_worker_refused(program, tmp_path, caught):
+    (tmp_path / "shop").mkdir()
+    (tmp_path / "shop/till.py").write_text("FEE = 100")
+    (tmp_path / "shop/__init__.py").write_text(f"""
+import shop.till
+try:
+    import pricing
+except {caught}:
+    pricing = None
+def sell(): return pricing.price() + shop.till.FEE if pricing else 0
+""")
+    (tmp_path / "pricing.py").write_text("def price(): return 1")
+    text = """
+import importlib, pathlib, pricing, shop
+with muster.Run(NAME, workers=1) as run:
+    pathlib.Path(pricing.__file__).write_text("def price(): return 20")
+    for _ in range(2):
+        print(type(run.executor.submit(shop.sell).exception()).__name__)
+    importlib.reload(pricing)
+    print(run.executor.submit(shop.sell).result())
+"""
+    assert program(text).split() == ["ImportError", "ImportError", "120"]
 
 
 @pytest.mark.parametrize(
@@ -536,7 +605,7 @@ UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing i
         ("def price(): return 1", False),
         ("class Shop:\n    def price(self): return 1\nprice = Shop().price", False),
         ("RATE = 1\ndef price(): return RATE", True),
-        pytest.param("RATE = 1\ndef price(): return RATE", False, marks=UNSEEN),
+        ("RATE = 1\ndef price(): return RATE", False),
     ],
     ids=["function", "method", "constant", "constant without bytecode"],
 )
@@ -550,6 +619,43 @@ with muster.Run(NAME, workers=1) as run:
     print(run.executor.submit(pricing.price).exception())
 """
     assert "another version of the module pricing" in program(text)
+
+
+IMPORTS_FIRST = """
+import importlib, os, pathlib, sys, time, pricing
+exec(sys.argv[2])
+import muster
+with muster.Run(sys.argv[1], workers=1) as run:
+    for _ in range(2):
+        future = run.executor.submit(pricing.price)
+        print(future.exception() or future.result())
+        importlib.reload(pricing)
+"""
+EDIT = "time.sleep(0.1); pathlib.Path(pricing.__file__).write_text('RATE = 20\\ndef price(): return RATE')"
+
+
+@pytest.mark.parametrize("then", ["pass", "time.sleep(0.1); os.fork() and sys.exit(os.wait()[1])"])
+def test_an_edit_is_noticed_in_a_module_that_was_imported_before_muster(name, tmp_path, monkeypatch, then):
+    (tmp_path / "pricing.py").write_text("RATE = 1\ndef price(): return RATE")
+    monkeypatch.chdir(tmp_path)
+    refusal, answer = output_of(python("-B", "-c", IMPORTS_FIRST, name, f"{EDIT}; {then}")).splitlines()
+    assert ("reload the module" in refusal, answer) == (True, "20")
+
+
+def test_a_module_that_its_process_wrote_before_python_started_is_trusted(name, tmp_path, monkeypatch):
+    """A shell that fetches a program often becomes its interpreter."""
+    installed = tmp_path / "installed"
+    installed.mkdir()
+    shutil.copy(Path(muster.__file__).parents[1] / "muster.pth", installed)
+    monkeypatch.chdir(tmp_path)
+    driver = f"import site; site.addsitedir({str(installed)!r}){IMPORTS_FIRST}"
+    shell = f"""
+import os, pathlib, sys, time
+time.sleep(0.1)
+pathlib.Path("pricing.py").write_text("def price(): return 1")
+os.execv(sys.executable, [sys.executable, "-c", {driver!r}, {name!r}, "pass"])
+"""
+    assert output_of(python("-c", shell)).split() == ["1", "1"]
 
 
 def test_a_module_that_was_reloaded_before_the_run_opens_is_up_to_date(program, tmp_path):
@@ -613,3 +719,15 @@ def test_joblibs_initializer_is_refused(name, is_in_config):
         pytest.raises(ValueError, match="initializer"),
     ):
         joblib.Parallel(**for_parallel)([joblib.delayed(int)()])
+
+
+def test_imports_work_beside_another_finder_that_asks_all_the_rest():
+    program = """
+import sys
+class Asking:
+    def find_spec(self, *search):
+        return next(filter(None, (each.find_spec(*search) for each in sys.meta_path if each is not self)), None)
+sys.meta_path.insert(0, Asking())
+import muster, colorsys
+"""
+    assert output_of(python("-c", program)) == ""

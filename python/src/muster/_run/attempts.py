@@ -10,6 +10,7 @@ import traceback
 import uuid
 from contextlib import suppress
 from functools import partial
+from importlib.machinery import ModuleSpec
 from typing import Any, NamedTuple
 
 from .._errors import without_secrets
@@ -20,6 +21,7 @@ from .cancelling import RunCancelled
 from .code import Code, Imports, current_folders
 from .data import Store
 from .pickling import Classes, Loader, Parts, Pickle, ResultPickler
+from .versions import ImportGuard, other_version_error
 
 _LONGEST_TRACEBACK = 20_000
 
@@ -34,7 +36,7 @@ class Answer(NamedTuple):
 class Attempts:
     """One worker's attempts at one driver's calls."""
 
-    def __init__(self, board: Board, driver: int, is_local: bool) -> None:
+    def __init__(self, board: Board, driver: int, is_local: bool, earlier: Attempts | None = None) -> None:
         self.driver = driver
         self._board = board
         self._is_local = is_local
@@ -43,25 +45,24 @@ class Attempts:
         self._classes = Classes()
         self._cache = Cache()
         self._imports = Imports(with_installed=True)
-        self._first_modules = set(sys.modules)
+        self._first_modules: set[str] = earlier._first_modules if earlier else set(sys.modules)
+        #: The modules that it has refused to import. That may have left the packages that wanted them half imported.
+        self._refused: dict[str, ModuleSpec] = earlier._refused if earlier else {}
         self._drivers_codes: dict[str, Code] = {}
         self._stored_code = ""
         self._inputs = Store(board, None, driver)
 
     def is_outdated_for(self, call: Call) -> bool:
         """Whether earlier calls have left it with other versions of modules, which a new worker would be without."""
-        names = self._other_versions(call)
-        return bool(names) and self._first_modules.isdisjoint(names) and not self._would_import_again(call, names)
+        if names := self._other_versions(call):
+            return self._first_modules.isdisjoint(names)
+        return not all(map(self._drivers_code(call).differs_from_file, self._refused.values()))
 
     def make(self, call: Call) -> Answer:
         """Nothing shows which of the imported modules a call has used, so all of them count."""
         answer = self._call(call)
         if names := self._other_versions(call):
-            message = (
-                f"the call's worker has another version of the module {names[0]} than the driver has imported: "
-                "give both the same, and start them again"
-            )
-            return self.fail(ImportError(message, name=names[0]))
+            return self.fail(other_version_error(names[0], self._drivers_code(call)))
         return answer
 
     def judge(self, outcome: Outcome) -> None:
@@ -91,31 +92,28 @@ class Attempts:
         return Loader(self._classes, self._inputs.read).load(shared)
 
     def _other_versions(self, call: Call) -> list[str]:
+        return self._imports.look().other_versions(self._drivers_code(call))
+
+    def _drivers_code(self, call: Call) -> Code:
         if call.code not in self._drivers_codes:
             packed = patiently(self._board.codes(self.driver).get, call.code)
             if packed is None:  # The run has ended, so nobody wants the call.
-                return []
+                return Code({})
             self._drivers_codes[call.code] = Code.unpack(packed)
-        return self._imports.look().other_versions(self._drivers_codes[call.code])
-
-    def _would_import_again(self, call: Call, names: list[str]) -> bool:
-        """Only a local worker knows its successor's files."""
-        if not self._is_local or set(call.modules).isdisjoint(names):
-            return False
-        own, drivers = self._imports.look().modules, self._drivers_codes[call.code].modules
-        return all(own[name].path == drivers[name].path and own[name].is_in_its_file() for name in names)
+        return self._drivers_codes[call.code]
 
     def _call(self, call: Call) -> Answer:
         self._inputs = Store(self._board, call.folder, self.driver)
         read_shared = partial(self._cache.read, self._inputs.read)
         loader = Loader(self._classes, self._inputs.read, read_shared, call.tracking_ids)
-        began = time.time()
+        drivers, began = self._drivers_code(call), time.time()
         try:
             try:
                 self._enter_folders(call.drivers_folders or self._first_folders)
-                function, arguments, keywords = loader.load(call.pickled)
-                self._imports.look(began)
-                result = ResultPickler(self._classes).pickle(function(*arguments, **keywords))
+                with ImportGuard(drivers, self._refused):
+                    function, arguments, keywords = loader.load(call.pickled)
+                    self._imports.look(began)
+                    result = ResultPickler(self._classes).pickle(function(*arguments, **keywords))
             finally:
                 self._imports.look(began)
             loader.require_no_lost_writes()

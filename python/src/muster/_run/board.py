@@ -42,8 +42,6 @@ class Call(NamedTuple):
     tracking_ids: dict[str, str]
     #: The key, among the run's codes, of the program's modules as the driver had them when it submitted the call.
     code: str
-    #: The program's modules that it names. It may import others too.
-    modules: list[str]
 
 
 class Outcome(NamedTuple):

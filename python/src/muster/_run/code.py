@@ -7,24 +7,27 @@ import json
 import math
 import os
 import sys
-import sysconfig
+import uuid
 import zlib
 from contextlib import suppress
 from functools import cached_property
-from importlib.machinery import ExtensionFileLoader, ModuleSpec, PathFinder
-from typing import Any, NamedTuple
+from importlib.machinery import EXTENSION_SUFFIXES, ExtensionFileLoader, ModuleSpec, PathFinder
+from typing import NamedTuple
 
-from .edits import was_edited_since_import
+from .._import_witness import digest_on_disk, installation_of, is_standard, witnessed
+from .import_times import earliest_import_of
 from .pickling import digest_of
 
-#: For a file that changed about when it was imported.
+#: For an installed file that changed about when it was imported.
 _UNKNOWN = "unknown"
-#: For a version that is no longer in its file.
-_OUTDATED = "outdated"
-_STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
+#: Begins the digest of a version that cannot be told, and so equals no other process's.
+_DOUBTFUL = "doubtful-"
+_PROCESS = uuid.uuid4().hex
 
-#: Each file as it was when its module was first seen. Reloading gives a module another spec.
+#: The digests of the modules whose imports were not witnessed, from when they were first seen.
 _seen: dict[str, tuple[ModuleSpec, str | None]] = {}
+#: The modules that this process counts as having in another version, since code went on without them.
+_done_without: dict[str, Module] = {}
 
 
 class Module(NamedTuple):
@@ -33,8 +36,8 @@ class Module(NamedTuple):
     installation: str
     path: str
 
-    def is_in_its_file(self) -> bool:
-        return _in_file(self.path) == self.digest
+    def is_doubtful(self) -> bool:
+        return self.digest.startswith(_DOUBTFUL)
 
 
 class Code:
@@ -64,6 +67,14 @@ class Code:
     def is_on_workers_disk(self) -> bool:
         return all(_matches_workers_copies(_find(name), used) for name, used in self.modules.items())
 
+    def differs_from_file(self, spec: ModuleSpec) -> bool:
+        """Whether importing it would certainly give a worker one of the `other_versions` of this driver's code."""
+        wanted = self.modules.get(spec.name)
+        if wanted is None or digest_on_disk(spec) in (wanted.digest, None):
+            return False
+        files = (file for *_, files in os.walk(installation_of(spec) + _package(spec)) for file in files)
+        return not installation_of(spec) or not any(file.endswith(tuple(EXTENSION_SUFFIXES)) for file in files)
+
     def other_versions(self, drivers: Code) -> list[str]:
         """A platform may have its own versions of installed packages, so a driver's code lacks those."""
         return [
@@ -86,20 +97,24 @@ class Imports:
 
     def look(self, imported_since: float = math.inf) -> Code:
         code, count, own = self._latest
-        if len(sys.modules) == count and all(_spec_if_imported(spec.name) is spec for spec in own):
+        if len(sys.modules) + len(_done_without) == count and all(_spec_if_imported(spec.name) is spec for spec in own):
             return code
         names = list(sys.modules)
-        specs = [spec for spec in map(_spec_if_imported, names) if spec and not _is_standard(spec)]
-        own = [spec for spec in specs if not _installation(spec)]
+        specs = [spec for spec in map(_spec_if_imported, names) if spec and not is_standard(spec)]
+        own = [spec for spec in specs if not installation_of(spec)]
         compiled = {_package(each) for each in specs if isinstance(each.loader, ExtensionFileLoader)}
         modules = {
-            spec.name: Module(digest, _installation(spec) if _package(spec) in compiled else "", str(spec.origin))
+            spec.name: Module(digest, installation_of(spec) if _package(spec) in compiled else "", str(spec.origin))
             for spec in (specs if self._with_installed else own)
             if (digest := _as_imported(spec, imported_since))
         }
-        code = Code(modules)
-        self._latest = code, len(names), own
+        code = Code({**modules, **_done_without} if self._with_installed else modules)
+        self._latest = code, len(names) + len(_done_without), own
         return code
+
+
+def note_done_without(spec: ModuleSpec) -> None:
+    _done_without[spec.name] = Module(_DOUBTFUL + uuid.uuid4().hex, "", str(spec.origin))
 
 
 def current_folders() -> list[bytes]:
@@ -132,49 +147,38 @@ def _find(name: str) -> ModuleSpec | None:
 
 
 def _matches_drivers_copy(spec: ModuleSpec | None, used: Module) -> bool | None:
-    digest = _on_disk(spec) if spec is not None and used.installation in ("", _installation(spec)) else None
+    digest = digest_on_disk(spec) if spec is not None and used.installation in ("", installation_of(spec)) else None
     return None if digest is None else digest == used.digest
 
 
 def _matches_workers_copies(spec: ModuleSpec | None, used: Module) -> bool:
     """It also looks where the module was, since the call itself may add that folder to the path."""
-    digests = {_on_disk(spec)}
+    digests = {digest_on_disk(spec)}
     if spec is None or spec.origin != used.path:
         digests.add(_in_file(used.path))
     return digests - {None} == {used.digest}
 
 
 def _as_imported(spec: ModuleSpec, imported_since: float = math.inf) -> str | None:
-    seen, digest = _seen.get(spec.name, (None, None))
-    if seen is not spec:
-        digest = _OUTDATED if not _installation(spec) and was_edited_since_import(spec) else _on_disk(spec)
-        with suppress(OSError):  # It may be in an archive.
-            if os.stat(str(spec.origin)).st_ctime > imported_since:
-                digest = _UNKNOWN
-        _seen[spec.name] = spec, digest
+    """Unless its import was witnessed, a file shows what was imported only if it is older than that can be."""
+    for known in witnessed, _seen:
+        seen, digest = known.get(spec.name, (None, None))
+        if seen is spec:
+            return digest
+    digest = digest_on_disk(spec)
+    with suppress(OSError):  # It may be in an archive.
+        changed_at = os.stat(str(spec.origin)).st_ctime
+        if installation_of(spec):
+            digest = _UNKNOWN if changed_at > imported_since else digest
+        elif changed_at > earliest_import_of(spec.name):
+            digest = _DOUBTFUL + _PROCESS
+    _seen[spec.name] = spec, digest
     return digest
 
 
-def _on_disk(spec: Any) -> str | None:
-    try:
-        return digest_of(spec.loader.get_data(spec.origin))[:16]
-    except (AttributeError, OSError):
-        return None
-
-
 def _in_file(path: str) -> str | None:
-    return _on_disk(importlib.util.spec_from_file_location("module", path))
+    return digest_on_disk(importlib.util.spec_from_file_location("module", path))
 
 
 def _package(spec: ModuleSpec) -> str:
     return spec.name.partition(".")[0]
-
-
-def _installation(spec: ModuleSpec) -> str:
-    """The folder of installed packages that has the module, if one does."""
-    folder, mark, _ = str(spec.origin).rpartition("-packages/")
-    return folder + mark if folder.endswith(("/site", "/dist")) else ""
-
-
-def _is_standard(spec: ModuleSpec) -> bool:
-    return str(spec.origin).startswith(_STANDARD_LIBRARY) and not _installation(spec)

@@ -111,8 +111,7 @@ class Executor(concurrent.futures.Executor):
         calls_folder = folders[:1] if self._has_local_workers else []
         key = self._numbered(digest_of(pickle.dumps([*made.parts, *calls_folder])))
         changed_folders = [] if folders == self._first_folders else folders
-        modules = [name for name in made.modules if name in code.modules]
-        call = Call(key, function, made.parts, store.folder, changed_folders, made.tracking_ids, code.key, modules)
+        call = Call(key, function, made.parts, store.folder, changed_folders, made.tracking_ids, code.key)
         future: RemoteFuture[Any] = RemoteFuture(self, key)
         try:
             with self._lock:
@@ -132,7 +131,7 @@ class Executor(concurrent.futures.Executor):
         if call.folder:  # Files take none of the cluster's room, so they need not wait in the driver's memory.
             self._inputs.write(data)
             data = {}
-        own_bytes = made.inline_bytes + sum(map(len, [*call.drivers_folders, *call.modules])) + _BYTES_PER_CALL
+        own_bytes = made.inline_bytes + sum(map(len, call.drivers_folders)) + _BYTES_PER_CALL
         own_bytes += sum(len(name) + len(tracking_id) for name, tracking_id in call.tracking_ids.items())
         load = Load(own_bytes, {digest: len(view) for digest, view in data.items()})
         if self._intake.admit_at_once(call.key, load):

@@ -14,7 +14,6 @@ from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from contextvars import ContextVar
-from types import FunctionType
 from typing import Any, Callable, Literal, NamedTuple, TypeVar
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
@@ -62,8 +61,6 @@ class Pickle(NamedTuple):
     classes: list[type]
     #: By name, what other cloudpickles call its classes. These ids are random, so they stay out of the parts.
     tracking_ids: dict[str, str]
-    #: Those of the functions and classes that it has by name. Loading it imports them.
-    modules: set[str]
 
     @property
     def inline_bytes(self) -> int:
@@ -112,7 +109,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             buffers.append(buffer.raw())
             return False
 
-        self._stream, self._buffers, self._made = io.BytesIO(), buffers, Pickle([], {}, [], [], {}, set())
+        self._stream, self._buffers, self._made = io.BytesIO(), buffers, Pickle([], {}, [], [], {})
         super().__init__(self._stream, protocol=5, buffer_callback=keeps_inside)
 
     def pickle(self, value: object, edit: Callable[[bytes], bytes] = bytes) -> Pickle:
@@ -151,9 +148,6 @@ class SharedPickler(_Pickler):
             self._made.data.update(array.data)
             return Shared(array.parts, array.classes, access).__reduce__()
         reduced = super().reducer_override(value)
-        is_by_name = reduced is NotImplemented and issubclass(type(value), (type, FunctionType))
-        if is_by_name and type(module := getattr(value, "__module__", None)) is str:
-            self._made.modules.add(module)
         is_class_by_value = issubclass(type(value), type) and reduced is not NotImplemented and len(reduced) > 2
         return self._reduce_class(value, reduced) if is_class_by_value else reduced
 

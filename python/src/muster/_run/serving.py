@@ -52,6 +52,9 @@ class Worker:
         self._only_driver = only_driver
         self._end = time.monotonic() + seconds - _SECONDS_TO_LEAVE
         self._calls_made = 0
+        #: Whether someone would start another in its place. A driver replaces only the workers that it has started.
+        self.is_replaceable = only_driver is not None
+        self.has_made_way = False
 
     def seconds_left(self) -> float:
         return self._end - time.monotonic()
@@ -88,7 +91,7 @@ class Worker:
     def _follow_driver(self) -> bool:
         latest = patiently(self.board.drivers.get)
         if self._only_driver is None and latest != self.attempts.driver:
-            self.attempts = Attempts(self.board, latest, is_local=False)
+            self.attempts = Attempts(self.board, latest, is_local=False, earlier=self.attempts)
         return latest == self.attempts.driver
 
     def _receive(self, idle_seconds: float) -> Delivery | None:
@@ -107,8 +110,8 @@ class Worker:
         return None
 
     def _makes_way_for_new_worker(self, call: Call) -> bool:
-        """A driver replaces only the workers that it has started."""
-        return self._only_driver is not None and self._calls_made > 0 and self.attempts.is_outdated_for(call)
+        self.has_made_way = self.is_replaceable and self._calls_made > 0 and self.attempts.is_outdated_for(call)
+        return self.has_made_way
 
     def _has_time_for(self, call: Call) -> bool:
         if math.isinf(self._end):

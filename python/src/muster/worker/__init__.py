@@ -39,6 +39,9 @@ def handler(event: Mapping[str, Any], context: Any = None) -> dict[str, int]:
         idle = float(event.get("idle", IDLE_SECONDS))
         with closed_if_stranded(board, worker.seconds_left, SECONDS_WITHOUT_CLUSTER if "ticket" in event else math.inf):
             patiently(own.ready)
+            if "restarts_itself" in event and driver is None:
+                worker.is_replaceable = True
+                return {"calls": worker.serve(idle, lambda: True), "outdated": worker.has_made_way}
             if "ticket" not in event:
                 return {"calls": worker.serve(idle, lambda: True)}
             place = Place(board, int(event["workers"]), event["ticket"])

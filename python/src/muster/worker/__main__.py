@@ -8,12 +8,14 @@ import os
 import select
 import signal
 import socket
+import subprocess
 import sys
 import threading
 import time
 from contextlib import suppress
 
 from .._errors import MusterError, Status
+from .._run.code import current_folders
 from .._run.fleet import CANNOT_JOIN, SECONDS_TO_UNWIND
 from .._run.serving import busy
 from . import IDLE_SECONDS, handler
@@ -46,6 +48,17 @@ def _end_with_parent(parent: int) -> None:
     threading.Thread(target=watch, name="muster-parent", daemon=True).start()
 
 
+def _start_again(options: dict[str, float], folders: list[bytes], environment: dict[str, str]) -> None:
+    """Only a new interpreter is sure to have nothing left of a module's other version."""
+    flags = subprocess._args_from_interpreter_flags()  # type: ignore[attr-defined]  # As multiprocessing does.
+    arguments = [f"--{name}={value}" for name, value in options.items()]
+    for stream in sys.stdout, sys.stderr:
+        stream.flush()
+    if folders:
+        os.chdir(folders[0])
+    os.execve(sys.executable, [sys.executable, *flags, "-m", "muster.worker", *arguments], environment)
+
+
 def _main() -> None:
     parser = argparse.ArgumentParser(
         "python -m muster.worker",
@@ -60,8 +73,9 @@ def _main() -> None:
         _end_with_parent(options["parent"])
         options.setdefault("idle", math.inf)
     given = {key[len("MUSTER_") :].lower(): value for key, value in os.environ.items() if key.startswith("MUSTER_")}
+    began, folders, environment = time.monotonic(), current_folders(), dict(os.environ)
     try:
-        handler({**given, **options})
+        ending = handler({**given, **options, "restarts_itself": True})
     except (MusterError, ValueError) as error:
         print(f"muster.worker: {error}", file=sys.stderr)
         sys.exit(1 if getattr(error, "status", None) is Status.NO_ANSWER else CANNOT_JOIN)
@@ -70,6 +84,9 @@ def _main() -> None:
             pass
     if "parent" in options:
         os._exit(0)  # A thread that a call has left must not keep the worker from being replaced.
+    if ending.get("outdated"):
+        seconds = options.get("seconds", float(given.get("seconds", math.inf))) - (time.monotonic() - began)
+        _start_again({**options, "seconds": seconds}, folders, environment)
 
 
 if __name__ == "__main__":
