@@ -1,5 +1,7 @@
 package io.muster.simulation.check;
 
+import static java.util.Objects.requireNonNull;
+
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
@@ -37,6 +39,8 @@ public final class Confirms {
     private record Owned(
             String caller, String queue, @Nullable Object item) {}
 
+    private record GivenUp(Exchange take, long instant, Consumer<ModelResult> recorder) {}
+
     private static final class Grant {
         final Owned owned;
         final Object number;
@@ -45,6 +49,11 @@ public final class Confirms {
         long confirmedAt;
         /** Whether a node has said that its confirm had no effect, or that its namespace is gone. */
         boolean isVoid;
+        /** Whether its item went back before it was known to be owed. */
+        boolean isPaid;
+
+        @Nullable
+        GivenUp taker;
 
         Grant(String caller, String queue, Object number, Object item) {
             this.owned = new Owned(caller, queue, item);
@@ -57,28 +66,42 @@ public final class Confirms {
         this.nextInstant = nextInstant;
     }
 
-    /** The take's result, with the item that its client may yet put back. */
-    ModelResult withItem(Exchange take, ModelResult result) {
-        var own = grantsOf(take.caller(), take.request().name()).sequencedValues();
-        if (!result.equals(ModelResult.NO_ANSWER)) {
-            own.removeIf(grant -> grant.item.equals(result.item()));
-            Owned given = new Owned(take.caller(), take.request().name(), result.item());
-            if (result.isOk()) {
-                pay(given); // It was mistaken for that of a take beside this one.
-            } else if (result.item() != null) {
-                inErrors.add(given);
-            }
-            return result;
+    /** Records the take's result, with the item that its client may yet put back. It may later be corrected. */
+    void answered(Exchange take, ModelResult result, Consumer<ModelResult> recorder) {
+        if (result.equals(ModelResult.NO_ANSWER)) {
+            findGrant(new GivenUp(take, nextInstant.getAsLong(), recorder));
+            return;
         }
 
+        recorder.accept(result);
+        Owned given = new Owned(take.caller(), take.request().name(), result.item());
+        boolean hadGrant = grantsOf(given.caller, given.queue).values().removeIf(grant -> grant.owned.equals(given));
+        if (result.isOk()) {
+            List<Grant> mistaken = owed.stream()
+                    .filter(grant -> !hadGrant && grant.owned.equals(given))
+                    .toList();
+            pay(given);
+            mistaken.forEach(grant -> findGrant(requireNonNull(grant.taker)));
+        } else if (result.item() != null) {
+            inErrors.add(given);
+        }
+    }
+
+    /** The frames do not say which of a caller's takes a grant is for, so this may pick that of a take beside it. */
+    private void findGrant(GivenUp taker) {
+        var own = grantsOf(taker.take.caller(), taker.take.request().name()).sequencedValues();
         for (Grant grant : own.reversed()) {
-            if (grant.confirmedAt > take.sent()) {
+            if (taker.take.sent() < grant.confirmedAt && grant.confirmedAt < taker.instant) {
                 own.remove(grant);
-                owed.add(grant);
-                return new ModelResult(Status.NO_ANSWER, grant.item);
+                grant.taker = taker;
+                if (!grant.isPaid) {
+                    owed.add(grant);
+                }
+                taker.recorder.accept(new ModelResult(Status.NO_ANSWER, grant.item));
+                return;
             }
         }
-        return result;
+        taker.recorder.accept(ModelResult.NO_ANSWER);
     }
 
     boolean hasPutBack(Exchange take) {
@@ -191,13 +214,16 @@ public final class Confirms {
                 breaches.add("an error's item was put back too: " + item);
             }
             // The put may leave before the take's end has reached the history.
-            if (Stream.concat(owed.stream(), grantsOf(caller, queue).values().stream())
-                    .anyMatch(grant -> grant.confirmedAt > 0 && grant.owned.equals(item))) {
+            List<Grant> confirmed = Stream.concat(owed.stream(), grantsOf(caller, queue).values().stream())
+                    .filter(grant -> grant.confirmedAt > 0 && grant.owned.equals(item))
+                    .toList();
+            if (!confirmed.isEmpty()) {
                 putBack.add(item);
             }
             byRequestId.put(requestId, result -> {
                 if (result.isOk() || result.saysNamespaceIsGone()) {
                     pay(item);
+                    confirmed.forEach(grant -> grant.isPaid = true);
                 }
             });
         }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,8 +124,14 @@ public final class History {
         if (attempts == null) {
             throw new Violation("answered again, with " + result + ": " + attempt);
         }
-        ModelResult known = attempt.request().isTake() ? confirms.withItem(attempt, result) : result;
-        attempts.set(attempts.lastIndexOf(attempt), attempt.answeredAt(nextInstant(), known));
+        int place = attempts.lastIndexOf(attempt);
+        long now = nextInstant();
+        Consumer<ModelResult> recorder = known -> attempts.set(place, attempt.answeredAt(now, known));
+        if (attempt.request().isTake()) {
+            confirms.answered(attempt, result, recorder);
+        } else {
+            recorder.accept(result);
+        }
     }
 
     /** Takes each frame that a client sends. A taker that dies can have removed an item only if it sent a confirm. */

@@ -77,6 +77,24 @@ class ConfirmsTest {
         assertThatThrownBy(history::check).hasMessageContaining("closer too");
     }
 
+    /** Seed 1200000509. */
+    @Test
+    void aGivenUpTakeIsNotHeldToTheItemOfATakeBesideIt() {
+        Exchange beside = history.sent("ada", 0, null, ModelRequest.of("queue", "jobs", "poll"));
+        List<String> items = List.of("job", "next");
+        items.forEach(item -> history.answered(
+                history.sent("bob", 0, null, ModelRequest.of("queue", "jobs", "put", item)),
+                ModelResult.ok(items.indexOf(item) + 1)));
+        send("receive", "another key");
+        answer(List.of(2L, "next"));
+        send("confirm", 2L);
+        history.answered(take, ModelResult.NO_ANSWER);
+        history.answered(beside, ModelResult.ok("next"));
+        call("size", 0);
+        history.check();
+        assertThat(confirms.owedBy("ada")).containsExactly("job");
+    }
+
     private void call(String method, Object result) {
         history.answered(
                 history.sent("bob", 0, null, ModelRequest.of("queue", "jobs", method)), ModelResult.ok(result));
