@@ -9,4 +9,7 @@ Real nodes keep records for two minutes, so it should be far rarer there. It was
 
 **Fix.** Both clients send such a call again under a new number.
 
-**Tests.** The published traces "closing lets go again if that call has expired" and "a release that was given up is sent again if it has expired".
+Seeds 1200001163 and 1200001578 later showed one more case. If the caller itself was told `EXPIRED`, Java stopped renewing the lease and sent nothing more, so a
+clean `close` left it held for the rest of its term. Python went on, and Java now does too.
+
+**Tests.** The published traces "a release whose caller is told that it has expired is sent again", "closing lets go again if that call has expired" and "a release that was given up is sent again if it has expired".

@@ -55,6 +55,8 @@ final class LeaseEnding extends Handler implements Call.Listener {
             owed.cancel(lease.call("release"));
         } else if (!hasEnded && isLong && result.isInDoubt()) {
             owed.insistOn(request.body, purpose());
+        } else if (isOwn && result.status() == Status.EXPIRED) {
+            owed.sendUntil(request.body, now + OwnLeases.TERM);
         }
         end(isRefused && item != null ? result.inDoubt() : result); // A named client has gone on without its item.
         if (item != null) {

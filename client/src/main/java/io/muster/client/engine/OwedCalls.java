@@ -23,12 +23,16 @@ final class OwedCalls {
     void keepUntil(Call call, long time) {
         keep(call, (result, now) -> {
             if (underWay.remove(call.body, call) && result.status() == Status.EXPIRED) {
-                Call again = Call.generated(call.body, Call.Listener.NOBODY);
-                calls.add(again);
-                keepUntil(again, time);
+                sendUntil(call.body, time);
             }
         });
         calls.expireAt(call, time);
+    }
+
+    void sendUntil(CallBody body, long time) {
+        Call call = Call.generated(body, Call.Listener.NOBODY);
+        calls.add(call);
+        keepUntil(call, time);
     }
 
     void insistOn(CallBody body, String purpose) {
