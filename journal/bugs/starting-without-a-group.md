@@ -18,7 +18,7 @@ left-out replica is down. Its files stay, as do those of a parent that it needs,
 | Count a death by the limit alone | The simulator's nodes, whose limits are tiny beside their heaps, lost groups after two kills. The data must also be over half the heap. |
 | Treat the group as damaged | On all three nodes at once, only `salvage` could bring it back. |
 
-**What is left.** Deaths that are under 1.4 times the limit and never at the same step are not recognised. A node that can bear more than
+**What is left.** Deaths that are under 1.4 times the limit and never at the same step were not recognised [until 0.6.0](two-kills-leave-group-out.md). A node that can bear more than
 that, and is twice killed within 10 s of its start, leaves groups out without need.
 
 **Cost.** At first the log was [not freed](left-out-group-pins-log.md) while a group was left out. The other groups are saved every few seconds so that a restart does not replay what

@@ -20,12 +20,14 @@ import io.muster.server.monitor.Traffic;
 import io.muster.server.net.Address;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.Fatal;
+import io.muster.server.net.LastRun;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
 import io.muster.server.redis.Departure;
 import io.muster.server.redis.RedisPort;
 import io.muster.server.security.Security;
 import io.muster.state.GroupStates;
+import io.muster.storage.disk.FileNames;
 import io.muster.types.CodeProcess;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
@@ -119,6 +121,7 @@ public final class Server implements PeerNetwork.Receiver {
         folder = new Bootstrap(settings, listener).admitted(folder, nodeThread);
         NodeIdentity identity = Objects.requireNonNull(folder.identity());
         ByteBuffer startNote = folder.store().startNote();
+        FailedStarts.noteEnding(startNote, LastRun.replace(settings.data().resolve(FileNames.LAST_RUN)));
         Thread onSignal = new Thread(() -> FailedStarts.noteStop(startNote));
         Runtime.getRuntime().addShutdownHook(onSignal);
         Server server;
@@ -126,6 +129,7 @@ public final class Server implements PeerNetwork.Receiver {
             server = new Server(settings, identity, folder, nodeThread, transport, sidePorts);
         } catch (RuntimeException | Error e) {
             Runtime.getRuntime().removeShutdownHook(onSignal); // Every later failure halts, which runs no hook.
+            LastRun.noteFailure(e);
             throw e;
         }
         List<RelayHost> relays = server.startThreads(settings.threads(), transport);

@@ -46,6 +46,7 @@ final class LeftOutGroups {
     private boolean notedOverfull;
     private boolean shed;
     private long overfullAt;
+    private long loadedAt;
     private long nextSavesAt;
 
     LeftOutGroups(NodeView view, Store store, NodeBudget budget, Replicas groups) {
@@ -94,12 +95,14 @@ final class LeftOutGroups {
 
     /** Whether nothing more should be applied before {@link #makeRoom}. */
     boolean needsRoom() {
-        return notedOverfull && loadedBytes > deadlyBytes && starts.wereOverfull();
+        return loadedBytes > starts.ceilingBytes()
+                || (notedOverfull && loadedBytes > deadlyBytes && starts.wereOverfull());
     }
 
     /** Returns false if the snapshot that is being read, which holds so much by now, is the one that must go. */
     boolean makeRoom(long readBytes) {
-        while (noteIfOverfull(readBytes) && starts.wereOverfull()) {
+        while ((noteIfOverfull(readBytes) && starts.wereOverfull())
+                || loadedBytes + readBytes > starts.ceilingBytes()) {
             GroupReplica largest = largest();
             if (largest == null || largest.countedAtStartBytes < readBytes) {
                 return false;
@@ -133,6 +136,9 @@ final class LeftOutGroups {
                 && (now - overfullAt > SURVIVED_MILLIS || budget.condition().isStopping())) {
             notedOverfull = false;
             starts.noteOverfull(false);
+        }
+        if (!shed && now - loadedAt > SURVIVED_MILLIS) {
+            starts.forgetCeiling();
         }
         if (leftOut.isEmpty()) {
             return;
@@ -179,6 +185,8 @@ final class LeftOutGroups {
     }
 
     private boolean noteIfOverfull(long readBytes) {
+        starts.noteLoaded(loadedBytes + readBytes);
+        loadedAt = view.now();
         boolean overfull = loadedBytes + readBytes > deadlyBytes;
         if (overfull) {
             notedOverfull = true;

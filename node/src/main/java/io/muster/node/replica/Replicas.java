@@ -96,7 +96,7 @@ public final class Replicas implements ReplicaKeeper {
     public void load(Store.Contents contents) {
         folder.load(contents);
         loader = new GroupLoader(view, store, this, contents);
-        loader.loadAll();
+        leftOut.starts.read(loader::loadAll);
         loader = null;
     }
 

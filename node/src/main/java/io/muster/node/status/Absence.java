@@ -9,7 +9,7 @@ public record Absence(int group, Cause cause) {
         NO_HEAP_FOR_REFILL("its heap has no room for it. Delete data, or give the node a larger heap."),
         NO_DISK_FOR_REFILL("its disk has no room for it. Delete data, or free some of the disk."),
         FATAL_STEP("two starts died at the same place in it." + KEEPS_FILES
-                + " If they were killed, stop the node with SIGTERM and start it again. If they ran out of memory,"
+                + " Stop the node with SIGTERM and start it again. If they ran out of memory,"
                 + " first give it a larger heap, or delete other data."),
         TOO_MUCH_DATA("two starts died with more data than the heap can hold." + KEEPS_FILES
                 + " Restart the node with a larger heap, or else delete other data and restart it a minute later."),

@@ -25,6 +25,7 @@ public final class Fatal {
 
     public static void halt(Throwable cause) {
         try {
+            LastRun.noteFailure(cause);
             LOG.error("Halting: thread {} failed", Thread.currentThread().getName(), cause);
         } finally {
             exit(EXIT_STATUS);

@@ -10,6 +10,7 @@ public final class FileNames {
     public static final String LAST_FRAME = "last-frame";
     public static final String NEXT_LAST_FRAME = "last-frame.new";
     public static final String START_NOTE = "failed-starts";
+    public static final String LAST_RUN = "last-run";
 
     private static final String SEGMENT_PREFIX = "log-";
     private static final String SET_ASIDE_PREFIX = "damaged-";

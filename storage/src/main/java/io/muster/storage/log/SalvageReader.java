@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * it has whole, since its peers have the rest. This may be the last copy, so it also offers what lies past the damage.
  */
 public final class SalvageReader {
-    private static final Set<String> NO_SIGN_OF_USE = Set.of("lock", "mark", FileNames.START_NOTE, "lost+found");
+    private static final Set<String> NO_SIGN_OF_USE =
+            Set.of("lock", "mark", FileNames.START_NOTE, FileNames.LAST_RUN, "lost+found");
 
     private final Disk disk;
     private final List<String> files;

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.muster.node.identity.Founder;
 import io.muster.node.identity.NodeIdentity;
+import io.muster.node.replica.FailedStarts;
 import io.muster.node.replica.GroupReplica;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
@@ -47,6 +48,7 @@ public final class Machine {
     private @Nullable SimulatedProcess process;
     private @Nullable RunningNode running;
     private @Nullable RunningNode unmourned;
+    private FailedStarts.Ending ending = FailedStarts.Ending.KILLED;
     private boolean hasPower = true;
     private boolean wanted;
     private boolean retired;
@@ -282,6 +284,8 @@ public final class Machine {
                 new StoreThreads(writer, writer, writer, task -> onNodeThread(life, task), this::diskFailed);
         try {
             Store store = new LogStore(openFolder(), cluster.setup().store, threads, dice.split());
+            FailedStarts.noteEnding(store.startNote(), ending);
+            ending = FailedStarts.Ending.KILLED;
             boot(life, new WatchedStore(store, this, audit, life));
         } catch (UncheckedIOException e) {
             diskFailed(e.getCause());
@@ -377,6 +381,12 @@ public final class Machine {
     public void crash() {
         world.note(this, "is killed");
         exit();
+    }
+
+    /** As the JVM when its heap runs out. */
+    public void dieOfMemory() {
+        ending = FailedStarts.Ending.OUT_OF_MEMORY;
+        crash();
     }
 
     /** Peers hear nothing until the machine is back, and any part of what was not synced is lost. */

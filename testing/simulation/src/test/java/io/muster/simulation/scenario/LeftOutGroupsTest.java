@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** C's folder holds what its heap cannot take. */
 class LeftOutGroupsTest extends Story {
@@ -39,6 +38,7 @@ class LeftOutGroupsTest extends Story {
     private Setup setup;
     private boolean exhaustsHeap;
     private boolean isKilled;
+    private int roomForObjects = Integer.MAX_VALUE;
 
     @Override
     Setup setup() {
@@ -74,9 +74,6 @@ class LeftOutGroupsTest extends Story {
 
     /** The error only stands for the instant at which the process is killed. */
     @Test
-    @ExpectedToFail(
-            value = "an operator's SIGKILL looks like the kernel's for want of memory",
-            withExceptions = AssertionError.class)
     void twoKillsAtOneEntryLeaveNothingOutForGood() {
         logFatalEntry();
         c.crash();
@@ -94,6 +91,36 @@ class LeftOutGroupsTest extends Story {
         world.runFor(60 * SECOND);
 
         assertThat(c.running().status().absences()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatNeverRunsOutOfMemoryTwiceAtOneEntryStartsWithLessData() {
+        for (int i = 0; i < GROUPS * 3; i++) {
+            assertReturns(writer.follow(writer.muster().callAsync("greedy", tagOf(i % GROUPS) + i, "add")), 1L);
+        }
+        world.runFor(SECOND);
+        c.crash();
+        int deaths = 0;
+        for (; deaths < 6; deaths++) {
+            roomForObjects = 10 + deaths % 2;
+            try {
+                c.start();
+                world.runFor(15 * SECOND);
+                break;
+            } catch (OutOfMemoryError _) {
+                c.dieOfMemory();
+            }
+        }
+        roomForObjects = Integer.MAX_VALUE;
+
+        assertThat(deaths).isBetween(2, 3);
+        assertThat(c.running().status().absences())
+                .extracting(Absence::cause)
+                .containsOnly(Absence.Cause.TOO_MUCH_DATA)
+                .hasSizeLessThan(GROUPS);
+        FailedStarts.noteStop(c.running().store().startNote());
+        restart(c);
+        untilHealthy();
     }
 
     /** Seed 110005910. */
@@ -307,7 +334,7 @@ class LeftOutGroupsTest extends Story {
                 world.runFor(3 * SECOND);
                 return deaths;
             } catch (OutOfMemoryError _) {
-                // As the process would.
+                c.dieOfMemory();
             } finally {
                 exhaustsHeap = false;
             }
@@ -333,7 +360,7 @@ class LeftOutGroupsTest extends Story {
 
         @Override
         public void apply(Invocation call) {
-            if (exhaustsHeap) {
+            if (exhaustsHeap || roomForObjects-- == 0) {
                 throw new OutOfMemoryError();
             } else if (isKilled) {
                 throw new Killed();
