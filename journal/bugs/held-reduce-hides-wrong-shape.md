@@ -6,6 +6,6 @@
 
 **Cause.** Held piles were compared with each other, but not with the round that was already open.
 
-**Fix.** The primary compares them with the open round too, and has them logged at once if they differ. Monitoring still does not see held parties.
+**Fix.** The primary compares them with the open round too, and has them logged at once if they differ. Monitoring [sees held parties](held-reduce-shown-as-missing.md) too.
 
 **Tests.** `HeldRoundStoriesTest.soDoesOneWhoseOnlyRivalHasAlreadyCounted`.

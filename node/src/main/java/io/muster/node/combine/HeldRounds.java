@@ -25,14 +25,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Leaves the piles of a group's allreduces at their homes until they cover all the parties that a round lacks, so that the
  * round logs one total however far apart its parties come. Any other call on the object first has them logged,
- * and so does a takeover, which could make a member stale.
+ * and so do a takeover, which could make a member stale, and a monitor's question of who waits.
  */
 final class HeldRounds {
     /** It only waits for the round's result, as the held calls do. */
     private static final byte[] TOTAL = "total".getBytes(UTF_8);
 
     private static final byte[] TAKEOVER = Turns.RAISE.getBytes(UTF_8);
+    private static final byte[] WHO_WAITS = "waiting".getBytes(UTF_8);
     private static final int BYTES_PER_FOLLOWER = 256;
+
+    /** A monitor must answer also while a long total is on its way to the log. Its next look finds those parties. */
+    private static final long MONITORS_PATIENCE_MILLIS = 700;
 
     private final LedGroup group;
     private final Consumer<OfferedPile> release;
@@ -43,15 +47,19 @@ final class HeldRounds {
     private long followingBytes;
     private long lastSerial;
 
-    /** The rounds of one object, or with no key, of a whole namespace. */
-    private record RoundScope(long namespace, @Nullable Long objectKey) {
+    /** The rounds of one object, of a whole namespace or of the whole group. */
+    private record RoundScope(
+            @Nullable Long namespace, @Nullable Long objectKey) {
+        static final RoundScope GROUP = new RoundScope(null, null);
+
         boolean has(RoundKey round) {
-            return round.namespace() == namespace && (objectKey == null || objectKey == round.objectKey());
+            return (namespace == null || namespace == round.namespace())
+                    && (objectKey == null || objectKey == round.objectKey());
         }
     }
 
     /** What waits until some rounds' piles up to this serial number have been applied. */
-    private record Follower(RoundScope scope, long serial, long bytes, Runnable go) {}
+    private record Follower(RoundScope scope, long serial, long latestAt, long bytes, Runnable go) {}
 
     private static final class Round {
         final RoundKey key;
@@ -132,24 +140,24 @@ final class HeldRounds {
     }
 
     /** Passes on the calls at once, apart from those on an object with piles, which follow them. */
-    void sift(CallSection calls, Consumer<CallSection> passOn) {
+    void sift(CallSection calls, long now, Consumer<CallSection> passOn) {
         Envelope envelope = new Envelope();
         int start = calls.offset();
         RoundScope awaited = null;
         for (Envelopes run = new Envelopes().wrap(calls.bytes(), start, calls.length()); run.next(); ) {
             RoundScope next = run.isCombined() ? null : awaitedBy(run.parseInto(envelope));
             if (!Objects.equals(next, awaited)) {
-                passOn(calls.slice(start, run.start()), awaited, passOn);
+                passOn(calls.slice(start, run.start()), awaited, now, passOn);
                 start = run.start();
                 awaited = next;
             }
         }
-        passOn(calls.slice(start, calls.offset() + calls.length()), awaited, passOn);
+        passOn(calls.slice(start, calls.offset() + calls.length()), awaited, now, passOn);
     }
 
     void turn(long now) {
         for (Follower follower : List.copyOf(followers)) {
-            if (rounds.values().stream().noneMatch(round -> isAhead(round, follower))) {
+            if (now >= follower.latestAt || rounds.values().stream().noneMatch(round -> isAhead(round, follower))) {
                 followers.remove(follower);
                 followingBytes -= follower.bytes;
                 follower.go.run();
@@ -190,6 +198,7 @@ final class HeldRounds {
         // The first copy's home may be dead, and then the repeat is new after all.
         repeats.forEach(pile -> follow(
                 new RoundScope(round.key.namespace(), round.key.objectKey()),
+                Long.MAX_VALUE,
                 0,
                 () -> roundOf(pile).unjudged.put(pile, true)));
         round.judgedAtIndex = group.appliedIndex();
@@ -220,18 +229,19 @@ final class HeldRounds {
         round.dueAt = Long.MAX_VALUE;
     }
 
-    private void passOn(CallSection calls, @Nullable RoundScope awaited, Consumer<CallSection> passOn) {
+    private void passOn(CallSection calls, @Nullable RoundScope awaited, long now, Consumer<CallSection> passOn) {
         if (awaited != null && followingBytes < mostFollowingBytes) {
             CallSection kept = calls.compact();
-            follow(awaited, BYTES_PER_FOLLOWER + kept.length(), () -> passOn.accept(kept));
+            long latestAt = awaited.equals(RoundScope.GROUP) ? now + MONITORS_PATIENCE_MILLIS : Long.MAX_VALUE;
+            follow(awaited, latestAt, BYTES_PER_FOLLOWER + kept.length(), () -> passOn.accept(kept));
         } else if (calls.length() > 0) {
             passOn.accept(calls);
         }
     }
 
-    private void follow(RoundScope scope, long bytes, Runnable go) {
+    private void follow(RoundScope scope, long latestAt, long bytes, Runnable go) {
         rounds.values().stream().filter(round -> scope.has(round.key)).forEach(this::release);
-        followers.add(new Follower(scope, lastSerial, bytes, go));
+        followers.add(new Follower(scope, lastSerial, latestAt, bytes, go));
         followingBytes += bytes;
     }
 
@@ -243,7 +253,9 @@ final class HeldRounds {
 
     private @Nullable RoundScope awaitedBy(Envelope envelope) {
         CallView call = envelope.call();
-        if (call.isSystem() ? !call.method().is(TAKEOVER) : call.method().is(TOTAL)) {
+        if (call.isSystem() && call.method().is(WHO_WAITS)) {
+            return RoundScope.GROUP;
+        } else if (call.isSystem() ? !call.method().is(TAKEOVER) : call.method().is(TOTAL)) {
             return null;
         }
         RoundScope scope = new RoundScope(call.namespace(), call.isSystem() ? null : envelope.objectKey());

@@ -72,7 +72,7 @@ public final class PileReceiver {
         } else if (offers == null || offers.rounds.isEmpty()) {
             node.passOn(home, calls);
         } else {
-            offers.rounds.sift(calls, some -> node.passOn(home, some));
+            offers.rounds.sift(calls, clock.now(), some -> node.passOn(home, some));
         }
     }
 

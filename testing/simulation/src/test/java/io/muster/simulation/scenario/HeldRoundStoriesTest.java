@@ -26,7 +26,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An allreduce whose parties use D and E in turn, which hold no replica. */
 @AlsoOnLimitedLinks
@@ -144,12 +143,23 @@ class HeldRoundStoriesTest extends PileStory {
     }
 
     @Test
-    @ExpectedToFail(value = "a group reports only the calls in its log", withExceptions = AssertionError.class)
     void monitoringSeesTheHeldParties() {
         arrive(0, 3);
         Map<?, ?> report = (Map<?, ?>) valueOf(clientOnlyOf(b).muster().readAsync("$range", "0", "waiting"));
 
         assertThat((List<?>) report.get("objects")).hasSize(1);
+        assertThat(((Map<?, ?>) ((List<?>) report.get("objects")).getFirst()).get("count"))
+                .isEqualTo(3L);
+        finishFrom(3);
+    }
+
+    @Test
+    void monitoringDoesNotWaitForAPileThatCannotCome() {
+        arrive(0, 3);
+        Runnable resume = d.pause();
+
+        within(SECOND, clientOnlyOf(b).muster().readAsync("$range", "0", "waiting")::isDone);
+        resume.run();
     }
 
     @Test
