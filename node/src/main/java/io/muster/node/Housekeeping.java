@@ -2,6 +2,7 @@ package io.muster.node;
 
 import io.muster.node.env.Lane;
 import io.muster.node.env.NodeClock;
+import io.muster.node.env.NodeSettings;
 import io.muster.node.identity.Epochs;
 import io.muster.node.link.Peers;
 import io.muster.node.link.Topic;
@@ -18,7 +19,7 @@ import java.util.function.Consumer;
 /** The node, as its housekeeper sees it. */
 record Housekeeping(
         int id,
-        long limitBytes,
+        NodeSettings settings,
         NodeClock clock,
         Peers peers,
         Epochs epochs,
@@ -31,6 +32,11 @@ record Housekeeping(
     @Override
     public long nowMillis() {
         return clock.now();
+    }
+
+    @Override
+    public long limitBytes() {
+        return settings.stateBytes();
     }
 
     @Override

@@ -254,15 +254,7 @@ public final class Node {
         readiness.open();
         housekeeper = new Housekeeper(
                 new Housekeeping(
-                        id,
-                        settings.stateBytes(),
-                        clock,
-                        peers,
-                        epochs,
-                        groups,
-                        outside.store(),
-                        systemCalls,
-                        this::useMap),
+                        id, settings, clock, peers, epochs, groups, outside.store(), systemCalls, this::useMap),
                 map(),
                 settings.housekeeping(),
                 outside.random(),

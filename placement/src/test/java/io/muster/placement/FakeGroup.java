@@ -23,6 +23,7 @@ public final class FakeGroup {
     long membershipVersion;
     long followedPlan;
     long callsPerSecond;
+    long bytes;
 
     FakeGroup(GroupState state, List<Integer> voters, int primary) {
         this.state = state;
@@ -99,6 +100,6 @@ public final class FakeGroup {
                 calls,
                 0,
                 0,
-                0);
+                bytes);
     }
 }

@@ -30,6 +30,7 @@ public final class FakeNode implements LocalNode {
     int callsUnderWay;
     int side;
     long messagesSent;
+    long limitBytes = 1 << 30;
 
     FakeNode(FakeCluster cluster, Member self, ClusterMap map) {
         this.cluster = cluster;
@@ -87,7 +88,7 @@ public final class FakeNode implements LocalNode {
 
     @Override
     public long limitBytes() {
-        return 1 << 30;
+        return limitBytes;
     }
 
     @Override

@@ -67,6 +67,27 @@ class HousekeeperTest {
     }
 
     @Test
+    void aRepairThatLackedRoomGoesOnOnceTheNodesAreBackWithFarLargerHeaps() {
+        FakeCluster cluster = new FakeCluster(4, 0, 1);
+        cluster.groups.headMap(Slots.DIRECTORY).values().forEach(group -> group.bytes = 75 << 20);
+        cluster.run(20_000);
+        FakeNode first = cluster.nodes.get(cluster.directory().primary);
+        List<FakeNode> others =
+                cluster.nodes.values().stream().filter(node -> node != first).toList();
+        others.getLast().up = false;
+        cluster.run(60_000);
+        assertThat(cluster.newestMap().isSettled()).isFalse();
+
+        for (FakeNode node : List.of(first, others.get(0), others.get(1))) {
+            node.limitBytes *= 16;
+            node.start();
+            cluster.run(15_000);
+        }
+
+        cluster.runUntilHealthy();
+    }
+
+    @Test
     void announcementsOfAMoveDoNotPileUpWhileTheDirectoryIsSilent() {
         FakeCluster cluster = new FakeCluster(6, 0, 1);
         cluster.run(2_000);

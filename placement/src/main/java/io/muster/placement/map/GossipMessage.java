@@ -36,10 +36,6 @@ public sealed interface GossipMessage {
         public static boolean isNotable(long heldBytes, long limitBytes) {
             return heldBytes > limitBytes / 10;
         }
-
-        public boolean isNotable() {
-            return isNotable(heldBytes, limitBytes);
-        }
     }
 
     /** Asks the receiver to tell its holdings. */

@@ -29,18 +29,16 @@ public final class Inventory {
         }
     }
 
-    /** The nodes to ask now: once any holds much, the room of the quiet ones matters too. */
+    /**
+     * The nodes to ask now. Once any has held much, the room of the quiet ones matters too. No report is left to grow old, since
+     * a node that has been emptied, or has come back with a larger heap, may never speak by itself.
+     */
     public List<Integer> dueQueries(ClusterMap map, long now) {
-        if (now < nextQueryMillis) {
+        if (byNode.isEmpty() || now < nextQueryMillis) {
             return List.of();
         }
         nextQueryMillis = now + settings.pulseMillis();
         long staleBefore = now - 2 * settings.balanceMillis();
-        if (byNode.values().stream()
-                .noneMatch(report ->
-                        report.heardAt() >= staleBefore && report.holdings().isNotable())) {
-            return List.of();
-        }
         return map.activeMembers().stream()
                 .map(Member::id)
                 .filter(node -> {
