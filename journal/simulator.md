@@ -360,5 +360,5 @@ It ran 37,982 seeds, 2,000 at a time, each range on the newest code from 4e5f822
 | 1100004956 | The simulator's: [its operator vouched for an old copy](bugs/simulated-operator-vouches-for-an-old-copy.md). |
 | 1100006323, 1100008425, 1100026984 | The checker's: a resent take that ends with `DELETED` may have held an item. |
 | 1100028742 | [A first write waited for ever](bugs/first-write-waits-for-ever-on-a-full-disk.md). |
-| 1100031539, on c255862e1 | **Open, not traced.** With disks of 19 ms and segments of 2 KB, primaries keep changing, and nodes hold calls back for minutes. |
-| 1100037363, on ba90cef23 | **Open, not traced.** Two groups stay due to move, in a cluster that was short of room. Moves had just begun to wait for room. |
+| 1100031539, on c255862e1 | [A log that was behind paid for every segment](bugs/log-behind-pays-for-every-segment.md). |
+| 1100037363, on ba90cef23 | [Moves waited for room that was there](bugs/moves-wait-for-room-that-is-there.md). |

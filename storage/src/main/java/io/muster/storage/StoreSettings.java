@@ -3,7 +3,7 @@ package io.muster.storage;
 /**
  * The sizes that a {@code LogStore} works in.
  *
- * @param segmentBytes a log file ends with the flush that takes it past this
+ * @param segmentBytes a log file ends with the first flush past this that comes after a sync of that file
  * @param spareSegments how many freed log files are kept to be written over, which syncs faster than growing new ones
  * @param snapshotSyncBytes a snapshot is synced this often, so that no log sync waits behind much of it
  */

@@ -192,9 +192,10 @@ public final class LogStore implements Store {
         writtenBytes += change.size();
     }
 
+    /** No frame spans a roll, which costs syncs of its own. So a writer that is behind gets no second one, or it could not catch up. */
     @Override
     public void flush() {
-        flushAndRollAt(settings.segmentBytes());
+        flushAndRollAt(synced.writes() > writtenAtRoll ? settings.segmentBytes() : Long.MAX_VALUE);
     }
 
     @Override

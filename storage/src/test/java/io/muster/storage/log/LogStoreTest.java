@@ -42,6 +42,22 @@ class LogStoreTest {
         assertThat(store.unsyncedBytes()).isZero();
     }
 
+    /** Seed 1100031539. */
+    @Test
+    void soDoThoseThatWouldFillManySegments() {
+        machine.commit(0, 1, "first");
+        for (int index = 2; index <= 100; index++) {
+            store.append(0, index, 1, Payload.of(new byte[500]));
+            store.flush();
+        }
+        machine.settle();
+        assertThat(machine.files("log-")).hasSize(2);
+
+        machine.commit(0, 101, "caught up");
+        assertThat(machine.files("log-")).hasSize(3);
+        assertThat(entries(machine.reboot(), 0)).hasSize(101);
+    }
+
     @Test
     void aQuietGroupKeepsItsEntriesAndVoteWhileTheLogStaysSmall() {
         store.saveRecord(0, bytes("vote"));
