@@ -14,6 +14,7 @@ from proxy import Proxy
 
 import muster
 import muster.worker
+from muster._renewals import send_together
 
 
 class Doorway(Proxy):
@@ -123,18 +124,26 @@ def test_a_copy_still_prefers_the_given_address(run, door):
             eventually(lambda before=before: door.connections > before)
 
 
-def test_an_asynchronous_worker_goes_on_renewing(run, client, door):
+def test_an_asynchronous_worker_goes_on_renewing(run, client, door, monkeypatch):
+    """Four renewals outlast the lease. They are the worker's own, since its standby would hide their failure."""
+
+    def send_and_note(renewals, driver):
+        is_late = send_together(renewals, driver)
+        accepted.extend(renewal for renewal in renewals if renewal.value)
+        return is_late
+
     async def body(_task):
-        await asyncio.sleep(4)
+        await asyncio.to_thread(eventually, lambda: len(accepted) >= 4)
         lapsed.append(client.tasks("t", 1).status()["lapsed"])
 
     async def main():
         async with muster.AsyncClient(door.address, namespace=run) as worker:
             await worker.ready()
             door.die()
-            await worker.tasks("t", 1, lease=3).run(body)
+            await worker.tasks("t", 1).run(body)
 
-    lapsed = []
+    monkeypatch.setattr("muster._renewals.send_together", send_and_note)
+    accepted, lapsed = [], []
     asyncio.run(main())
     assert lapsed == [0]
 

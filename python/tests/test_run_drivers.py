@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib
+import json
 import os
 import shutil
 import signal
@@ -415,16 +416,40 @@ def test_the_results_of_drivers_that_keep_failing_do_not_pile_up(name, monkeypat
             night.executor.submit(bytes, night.share(bytes(400_000 + number))).result()
 
 
-def test_a_worker_whose_cluster_has_gone_leaves_at_its_time_limit(name, cluster):
+#: Its time limit runs from its first call. It counts its stay in short sleeps, which a busy machine slows too.
+TIMED_WORKER = """
+import json, os, sys, threading, time, muster.worker
+from muster._run.serving import Worker
+
+def seconds_left(worker, real=Worker.seconds_left):
+    if not worker._calls_made:
+        worker._end = time.monotonic() + 7.5
+    return real(worker)
+
+def count():
+    while not time.sleep(0.01):
+        stay.append(0.01 * os.path.exists(sys.argv[2]))
+
+Worker.seconds_left, stay = seconds_left, []
+threading.Thread(target=count, daemon=True).start()
+try:
+    muster.worker.handler(json.loads(sys.argv[1]))
+finally:
+    print(sum(stay))
+"""
+
+
+def test_a_worker_whose_cluster_has_gone_leaves_at_its_time_limit(name, cluster, tmp_path):
     with muster.Run(name, workers=0) as night, contextlib.ExitStack() as ending:
         future = night.executor.submit(int)
         with Proxy(cluster.nodes[0]) as proxy:
             event = {**night.event, "cluster": proxy.address, "nodes": "only-given", "seconds": 8, "idle": 600}
-            worker = ending.enter_context(python("-c", f"import muster.worker; muster.worker.handler({event})"))
+            worker = ending.enter_context(python("-c", TIMED_WORKER, json.dumps(event), tmp_path / "gone"))
             ending.callback(worker.kill)
             ending.callback(future.cancel)
             future.result(60)
-        worker.wait(12)
+        (tmp_path / "gone").touch()
+        assert float(worker.communicate(timeout=120)[0]) < 12
 
 
 def test_a_launched_worker_whose_cluster_has_gone_leaves_without_a_time_limit_too(name, cluster, monkeypatch):

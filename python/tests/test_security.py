@@ -9,6 +9,7 @@ import ssl
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from conftest import command, eventually, fails_with, output_of, python, running_cluster
@@ -281,15 +282,38 @@ with lock.hold():
 def test_a_client_that_was_given_a_context_has_a_standby(secured, worker):
     program = """
 import ctypes, muster, pathlib, ssl, sys
+nodes, folder, kind = sys.argv[1:]
 context = ssl.create_default_context()
-context.load_verify_locations(sys.argv[2] + "/ca.pem")
+if kind == "subclass":
+    context = type("OwnChecks", (ssl.SSLContext,), {})(ssl.PROTOCOL_TLS_CLIENT)
+if kind == "no authority":
+    context.verify_flags |= 0x80000
+    context.load_verify_locations(folder + "/../node/node.pem")
+else:
+    context.load_verify_locations(folder + "/ca.pem")
 context.check_hostname = False
-lock = muster.Client(sys.argv[1], tls=context, token=pathlib.Path(sys.argv[2], "token").read_text()).semaphore("given")
+lock = muster.Client(nodes, tls=context, token=pathlib.Path(folder, "token").read_text()).semaphore(kind)
 lock.init(1)
 with lock.hold():
     ctypes.PyDLL(None).sleep(14)
 """
-    assert output_of(python("-c", program, ",".join(secured.nodes), worker)) == ""
+    kinds = ["given", "subclass", "no authority"]
+    holders = [python("-c", program, ",".join(secured.nodes), worker, kind) for kind in kinds]
+    assert [(holder.communicate(timeout=120)[0], holder.returncode) for holder in holders] == [("", 0)] * len(kinds)
+
+
+def test_a_context_that_cannot_be_copied_passes_on_only_what_it_has_accepted(secured, worker, tmp_path):
+    command("secure", tmp_path / "other")
+    other = ssl.PEM_cert_to_DER_cert((tmp_path / "other/node/node.pem").read_text())
+    context = type("OwnChecks", (ssl.SSLContext,), {})(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(worker / "ca.pem")
+    tls.note_accepted(context, "elsewhere:1", SimpleNamespace(getpeercert=lambda _binary: other))
+    copy = pickle.loads(pickle.dumps(tls.for_standby(context)))
+    with (
+        muster.Client(secured.nodes, tls=copy, token=(worker / "token").read_text()) as client,
+        pytest.raises(muster.MusterError, match="not trusted"),
+    ):
+        client.ready()
 
 
 def test_the_standbys_context_trusts_no_more_than_the_clients(worker):

@@ -3,6 +3,7 @@
 import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 from conftest import eventually, output_of, python
@@ -129,14 +130,15 @@ with lock.hold():
 ADOPTER = """
 import ctypes, multiprocessing, os, pathlib, signal, sys, time
 import muster
+from muster._standby import _standby, await_standby
 ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)
 lock = muster.Client(namespace=sys.argv[1]).semaphore(str(os.getpid()))
 lock.init(1)
 
-def children():
+def children(parent=None):
     for stat in pathlib.Path("/proc").glob("[0-9]*/stat"):
         try:
-            if int(stat.read_bytes().rpartition(b")")[2].split()[1]) == os.getpid():
+            if int(stat.read_bytes().rpartition(b")")[2].split()[1]) == (parent or os.getpid()):
                 yield int(stat.parent.name)
         except OSError:
             pass
@@ -155,18 +157,28 @@ def a_thread_that_is_held_up_gets_no_expired_permit(run, client):
     assert output_of(python("-c", HELD_UP, run)) == "held up\n"
 
 
-def the_standby_outlives_a_signal_to_the_whole_job(run, client, name="SIGTERM", pause=0):
+def the_standby_outlives_a_signal_to_the_whole_job(run, client):
     program = f"""{ADOPTER}
 with lock.hold():
-    os.kill(next(children()), signal.{name})
-    time.sleep({pause})
+    os.kill(next(children()), signal.SIGTERM)
     ctypes.PyDLL(None).sleep(15)
 """
     assert output_of(python("-c", program, run)) == ""
 
 
 def a_new_standby_is_told_of_earlier_leases(run, client):
-    the_standby_outlives_a_signal_to_the_whole_job(run, client, "SIGKILL", 7)
+    program = f"""{ADOPTER}
+import threading
+is_told, tell_all = threading.Event(), _standby._tell_all
+with lock.hold():
+    await_standby()
+    _standby._tell_all = lambda outbox: (tell_all(outbox), is_told.set())
+    os.killpg(os.getpgid(next(children())), signal.SIGKILL)
+    assert is_told.wait(60)
+    await_standby()
+    ctypes.PyDLL(None).sleep(15)
+"""
+    assert output_of(python("-c", program, run)) == ""
 
 
 def an_adopted_standby_ends_when_it_is_idle_and_another_follows(run, client):
@@ -181,34 +193,91 @@ with lock.hold():
     assert output_of(python("-c", program, run)) == "[]\n"
 
 
-@pytest.mark.xfail(strict=True, reason="a process that adopts its children's standbys does not reap them")
 def test_joined_children_leave_no_standbys_to_a_parent_that_adopts_orphans(run):
     program = f"""{ADOPTER}
+signal.alarm(60)
+own = os.fork() or os._exit(7)
 child = multiprocessing.get_context("fork").Process(target=job)
 child.start()
 child.join()
-time.sleep(2)
-print(len(list(children())))
+while list(children()) != [own]:
+    time.sleep(0.01)
+print(child.exitcode, os.waitstatus_to_exitcode(os.waitpid(own, 0)[1]))
 """
-    assert output_of(python("-c", program, run)) == "0\n"
+    assert output_of(python("-c", program, run)) == "0 7\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a thread that has the GIL starts a new standby")
-def test_a_lease_outlasts_a_standby_that_is_killed_while_the_gil_is_held(run, client):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its parent can reap a process")
+def test_nor_do_they_to_one_that_never_imports_muster(run):
+    job = f"import muster, os; muster.Client(namespace={run!r}).tasks('t', 1).run(id); os._exit(0)"
+    program = f"""
+import contextlib, ctypes, os, subprocess, sys
+ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)
+subprocess.run([sys.executable, "-c", {job!r}], check=True)
+with contextlib.suppress(ChildProcessError):
+    print(os.wait())
+"""
+    assert output_of(python("-c", program)) == ""
+
+
+def lease_outlasts(killing, run, client):
+    """The holder's own thread is kept from renewing, and so from starting another standby, even during the killing."""
     program = f"""{ADOPTER}
-sys.setswitchinterval(600)
+from muster._renewals import LeaseKeeper
+libc = ctypes.PyDLL(None)
+
+def only_child(parent=None, but=None):
+    while not (found := set(children(parent)) - {{but}}):
+        pass
+    return found.pop()
+
 with lock.hold():
+    await_standby()
+    LeaseKeeper._renew_those_due = lambda *_: None
+    standby = only_child()
+    understudy = only_child(standby)
+    {killing}
     print(flush=True)
-    libc = ctypes.PyDLL(None)
-    libc.kill(next(children()), signal.SIGKILL)
     libc.sleep(600)
 """
     with python("-c", program, run) as holder:
         try:
-            holder.stdout.readline()
+            assert holder.stdout.readline() == "\n"
             assert client.semaphore(str(holder.pid)).try_acquire(limit=30) is None
         finally:
             holder.kill()
+
+
+def test_a_lease_outlasts_a_standby_that_is_killed_while_the_gil_is_held(run, client):
+    killings = [
+        "libc.kill(standby, 9)",
+        "libc.kill(standby, 9); only_child(understudy); libc.kill(understudy, 9)",
+        "libc.kill(understudy, 9); only_child(standby, but=understudy); libc.kill(standby, 9)",
+    ]
+    tell_at_once([partial(lease_outlasts, killing) for killing in killings], run, client)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing is left that can run")
+def test_a_lease_outlasts_a_standby_that_is_killed_with_its_understudy(run, client):
+    lease_outlasts("libc.killpg(os.getpgid(standby), 9)", run, client)
+
+
+def test_an_understudy_has_the_live_messages_after_its_notes_are_begun_again(tmp_path):
+    successor = "import sys, muster._understudy as u; print(*u.inherited_messages(), file=open(sys.argv[1], 'w'))"
+    program = f"""
+import pickle, sys
+from muster import _understudy
+live = ["first"]
+understudy = _understudy.Understudy([sys.executable, "-c", {successor!r}, sys.argv[1]], lambda: live)
+live = ["kept"]
+understudy.note(pickle.dumps(bytes(_understudy._MOST_ADDED_BYTES)))
+understudy.note(pickle.dumps("later"))
+understudy.note(pickle.dumps("cut short")[:-3])
+"""
+    (tmp_path / "read").touch()
+    output_of(python("-c", program, tmp_path / "read"))
+    eventually((tmp_path / "read").read_text)
+    assert (tmp_path / "read").read_text() == "kept later\n"
 
 
 def test_what_takes_more_than_a_term(run, client):

@@ -22,6 +22,7 @@ from ._engine.settings import numpy_finder
 from ._engine.timing import NEVER
 from ._followed_file import Followed
 from ._net.interrupts import is_from_system
+from ._reaping import reap_standbys
 from ._typing import TYPE_CHECKING, Any, Callable, NamedTuple
 
 if TYPE_CHECKING:
@@ -158,8 +159,6 @@ class _Standby:
         self._may_start_at = -NEVER
         #: By their numbers, the messages that a new standby must be given.
         self.told: dict[int, _Message] = {}
-        #: The process groups of the standbys that this process may have adopted, as a container's first one does.
-        self._groups: set[int] = set()
 
     def tell(self, message: _Message) -> None:
         if message.terms is None:
@@ -188,7 +187,6 @@ class _Standby:
         for end in self._ends.pop(None, ()):
             end.close()
         self.told.clear()
-        self._groups.clear()
         self._may_start_at = -NEVER
 
     def _try_to_tell(self, message: _Message) -> tuple[_socket.socket, ...] | None:
@@ -218,13 +216,6 @@ class _Standby:
             if number not in self.told:  # Its withdrawal may have come first.
                 outbox.send(pickle.dumps(message._replace(terms=None)))
 
-    def _reap(self) -> None:
-        for group in self._groups.copy():
-            with suppress(ChildProcessError):
-                if posix.waitpid(-group, os.WNOHANG)[0] == 0:
-                    continue
-            self._groups.discard(group)
-
     def _start(self) -> None:
         if getattr(sys, "frozen", False) or not sys.executable:  # A frozen program would start itself again.
             return
@@ -243,7 +234,6 @@ class _Standby:
                 self._ends.setdefault(None, (outbox, held_end))
                 with suppress(ChildProcessError):  # The program may reap all its children.
                     posix.waitpid(shell, 0)
-                self._groups.add(shell)
                 self._may_start_at = monotonic() + SECONDS_BETWEEN_STARTS
         except OSError:
             self._may_start_at = monotonic() + SECONDS_BETWEEN_STARTS
@@ -251,12 +241,16 @@ class _Standby:
         finally:
             for end in {inbox, lifeline, outbox, held_end}.difference(self._ends.get(None, ())):
                 end.close()
-        self._reap()
+        reap_standbys()
+
+
+def standby_command(holder: int) -> list[str]:
+    sources = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
+    return [sys.executable, "-S", "-c", _PROGRAM, sources, str(holder)]
 
 
 def _spawn(inbox: int, lifeline: int) -> int:
-    sources = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
-    command = ["sh", "-c", _IN_BACKGROUND, "sh", sys.executable, "-S", "-c", _PROGRAM, sources, str(os.getpid())]
+    command = ["sh", "-c", _IN_BACKGROUND, "sh", *standby_command(os.getpid())]
     files = [(os.POSIX_SPAWN_DUP2, inbox, 0), (os.POSIX_SPAWN_DUP2, lifeline, 1)]
     environment = {**os.environ, "PYTHONPATH": ""}
     # In a group of its own, since the program may survive a signal to its group.

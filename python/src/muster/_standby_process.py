@@ -16,9 +16,11 @@ from ._engine.request import Options, Request
 from ._errors import Status
 from ._net.blocking import BlockingDriver
 from ._pace import Pace
+from ._reaping import take_standbys_name
 from ._renewals import send_together
-from ._standby import INBOX, LIFELINE, MOST_MESSAGE_BYTES, SECONDS_BETWEEN_STARTS, Terms, shared_clock
+from ._standby import INBOX, LIFELINE, MOST_MESSAGE_BYTES, SECONDS_BETWEEN_STARTS, shared_clock, standby_command
 from ._typing import Any
+from ._understudy import Understudy, inherited_messages
 
 _TICK = 0.1
 #: By then its holder may start another.
@@ -28,8 +30,8 @@ _ENDS = (Status.LEASE_LOST, Status.NO_NAMESPACE, Status.WRONG_TYPE, Status.ABORT
 
 
 class _Lease:
-    def __init__(self, message: int, terms: Terms, earlier: _Lease | None) -> None:
-        self.message = message
+    def __init__(self, message: Any, earlier: _Lease | None) -> None:
+        self.message, terms = message, message.terms
         self.settings, self.renewal, self.period = terms.settings, terms.renewal, terms.period
         self.due = terms.due + terms.period / 2
         self.pace: Pace = earlier.pace if earlier is not None and earlier.period == self.period else Pace(self.period)
@@ -91,17 +93,23 @@ def _is_running(pid: int) -> bool:
     return state.strip()[:1] not in (b"", b"T", b"t", b"Z", b"X")
 
 
-def _end_with_holder() -> None:
+def _end(understudy: Understudy) -> None:
+    understudy.dismiss_for_good()
+    os._exit(0)
+
+
+def _end_with_holder(understudy: Understudy) -> None:
     """First says that it is ready. The holder leaves that unread, so its end resets the connection."""
     with suppress(OSError):
         os.write(LIFELINE, b"!")
         os.read(LIFELINE, 1)
-    os._exit(0)
+    _end(understudy)
 
 
-def _watch(clients: dict[int, _Client], holder: int) -> None:
+def _watch(clients: dict[int, _Client], holder: int, understudy: Understudy) -> None:
     while True:
         time.sleep(_TICK)
+        understudy.replace_if_dead()
         for client in clients.copy().values():
             client.review(holder)
 
@@ -110,36 +118,51 @@ def _has_message(within: float) -> bool:
     return bool(select.select([INBOX], [], [], within)[0])
 
 
-def _stop_listening() -> None:
-    """Every later send fails, so that the holder starts another standby."""
-    with socket.socket(fileno=os.dup(INBOX)) as inbox:
-        inbox.shutdown(socket.SHUT_RD)
+def _heed(message: Any, clients: dict[int, _Client]) -> None:
+    leases = clients.setdefault(message.client, _Client()).leases
+    earlier = leases.get(message.holder)
+    if earlier is not None and earlier.message.number > message.number:
+        return
+    if message.terms is None:
+        leases.pop(message.holder, None)
+    else:
+        leases[message.holder] = _Lease(message, earlier)
+    if not leases:
+        del clients[message.client]
 
 
-def serve() -> None:
-    os.closerange(LIFELINE + 1, _MOST_DESCRIPTORS)
-    clients: dict[int, _Client] = {}
-    holder = int(sys.argv[2])
-    threading.Thread(target=_end_with_holder, daemon=True).start()
-    threading.Thread(target=_watch, args=(clients, holder), daemon=True).start()
+def _listen(clients: dict[int, _Client], holder: int, understudy: Understudy) -> None:
+    inbox = socket.socket(fileno=os.dup(INBOX))
     buffer = memoryview(bytearray(MOST_MESSAGE_BYTES))
     is_listening = True
     while True:
         # A program that has adopted it may be waiting for all its children.
         if is_listening and not clients and not _has_message(_IDLE_SECONDS) and os.getppid() == holder:
-            _stop_listening()
+            inbox.shutdown(socket.SHUT_RD)  # Every later send fails, so that the holder starts another standby.
             is_listening = False
-        if not (size := os.readv(INBOX, [buffer])):
-            if clients:
-                _end_with_holder()
-            os._exit(0)
-        number, lease, message, terms = pickle.loads(buffer[:size])
-        leases = clients.setdefault(number, _Client()).leases
-        if lease in leases and leases[lease].message > message:
-            continue
-        if terms is None:
-            leases.pop(lease, None)
-        else:
-            leases[lease] = _Lease(message, terms, leases.get(lease))
-        if not leases:
-            del clients[number]
+        if not (size := inbox.recv_into(buffer, 0, socket.MSG_PEEK)):
+            return
+        _heed(pickle.loads(buffer[:size]), clients)
+        understudy.note(buffer[:size])
+        inbox.recv_into(buffer)
+
+
+def serve() -> None:
+    def live_messages() -> list[Any]:
+        return [lease.message for client in clients.copy().values() for lease in client.leases.copy().values()]
+
+    os.closerange(LIFELINE + 1, _MOST_DESCRIPTORS)
+    take_standbys_name()
+    clients: dict[int, _Client] = {}
+    holder = int(sys.argv[2])
+    for message in inherited_messages():
+        _heed(message, clients)
+    understudy = Understudy(standby_command(holder), live_messages)
+    try:
+        threading.Thread(target=_end_with_holder, args=(understudy,), daemon=True).start()
+        threading.Thread(target=_watch, args=(clients, holder, understudy), daemon=True).start()
+        _listen(clients, holder, understudy)
+        if clients:
+            _end_with_holder(understudy)
+    finally:  # After an error too, which a successor would only repeat.
+        _end(understudy)

@@ -114,7 +114,7 @@ class Link:
     def _shake_hands(self) -> None:
         import ssl
 
-        from .tls import refusal_in
+        from .tls import note_accepted, refusal_in
 
         assert isinstance(self.socket, ssl.SSLSocket)
         try:
@@ -127,6 +127,7 @@ class Link:
             self.channel.keeper.refused(self.channel, Status.DENIED, message, monotonic())
         else:
             self._would_block = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+            note_accepted(self._driver.tls, self.channel.address, self.socket)
             self._opened()
 
     def _opened(self) -> None:

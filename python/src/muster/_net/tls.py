@@ -8,6 +8,7 @@ import os
 import re
 import ssl
 from functools import cache
+from weakref import WeakKeyDictionary
 
 from .._errors import without_secrets
 from .._followed_file import Followed
@@ -18,7 +19,12 @@ NODE_NAME = "node.muster.internal"
 _MOST_COPIED_BYTES = 32 << 10
 #: In an order in which they can be set.
 _POLICY = ("check_hostname", "verify_mode", "verify_flags", "hostname_checks_common_name", "options")
+#: Lets a certificate that is no authority's be trusted. Python 3.9 has no name for it.
+_PARTIAL_CHAIN = 0x80000
 _VERSIONS = ("minimum_version", "maximum_version")
+
+#: For each of the user's own contexts, the certificate that it last accepted at each address.
+_accepted: WeakKeyDictionary[ssl.SSLContext, dict[str, bytes]] = WeakKeyDictionary()
 
 
 class _ClusterTrust(ssl.SSLContext):
@@ -87,14 +93,41 @@ class _Likeness:
         return _context_with, (self._file, self.authorities, self._policy, self._ciphers)
 
 
+class _Pins:
+    """Is unpickled as a context that trusts only the very certificates that a user's own has accepted."""
+
+    def __init__(self, context: ssl.SSLContext) -> None:
+        self.certificates = b""
+        for certificate in set(_accepted.get(context, {}).copy().values()):
+            if len(self.certificates) + len(certificate) <= _MOST_COPIED_BYTES:
+                self.certificates += certificate
+
+    def __reduce__(self) -> tuple[object, ...]:
+        policy = {"check_hostname": False, "verify_flags": _PARTIAL_CHAIN}
+        return _context_with, (None, self.certificates, policy, "DEFAULT")
+
+
+def note_accepted(context: ssl.SSLContext | None, address: str, connection: ssl.SSLSocket) -> None:
+    if context is not None and not can_be_pickled(context) and (certificate := connection.getpeercert(True)):
+        _accepted.setdefault(context, {})[address] = certificate
+
+
 def for_standby(context: ssl.SSLContext) -> object | None:
-    """What to pickle in its place, if anything. A subclass may make checks of its own, which a copy would skip."""
+    """What to pickle in its place, if anything."""
     if can_be_pickled(context):
         return context
+    if _reveals_its_checks(context) and len((likeness := _Likeness(context)).authorities) <= _MOST_COPIED_BYTES:
+        return likeness
+    pins = _Pins(context)
+    return pins if pins.certificates else None
+
+
+def _reveals_its_checks(context: ssl.SSLContext) -> bool:
+    """A subclass may make checks of its own, and Python lists only the certificates of authorities."""
     if type(context) not in ssl.SSLContext.__mro__:  # Eventlet and gevent replace the class with their subclasses.
-        return None
-    likeness = _Likeness(context)
-    return likeness if len(likeness.authorities) <= _MOST_COPIED_BYTES else None
+        return False
+    counts = context.cert_store_stats()
+    return counts["crl"] == 0 and counts["x509"] == counts["x509_ca"]
 
 
 @cache

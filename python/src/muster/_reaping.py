@@ -1,0 +1,72 @@
+"""Reaps standbys in a process that adopts orphans, as a container's first does. It touches no other child."""
+
+from __future__ import annotations
+
+import _thread
+import os
+import posix  # Gevent leaves its `waitpid` alone.
+import sys
+import time
+from contextlib import suppress
+
+#: All that Linux still tells of a process that has ended.
+PROCESS_NAME = "muster-standby"
+_PR_GET_CHILD_SUBREAPER = 37
+_LOOK_EVERY_SECONDS = 1.0
+
+#: The processes that have a thread for it. A forked child inherits only the number.
+_reaping: set[int] = set()
+
+
+def take_standbys_name() -> None:
+    with suppress(OSError), open("/proc/self/comm", "w") as file:
+        file.write(PROCESS_NAME)
+
+
+def reap_standbys() -> None:
+    if sys.platform == "linux":
+        with suppress(ChildProcessError, FileNotFoundError):
+            if posix.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None:
+                for process in filter(str.isdigit, os.listdir("/proc")):
+                    _reap_if_standby(process)
+
+
+def _reap_if_standby(process: str) -> None:
+    with suppress(FileNotFoundError, ProcessLookupError, PermissionError, ChildProcessError):
+        with open(f"/proc/{process}/stat", "rb") as file:
+            is_ours = file.read().startswith(f"{process} ({PROCESS_NAME}) Z {os.getpid()} ".encode())
+        if is_ours:
+            posix.waitpid(int(process), os.WNOHANG)
+
+
+def _adopts_orphans() -> bool:
+    if sys.platform != "linux":
+        return False
+    if os.getpid() == 1:
+        return True
+    # A program needs it to become a subreaper, and it is slow to import.
+    ctypes = sys.modules.get("ctypes")
+    with suppress(AttributeError, OSError):
+        if ctypes is not None:
+            flag = ctypes.c_int()
+            ctypes.CDLL(None).prctl(_PR_GET_CHILD_SUBREAPER, ctypes.byref(flag), 0, 0, 0)
+            return bool(flag.value)
+    return False
+
+
+def _reap_from_now_on() -> None:
+    """A child's standby outlives it, and the child may end without running any code."""
+
+    def reap() -> None:
+        while os.getpid() == adopter:  # A green thread lives on in a forked child.
+            reap_standbys()
+            time.sleep(_LOOK_EVERY_SECONDS)
+
+    if (adopter := os.getpid()) not in _reaping and _adopts_orphans():
+        _reaping.add(adopter)
+        with suppress(RuntimeError):  # It has no thread to spare, or is exiting.
+            _thread.start_new_thread(reap, ())
+
+
+_reap_from_now_on()
+os.register_at_fork(after_in_parent=_reap_from_now_on)
