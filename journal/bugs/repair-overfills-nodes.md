@@ -18,5 +18,8 @@ could not be replaced. When no move can start and none is under way, the first o
 
 **Cost.** A group that fits nowhere runs on two replicas, and the cluster is not healthy meanwhile. Nor are primaries balanced or groups refitted then.
 
+**No headroom, on purpose.** The independent test of links saw a repair leave the survivors 95 to 98% full, which `status` calls full. That is no bug. The alternative is to leave
+confirmed data on two replicas so that new data can be taken, and the new data would soon use up that room as well. A refusal loses nothing, and `status` says what to do.
+
 **Tests.** `FittingTest`. Its random mixes used to require every repair to end, even where that took nodes far past their limits. They now require that
 no node is overfilled, and that a group is left only if no node has room for it.

@@ -60,6 +60,13 @@ record Housekeeping(
     }
 
     @Override
+    public List<Integer> outvotedPeers() {
+        return groups.all().stream()
+                .flatMap(group -> group.audit.outvotedPeers().stream())
+                .toList();
+    }
+
+    @Override
     public long firstEpoch() {
         return epochs.firstEpoch();
     }

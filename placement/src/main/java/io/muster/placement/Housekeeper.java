@@ -43,6 +43,7 @@ public final class Housekeeper {
 
     private final LocalNode node;
     private final Map<Integer, RepeatedCall> announcing = new HashMap<>();
+    private final RepeatedCall notingOutvoted;
     private final HousekeepingSettings settings;
     private final Member self;
     private final Gossip gossip;
@@ -66,6 +67,7 @@ public final class Housekeeper {
         this.settings = settings;
         this.self = self;
         gossip = new Gossip(node, map, settings, random);
+        notingOutvoted = new RepeatedCall(node, SystemTypes.CLUSTER);
         primaries = new Primaries(node);
         suspicions = new Suspicions(settings, gossip::isInReach);
         balancer = new Balancer(settings);
@@ -89,6 +91,7 @@ public final class Housekeeper {
                 holdingsReporter.measure(replicas, now);
                 failureDetector.watch(gossip.neighbours(), now);
                 checkOwnEntry(replicas, now);
+                node.outvotedPeers().forEach(peer -> speakForOutvoted(peer, now));
             }
         }
         gossip.tick(now);
@@ -175,6 +178,19 @@ public final class Housekeeper {
                 nextAnnouncementMillis = now + settings.pulseMillis();
                 gossip.tellNeighbours(new GossipMessage.Announcement(actual), now);
             }
+        }
+    }
+
+    /** The peer may have died before it could say so itself, and its group forgets the difference once it is repaired. */
+    private void speakForOutvoted(int peer, long now) {
+        Member listed = gossip.map().member(peer);
+        if (listed != null
+                && !listed.keepsOutvotedCopy()
+                && !gossip.map().hasRemoved(peer)
+                && now - node.lastHeardMillis(peer) >= settings.suspectMillis()
+                && notingOutvoted.isFree()) {
+            notingOutvoted.pause(settings.suspectMillis()); // One that is only cut off from here may deny it.
+            notingOutvoted.write(Directory.NOTE_OUTVOTED, List.of(peer, listed.changedAt()), _ -> {});
         }
     }
 

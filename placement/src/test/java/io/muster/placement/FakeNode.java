@@ -87,6 +87,11 @@ public final class FakeNode implements LocalNode {
     }
 
     @Override
+    public List<Integer> outvotedPeers() {
+        return List.of();
+    }
+
+    @Override
     public long limitBytes() {
         return limitBytes;
     }

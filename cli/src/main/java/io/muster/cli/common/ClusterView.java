@@ -39,13 +39,13 @@ public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses, Set
                 .anyMatch(status -> !status.faultyLinks().peers().isEmpty());
     }
 
-    /** Warnings of the nodes that do not answer, and kept an outvoted replica when they last did. */
+    /** Warnings of the nodes that do not answer, and are listed as keeping an outvoted replica. */
     public List<String> describeUnreachedOutvotedCopies() {
         return map.members().stream()
                 .filter(member -> member.keepsOutvotedCopy() && !statuses.containsKey(member.id()))
                 .map(
                         member -> "node " + member.id()
-                                + " does not answer, and keeps an outvoted-* file: one of its replicas"
+                                + " does not answer, and keeps an outvoted-* file or was about to: one of its replicas"
                                 + " differed from the others, which may lack confirmed calls. Start it to learn more, or drain it if it is gone for good")
                 .toList();
     }

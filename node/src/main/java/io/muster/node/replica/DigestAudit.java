@@ -8,6 +8,8 @@ import io.muster.replication.Membership;
 import io.muster.storage.Store;
 import io.muster.storage.disk.FileNames;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,8 @@ public final class DigestAudit {
 
     private final Comparison digests = new Comparison(false);
     private final Comparison faults = new Comparison(true);
+
+    private final Set<Integer> outvotedPeers = new TreeSet<>();
 
     private long confirmedFaults;
     private boolean differs;
@@ -113,12 +117,16 @@ public final class DigestAudit {
             } else if (!ofFaults
                     && tally.hasHeardAll(group.raft().log().membership().voters())) {
                 differs = false;
+                outvotedPeers.clear();
                 hasAgreed |= tally.index == appliedAt
                         && tally.hasHeardAll(group.raft().log().membership().everyone());
             }
         }
 
         private void judge(Long own) {
+            voters.stream()
+                    .filter(node -> node != view.self() && tally.outvotes(node, voters, primary))
+                    .forEach(outvotedPeers::add);
             if (tally.outvotes(view.self(), voters, primary)) {
                 leave(ofFaults && own > confirmedFaults);
             } else if (ofFaults && own.equals(tally.majority(voters))) {
@@ -139,6 +147,11 @@ public final class DigestAudit {
     /** Whether any two replicas have differed since all the voters last agreed. */
     public boolean differs() {
         return differs;
+    }
+
+    /** Since all the voters last agreed. */
+    public Set<Integer> outvotedPeers() {
+        return outvotedPeers;
     }
 
     /** Whether all the members have been found equal in this run. */

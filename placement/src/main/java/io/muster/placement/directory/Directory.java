@@ -35,6 +35,7 @@ public final class Directory implements LiveObject {
     public static final String REPORT = "$report";
     public static final String DECIDE = "$decide";
     public static final String STAND_ASIDE = "$stand-aside";
+    public static final String NOTE_OUTVOTED = "$note-outvoted";
 
     /** {@code MAP VERSION}: the first call in a directory that version 0.1.0 forced. Only replayed. */
     static final String LEGACY_RENEW = "$renew";
@@ -54,6 +55,7 @@ public final class Directory implements LiveObject {
                     Map.entry(CHANGES, READS),
                     Map.entry(ANNOUNCE, UPDATES),
                     Map.entry(STAND_ASIDE, UPDATES),
+                    Map.entry(NOTE_OUTVOTED, UPDATES),
                     Map.entry(REPORT, UPDATES),
                     Map.entry(DECIDE, UPDATES)));
 
@@ -85,6 +87,8 @@ public final class Directory implements LiveObject {
                     call.complete(Values.result(edit(edit -> edit.cancelCordon(named(in.object("NODE"), in)))));
                 case STAND_ASIDE -> editForNode(edit -> standAside(in, edit), call);
                 case ANNOUNCE -> editForNode(edit -> edit.announce(readMember(in)), call);
+                case NOTE_OUTVOTED ->
+                    editForNode(edit -> edit.noteOutvoted((int) in.integer("NODE"), in.integer("VERSION")), call);
                 case REPORT -> editForNode(edit -> report(in, edit), call);
                 case DECIDE ->
                     editForNode(edit -> edit.follow(in.integer("VERSION"), Directive.decode(in.bytes("ORDERS"))), call);

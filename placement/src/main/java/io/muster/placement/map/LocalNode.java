@@ -30,6 +30,9 @@ public interface LocalNode {
     /** Whether its folder has a replica that an audit outvoted. */
     boolean keepsOutvotedCopy();
 
+    /** The peers whose replicas its own have seen outvoted, in groups that have not agreed since. */
+    List<Integer> outvotedPeers();
+
     /** This node's replicas, in rising order of group. */
     List<ReplicaReport> replicas();
 

@@ -72,6 +72,14 @@ public final class MapEdit {
                 && known.machine().equals(details.machine());
     }
 
+    /** A peer has seen a replica of this silent member outvoted, while its entry was that of {@code changedAt}. */
+    public void noteOutvoted(int node, long changedAt) {
+        Member known = base.member(node);
+        if (known != null && known.state() != Member.State.REMOVED && known.changedAt() == changedAt) {
+            put(known.keepingOutvotedCopy(true).as(node, known.state(), version));
+        }
+    }
+
     public void drain(Member member) {
         if (member.state() == Member.State.DRAINING) {
             return;

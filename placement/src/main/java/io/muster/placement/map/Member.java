@@ -15,7 +15,8 @@ import java.util.stream.Stream;
  * @param firstEpoch where the node last started over, or 0: a folder that has not got that far is an old copy
  * @param formerAddresses where it was before its last few moves, the latest first
  * @param lagMillis by how much its round trips are longer than others', if it stands aside as slow; or 0
- * @param keepsOutvotedCopy whether its folder had a replica that an audit outvoted, when it last said
+ * @param keepsOutvotedCopy whether its folder had a replica that an audit outvoted, when it last said, or its peers have seen
+ *     one outvoted since
  */
 public record Member(
         int id,

@@ -3,6 +3,7 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.muster.node.replica.GroupReplica;
 import io.muster.node.salvage.SalvageFindings.Verdict;
@@ -11,6 +12,7 @@ import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
+import io.muster.placement.map.Member;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -78,6 +80,25 @@ class DifferingReplicasTest extends Story {
         a.drive().disk().delete(file);
         world.runFor(2 * SECOND);
         assertThat(warnings()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatDiesAsItIsOutvotedIsListedForThatUntilItReturnsWithoutACopy() {
+        add(1);
+        addPrivately(c, 100);
+        assertThat(world.runUntil(() -> replicaOn(a).differs() && replicaOn(b).differs(), 3 * MINUTE))
+                .isTrue();
+        assertThat(copiesOn(c)).isEmpty();
+        c.crash();
+        cluster.operator().join();
+        untilHealthy();
+        assertThat(cluster.newestMap().members())
+                .filteredOn(Member::keepsOutvotedCopy)
+                .extracting(Member::id, Member::state)
+                .containsExactly(tuple(c.id(), Member.State.DEAD));
+
+        c.start();
+        within(MINUTE, () -> cluster.newestMap().members().stream().noneMatch(Member::keepsOutvotedCopy));
     }
 
     @Test
