@@ -7,6 +7,8 @@ saved at 10, 20 and 30, each of which replaced it. `resume` gave 30, and the run
 
 **Cause.** Checkpoints were ordered by the next call's number, and then by how many their run had saved there. Steps and loops use no number.
 
+This order was later [replaced by one rule](late-twin-puts-checkpoint-back.md), since it could still be wrong.
+
 **Fix.** Between those two comes the count of the checkpoint's keys, which grows with every step, finished loop and released item. The serial begins
 again whenever that count changes, so two runs that save at one place agree. A store that gets `EXPIRED` is sent again with its serial, and the
 simulator no longer excuses that answer. Older log entries keep their order, by `LogRules.ordersCheckpointsByKeys`.

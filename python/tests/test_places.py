@@ -12,6 +12,9 @@ from test_traces import ScriptedClient, answer, request
 
 import muster
 from muster import DidNotHappenError, OutcomeUnknownError, Status
+from muster._engine.checkpoints import Checkpoint
+from muster._engine.procedures import Procedure
+from muster._wire.frames import Result
 
 
 def worker(run, name="ada"):
@@ -48,7 +51,11 @@ def test_a_slow_runs_checkpoint_does_not_replace_a_later_one(run, client, way):
         assert third.resume() == b"8"
         third.checkpoint(b"8 again")
         work(ahead, [8])
+        with fails_with(OutcomeUnknownError, Status.SUPERSEDED):
+            ahead.checkpoint(b"9")
+        assert ahead.resume() == b"8 again"
         ahead.checkpoint(b"9")
+        assert behind.resume() == b"9"
 
 
 def job(me, driver, tag, draw, is_rerun):
@@ -182,13 +189,34 @@ def test_a_step_may_come_while_a_receive_waits_in_one_run_and_holds_its_item_in_
         assert rerun.counter("ends").add() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run with more steps counts as the later")
 def test_a_late_twin_cannot_replace_a_checkpoint_that_came_before_another_threads_step(run):
     with worker(run) as ahead, worker(run) as late:
         for state in b"1", b"2":
             ahead.checkpoint(state)
         late.step("beside").counter("c").add()
         assert status_of(late.checkpoint, b"1") == "SUPERSEDED"
+        assert late.resume() == b"2"
+
+
+def test_a_slow_run_that_makes_no_calls_cannot_replace_anothers_checkpoint(run):
+    with worker(run) as ahead, worker(run) as slow:
+        ahead.checkpoint(b"80")
+        assert [status_of(slow.checkpoint, state) for state in (b"10", b"20", b"30")] == ["SUPERSEDED"] * 3
+        assert slow.resume() == b"80"
+
+
+def test_a_checkpoint_replaces_its_runs_own_whose_answer_was_lost(run, monkeypatch):
+    def lose_answer(self, call):
+        if (yield from Procedure.make(self, call)).value is True:
+            call.result = Result(Status.NO_ANSWER, "lost")
+        return call.result
+
+    with worker(run) as me:
+        with monkeypatch.context() as patch:
+            patch.setattr(Checkpoint, "make", lose_answer)
+            assert [status_of(me.checkpoint, state) for state in (b"1", b"2")] == ["NO_ANSWER"] * 2
+        me.checkpoint(b"3")
+        assert me.resume() == b"3"
 
 
 @pytest.mark.xfail(strict=True, raises=DidNotHappenError, reason="only so many keys of steps inside loops are kept")
@@ -364,13 +392,25 @@ def test_the_repeat_of_a_call_in_doubt_is_never_said_not_to_have_happened(script
     assert isinstance(repeat.error, OutcomeUnknownError)
 
 
+def fill_quota(filler, named):
+    """Returns the names of the values that fill it."""
+    names, keys = [], (f"s{at}" for at in itertools.count())
+
+    def is_refused():
+        names.append(f"v{len(names)}")
+        return status_of(filler.value(names[-1]).set, random.randbytes(100_000)) == "FULL"
+
+    eventually(
+        lambda: all(is_refused() for _ in range(50)) and status_of(named.step(next(keys)).counter("c").get) == "NO_ROOM"
+    )
+    return names
+
+
 def test_a_run_that_resumes_with_keys_gets_its_results_over_a_quota(client):
     token = muster.Client().namespaces.create("resumed-over-quota", quota=1 << 20).token
     with worker(token) as first, muster.Client(namespace=token) as other:
         first.step("before").counter("c").add()
         first.checkpoint(b"")
         first.counter("ends").add()
-        fill = (status_of(other.value(f"v{at}").set, random.randbytes(100_000)) for at in itertools.count())
-        steps = (status_of(first.step(f"s{at}").counter("c").get) for at in itertools.count())
-        eventually(lambda: all(next(fill) == "FULL" for _ in range(50)) and next(steps) == "NO_ROOM")
+        fill_quota(other, first)
     assert call_after_step_and_loop(token, "resumes") == 1

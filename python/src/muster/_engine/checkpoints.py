@@ -8,13 +8,14 @@ from .._wire import frames, primitives
 from . import outcomes
 from .attempts import record_unconfirmed_steps
 from .calls import Call
-from .keys import Keys
+from .keys import Keys, digest_of_state
 from .numbered import RecordOfItem
 from .procedures import Course, RequestFailedError, misuse
-from .program import CheckpointPlace, InLine
+from .program import InLine, LastCheckpoint
 
 #: More than the other arguments of a checkpoint take, apart from its keys.
 _OVERHEAD_BYTES = 64
+_NO_CHECKPOINT = 1, 0, b"", None
 
 
 class _OnCheckpoint(InLine):
@@ -43,22 +44,27 @@ class Checkpoint(_OnCheckpoint):
         assert self.keys is not None
         yield from self._record_unconfirmed()
         yield from self._check_eras()
-        keys = self.keys.encode(program.spent_attempts)
-        if (size := len(state) + len(keys) + _OVERHEAD_BYTES) > primitives.MAX_PAYLOAD_BYTES:
+        size = len(state) + len(self.keys.encode(program.spent_attempts)) + _OVERHEAD_BYTES
+        if size > primitives.MAX_PAYLOAD_BYTES:
             raise RequestFailedError(primitives.too_large("a checkpoint's size", size, primitives.MAX_PAYLOAD_BYTES))
-        # These go with the state, because the other keys' length orders checkpoints, and runs get different tasks.
-        in_loops = self.keys.encode_in_loops()
-        stored = [state, in_loops] if in_loops and size + len(in_loops) <= primitives.MAX_PAYLOAD_BYTES else state
-        last = program.last_checkpoint.moved_to(program.next, len(keys))
+        keys = self.keys.encode(program.spent_attempts, spare_bytes=primitives.MAX_PAYLOAD_BYTES - size)
         program.moves += 1
-        # A repeat keeps its serial. Otherwise its late copy would pass for a later checkpoint than a rerun's equal one.
-        is_repeat = program.unanswered_store == (last, keys, state)
-        if not is_repeat:
-            program.last_checkpoint = last._replace(serial=last.serial + 1)
-            program.unanswered_store = program.last_checkpoint, keys, bytes(state)
-        number, _, serial = program.last_checkpoint
+        while not (yield from self._store(keys, state)):
+            if not (yield from self._recognize_stored()):
+                why = f"another run of client '{program.name}' has saved a checkpoint that may be later"
+                raise RequestFailedError(OutcomeUnknownError(Status.SUPERSEDED, f"{why}: stop, or resume"))
+        program.last_checkpoint = LastCheckpoint(program.next, program.last_checkpoint.serial + 1)
+        program.floor = program.next
+
+    def _store(self, keys: bytes, state: bytes) -> Course[bool]:
+        program, digest = self.program, digest_of_state(state)
+        last = (
+            program.last_checkpoint if program.last_checkpoint.number == program.next else LastCheckpoint(program.next)
+        )
+        is_repeat = digest in last.sent_states
+        program.last_checkpoint = last._replace(sent_states=last.sent_states | {digest})
         while True:  # A second copy of one store changes nothing.
-            call = Call(self.operation("store", number, serial, keys, stored))
+            call = Call(self.operation("store", last.number, last.serial + 1, keys, state))
             if (result := (yield from self.make(call))).status is not Status.EXPIRED:
                 break
             is_repeat = program.left_in_doubt = True
@@ -66,10 +72,20 @@ class Checkpoint(_OnCheckpoint):
             raise RequestFailedError(OutcomeUnknownError(Status.NO_ROOM, result.value))
         if result.status and is_repeat and program.left_in_doubt:
             raise RequestFailedError(outcomes.unknown(result))
-        if not self.value_of(call):
-            message = f"another run of client '{program.name}' has saved a later checkpoint: stop, or resume"
-            raise RequestFailedError(OutcomeUnknownError(Status.SUPERSEDED, message))
-        program.floor = program.next
+        return bool(self.value_of(call))
+
+    def _recognize_stored(self) -> Course[bool]:
+        """What is in the way may be an earlier checkpoint of this run's, whose answer never came."""
+        last = self.program.last_checkpoint
+        if len(last.sent_states) == 1:
+            return False
+        if (result := (yield from self.make(Call(self.operation("load"), frames.UNRECORDED)))).status:
+            raise RequestFailedError(outcomes.unknown(result))
+        number, serial, _, state = result.value or _NO_CHECKPOINT
+        is_next = (number, serial) == (last.number, last.serial + 1) and isinstance(state, bytes)
+        if is_own := is_next and digest_of_state(state) in last.sent_states:
+            self.program.last_checkpoint = LastCheckpoint(number, serial)
+        return is_own
 
     def _record_unconfirmed(self) -> Course[None]:
         program = self.program
@@ -96,8 +112,6 @@ class Checkpoint(_OnCheckpoint):
     def wind_up(self) -> None:
         if self.is_in_doubt():
             self.program.left_in_doubt = True
-        elif self.request.error is None:
-            self.program.unanswered_store = None
         self.step_out()
 
     def may_have_happened(self) -> bool:
@@ -116,7 +130,7 @@ class Resume(_OnCheckpoint):
         yield from self.queue()
         call = Call(self.operation("load"), frames.UNRECORDED)
         yield from self.make(call)
-        number, serial, keys, state = self.value_of(call) or (1, 0, b"", None)
+        number, serial, keys, state = self.value_of(call) or _NO_CHECKPOINT
         program, notes = self.program, self.program.release_notes
         loaded, spent_attempts = Keys.decode(keys)
         if notes.are_in_use():  # Copies' items are forgiven too. The map stays, since copies that live on write to it.
@@ -125,14 +139,11 @@ class Resume(_OnCheckpoint):
         self.is_settled = True
         program.moves += 1
         program.next = program.floor = number
-        program.last_checkpoint = CheckpointPlace(number, len(keys), serial)
+        program.last_checkpoint = LastCheckpoint(number, serial)
         program.spent_attempts = spent_attempts
-        if isinstance(state, list) and len(state) == 2 and isinstance(state[1], bytes):
-            loaded.load_in_loops(state[1])
-            state = state[0]
         self._hand_on(loaded)
         program.doubt, program.is_lost = None, False
-        program.unanswered_store = program.unconfirmed = None
+        program.unconfirmed = None
         program.unconfirmed_steps.clear()
         for passed in [place for place in self.procedures.owed if isinstance(place, int) and place < number]:
             del self.procedures.owed[passed]  # Another run has had the item of that take.

@@ -7,7 +7,7 @@ from collections import Counter
 #: What a key stands for.
 STEP, TASKS_DONE, TASKS_FAILED = b"\0", b"\1", b"\2"
 #: The words that divide a checkpoint's keys.
-_RECEIVE, _SPENT = 1, 2
+_RECEIVE, _SPENT, _IN_LOOPS = 1, 2, 3
 #: So many fit in one call beside the others.
 _MOST_IN_LOOPS = 1 << 19
 
@@ -16,6 +16,12 @@ def digest_of(kind: bytes, name: str) -> bytes:
     from hashlib import sha256
 
     return sha256(kind + name.encode()).digest()
+
+
+def digest_of_state(state: bytes) -> bytes:
+    from hashlib import sha256
+
+    return sha256(state).digest()
 
 
 def key_of(kind: bytes, name: str) -> int:
@@ -59,7 +65,7 @@ class Keys:
         return 0 if self.has_receive else sum(self.passed) % (1 << 64)
 
     def record(self) -> list[bytes]:
-        return [self.encode(Counter()), self.encode_in_loops()]
+        return [self.encode(Counter()), _bytes_of(sorted(self.in_loops))]
 
     def context_beside(self, record: list[bytes]) -> int:
         """That of another run's `record`, if each run has used the keys that count in the other. Otherwise its own."""
@@ -67,28 +73,30 @@ class Keys:
         are_alike = mine <= theirs | theirs_in_loops and theirs <= mine | mine_in_loops
         return (Keys.decode(record[0])[0] if are_alike else self).context()
 
-    def encode_in_loops(self) -> bytes:
-        return _bytes_of(sorted(self.in_loops))
-
-    def load_in_loops(self, encoded: bytes) -> None:
-        self.in_loops, self.are_resumed = set(_words_in(encoded)), True
-
-    def encode(self, spent_attempts: Counter[int]) -> bytes:
+    def encode(self, spent_attempts: Counter[int], spare_bytes: int = 0) -> bytes:
+        """Those of steps inside loops are left out unless they fit in the spare bytes."""
         words = sorted(self.passed)
         if self.has_receive:
             words.append(_RECEIVE)
+        if self.in_loops and 8 * (1 + len(self.in_loops)) <= spare_bytes:
+            words += _IN_LOOPS, *sorted(self.in_loops)
         if spent_attempts:
             words += _SPENT, *sorted(spent_attempts.elements())
         return _bytes_of(words)
 
     @staticmethod
     def decode(encoded: bytes) -> tuple[Keys, Counter[int]]:
-        words = _words_in(encoded)
-        end = words.index(_SPENT) if _SPENT in words else len(words)
+        words, spent = _divide(_words_in(encoded), _SPENT)
+        passed, in_loops = _divide(words, _IN_LOOPS)
         keys = Keys()
-        keys.passed, keys.has_receive = set(words[:end]) - {_RECEIVE}, _RECEIVE in words
-        keys.are_resumed = end > 0
-        return keys, Counter(words[end + 1 :])
+        keys.passed, keys.has_receive, keys.in_loops = set(passed) - {_RECEIVE}, _RECEIVE in passed, set(in_loops)
+        keys.are_resumed = bool(words)
+        return keys, Counter(spent)
+
+
+def _divide(words: list[int], divider: int) -> tuple[list[int], list[int]]:
+    at = words.index(divider) if divider in words else len(words)
+    return words[:at], words[at + 1 :]
 
 
 def _bytes_of(words: list[int]) -> bytes:

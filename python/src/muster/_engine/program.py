@@ -18,21 +18,14 @@ from .release_notes import ReleaseNotes
 from .request import Request
 from .timing import NEVER
 
-_LOW_BITS = 40
-_MOST_EARLIER = (1 << 63 - _LOW_BITS) - 1
 
+class LastCheckpoint(NamedTuple):
+    """The last that a run has stored or loaded. At the same number, it may replace no other."""
 
-class CheckpointPlace(NamedTuple):
     number: int
-    key_bytes: int
-    #: Its low bits count the checkpoints at that number with as many keys, and the others those with fewer.
-    serial: int
-
-    def moved_to(self, number: int, key_bytes: int) -> CheckpointPlace:
-        if self[:2] == (number, key_bytes):
-            return self
-        earlier = sum(divmod(self.serial, 1 << _LOW_BITS)) if number == self.number else 0
-        return CheckpointPlace(number, key_bytes, min(earlier, _MOST_EARLIER) << _LOW_BITS)
+    serial: int = 0
+    #: The digests of the states that it has sent under the next serial. Any one of them may be stored.
+    sent_states: frozenset[bytes] = frozenset()
 
 
 class Program:
@@ -50,9 +43,7 @@ class Program:
         #: Whether a caller missed an outcome that later calls have built on. Only `resume` can find the place again.
         self.is_lost = False
         self.next = self.floor = 1
-        self.last_checkpoint = CheckpointPlace(1, 0, 0)
-        #: The place, keys and state of the last checkpoint, unless it is known to be stored.
-        self.unanswered_store: object = None
+        self.last_checkpoint = LastCheckpoint(1)
         self.unconfirmed: Unconfirmed | None = None
         self.unconfirmed_steps: OrderedDict[str, Unconfirmed] = OrderedDict()
         #: The requests that wait for those to be recorded, which the first of them does.

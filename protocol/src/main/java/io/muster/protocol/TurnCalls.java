@@ -2,6 +2,7 @@ package io.muster.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
@@ -24,7 +25,7 @@ public final class TurnCalls {
     /** With a client's name after it, the object that holds its checkpoint. */
     public static final String CHECKPOINT_PREFIX = "$checkpoint/";
 
-    /** Given NUMBER SERIAL KEYS STATE, under a generated id: false if a later checkpoint is stored. */
+    /** Given NUMBER SERIAL KEYS STATE, under a generated id: false if another run's checkpoint is in the way. */
     public static final String STORE = "store";
 
     /** A read: null, or a list of what was stored. */
@@ -32,9 +33,6 @@ public final class TurnCalls {
 
     /** The most keys between two numbered calls. */
     public static final int MAX_KEYS = 1 << 20;
-
-    /** Among a checkpoint's keys, this one begins those of spent attempts. */
-    public static final long ATTEMPTS_FOLLOW = 2;
 
     private static final byte[] TYPE_BYTES = TYPE.getBytes(UTF_8);
 
@@ -63,10 +61,19 @@ public final class TurnCalls {
     }
 
     static byte[] digest(int kind, String name) {
+        MessageDigest digest = sha256();
+        digest.update((byte) kind);
+        return digest.digest(name.getBytes(UTF_8));
+    }
+
+    /** Tells a checkpoint's state from others. */
+    public static ByteBuffer digestOfState(byte[] state) {
+        return ByteBuffer.wrap(sha256().digest(state));
+    }
+
+    private static MessageDigest sha256() {
         try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            digest.update((byte) kind);
-            return digest.digest(name.getBytes(UTF_8));
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every Java platform must have SHA-256", e);
         }

@@ -124,17 +124,16 @@ final class CheckpointCall extends Handler implements Line.Starter {
     }
 
     private CallBody nextStore() {
-        ByteWriter out = new ByteWriter();
-        line.keys.save(out);
-        steps.attempts.save(out);
-        byte[] keys = out.toArray();
-        byte[] callers = Objects.requireNonNull(request.state);
-        // These go with the state, because the other keys' length orders checkpoints, and runs get different tasks.
-        byte[] inLoops = line.keys.saveInLoops();
-        boolean fits =
-                (long) keys.length + callers.length + inLoops.length + OVERHEAD_BYTES <= Limits.MAX_PAYLOAD_BYTES;
-        Object state = inLoops.length > 0 && fits ? List.of(callers, inLoops) : callers;
-        return series.nextStore(keys.length, serial -> operation(TurnCalls.STORE, series.next(), serial, keys, state));
+        byte[] state = Objects.requireNonNull(request.state);
+        byte[] attempts = steps.attempts.save();
+        ByteWriter keys = new ByteWriter();
+        line.keys.save(keys, (long) Limits.MAX_PAYLOAD_BYTES - OVERHEAD_BYTES - state.length - attempts.length);
+        return operation(
+                TurnCalls.STORE,
+                series.next(),
+                series.serialFor(state),
+                keys.raw(attempts).toArray(),
+                state);
     }
 
     private CallBody operation(String method, Object... arguments) {
@@ -150,13 +149,33 @@ final class CheckpointCall extends Handler implements Line.Starter {
         } else if (Boolean.TRUE.equals(result.value())) {
             series.checkpointStored();
             leaveWith(result, now);
+        } else if (result.isOk() && series.hasSentSeveralStates()) {
+            check = Call.unrecorded(operation(TurnCalls.LOAD), this::foundInTheWay);
+            calls.add(check);
         } else if (result.isOk()) {
-            String message =
-                    "another run of client '" + series.name + "' has saved a later checkpoint: stop, or resume";
-            leaveWith(new Result(Status.SUPERSEDED, message), now);
+            leaveSuperseded(now);
         } else {
             leaveWith(result.status() == Status.FULL ? new Result(Status.NO_ROOM, result.message()) : result, now);
         }
+    }
+
+    /** It may be an earlier one of this run's, whose answer never came. */
+    private void foundInTheWay(Result result, long now) {
+        if (!result.isOk()) {
+            leaveWith(result.inDoubt(), now);
+        } else if (result.value() instanceof List<?> saved
+                && saved.get(3) instanceof byte[] state
+                && series.recognize((Long) saved.get(0), (Long) saved.get(1), state)) {
+            send();
+        } else {
+            leaveSuperseded(now);
+        }
+    }
+
+    private void leaveSuperseded(long now) {
+        String message =
+                "another run of client '" + series.name + "' has saved a checkpoint that may be later: stop, or resume";
+        leaveWith(new Result(Status.SUPERSEDED, message), now);
     }
 
     private void loaded(Result result, long now) {
@@ -166,16 +185,11 @@ final class CheckpointCall extends Handler implements Line.Starter {
         }
         List<?> saved = result.value() instanceof List<?> found ? found : Arrays.asList(1L, 0L, new byte[0], null);
         ByteReader keys = new ByteReader((byte[]) saved.get(2));
-        series.resumeAt((Long) saved.get(0), (Long) saved.get(1), keys.remaining());
+        series.resumeAt((Long) saved.get(0), (Long) saved.get(1));
         line.keys.load(keys);
         steps.attempts.load(keys, now);
         steps.forgetGivenUp();
-        Object state = saved.get(3);
-        if (state instanceof List<?> parts && parts.size() == 2 && parts.get(1) instanceof byte[] inLoops) {
-            line.keys.loadInLoops(inLoops);
-            state = parts.get(0);
-        }
-        leaveWith(Result.of(state, 0), now);
+        leaveWith(Result.of(saved.get(3), 0), now);
     }
 
     private void leaveWith(Result result, long now) {

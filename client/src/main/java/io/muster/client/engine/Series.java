@@ -3,8 +3,10 @@ package io.muster.client.engine;
 import static io.muster.client.engine.Time.MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.muster.protocol.CheckpointSerial;
-import java.util.function.LongFunction;
+import io.muster.protocol.TurnCalls;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +28,12 @@ final class Series {
     private long next = 1;
     private long floor = 1;
 
-    /** The {@link CheckpointSerial} of the last checkpoint that was sent since {@link #next} changed. */
+    /** That of the last checkpoint at {@link #next} that this run has stored or loaded, or 0. */
     private long serial;
 
-    private int storedKeyBytes;
+    /** The digests of the states that it has sent under the serial after that. Any one of them may be stored. */
+    private final Set<ByteBuffer> sentStates = new HashSet<>(0);
+
     /** Whether a store that failed may have taken effect, or may still. */
     boolean isStoreInDoubt;
 
@@ -45,9 +49,6 @@ final class Series {
 
     /** The last request, if it may have a record although it was not settled. */
     private @Nullable Doubt doubt;
-
-    /** The last store, unless it is known to have succeeded. */
-    private @Nullable CallBody unansweredStore;
 
     /** It takes the next number as soon as anything follows it. */
     @Nullable
@@ -142,7 +143,7 @@ final class Series {
     void settle(int numbersUsed) {
         next += numbersUsed;
         unseen = Math.max(0, unseen - numbersUsed);
-        serial = 0;
+        moveToSerial(0);
         unconfirmed = null;
         doubt = null;
     }
@@ -172,28 +173,38 @@ final class Series {
         }
     }
 
-    /** A repeat keeps its serial. Otherwise its late copy would pass for a later checkpoint than a rerun's equal one. */
-    CallBody nextStore(int keyBytes, LongFunction<CallBody> withSerial) {
-        serial = keyBytes == storedKeyBytes ? serial : CheckpointSerial.afterNewKeys(serial);
-        storedKeyBytes = keyBytes;
-        if (unansweredStore == null || !unansweredStore.equals(withSerial.apply(serial))) {
-            unansweredStore = withSerial.apply(serial + 1);
-            serial++;
+    long serialFor(byte[] state) {
+        sentStates.add(TurnCalls.digestOfState(state));
+        return serial + 1;
+    }
+
+    boolean hasSentSeveralStates() {
+        return sentStates.size() > 1;
+    }
+
+    /** Says whether the stored checkpoint is one that this run has sent. If so, its next may replace that. */
+    boolean recognize(long number, long storedSerial, byte[] state) {
+        if (number != next || storedSerial != serial + 1 || !sentStates.contains(TurnCalls.digestOfState(state))) {
+            return false;
         }
-        return unansweredStore;
+        moveToSerial(storedSerial);
+        return true;
     }
 
     void checkpointStored() {
         floor = next;
         isStoreInDoubt = false;
-        unansweredStore = null;
+        moveToSerial(serial + 1);
     }
 
-    void resumeAt(long number, long savedSerial, int keyBytes) {
-        storedKeyBytes = keyBytes;
+    private void moveToSerial(long newSerial) {
+        serial = newSerial;
+        sentStates.clear();
+    }
+
+    void resumeAt(long number, long savedSerial) {
         next = floor = number;
-        serial = savedSerial;
-        unansweredStore = null;
+        moveToSerial(savedSerial);
         unconfirmed = null;
         doubt = null;
         dropTurn();

@@ -88,8 +88,9 @@ final class StepAttempts {
         wake(now);
     }
 
-    /** A key is written once for each attempt, so that a later checkpoint is a longer one. */
-    void save(ByteWriter out) {
+    /** A key is written once for each attempt. */
+    byte[] save() {
+        ByteWriter out = new ByteWriter();
         if (!spent.isEmpty()) {
             out.i64(StepKeys.ATTEMPTS_FOLLOW);
         }
@@ -98,6 +99,7 @@ final class StepAttempts {
                 out.i64(key);
             }
         });
+        return out.toArray();
     }
 
     void load(ByteReader in, long now) {

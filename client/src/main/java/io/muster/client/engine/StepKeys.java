@@ -16,7 +16,8 @@ import java.util.function.LongConsumer;
 final class StepKeys {
     // A checkpoint has these among its keys.
     private static final long HAS_RECEIVE = 1;
-    static final long ATTEMPTS_FOLLOW = TurnCalls.ATTEMPTS_FOLLOW;
+    static final long ATTEMPTS_FOLLOW = 2;
+    private static final long IN_LOOPS_FOLLOW = 3;
 
     /** So many fit in one call beside the others. */
     private static final int MOST_IN_LOOPS = TurnCalls.MAX_KEYS / 2;
@@ -34,25 +35,24 @@ final class StepKeys {
     /** Reads to the end, or past {@link #ATTEMPTS_FOLLOW}. */
     void load(ByteReader in) {
         clear();
+        LongConsumer set = this::add;
         for (long key; in.hasMore() && (key = in.i64()) != ATTEMPTS_FOLLOW; ) {
-            add(key);
-            areResumed = true;
+            if (key == IN_LOOPS_FOLLOW) {
+                set = this::addInLoop;
+            } else {
+                set.accept(key);
+                areResumed = true;
+            }
         }
     }
 
-    void loadInLoops(byte[] saved) {
-        for (ByteReader in = new ByteReader(saved); in.hasMore(); ) {
-            addInLoop(in.i64());
-            areResumed = true;
-        }
-    }
-
-    byte[] saveInLoops() {
-        return bytesOf(inLoops);
-    }
-
-    void save(ByteWriter out) {
+    /** Leaves out those of steps inside loops unless all fit in so many bytes. */
+    void save(ByteWriter out, long room) {
         keys.forEach(out::i64);
+        if (!inLoops.isEmpty() && (keys.size() + 1L + inLoops.size()) * Long.BYTES <= room) {
+            out.i64(IN_LOOPS_FOLLOW);
+            inLoops.forEach(out::i64);
+        }
     }
 
     long context() {
@@ -72,14 +72,16 @@ final class StepKeys {
     }
 
     List<byte[]> record() {
-        return List.of(bytesOf(keys), saveInLoops());
+        return List.of(bytesOf(keys), bytesOf(inLoops));
     }
 
     /** That of another run's {@link #record}, if each run has used the keys that count in the other. Otherwise its own. */
     long contextBeside(List<?> record) {
         StepKeys other = new StepKeys();
         other.load(new ByteReader((byte[]) record.get(0)));
-        other.loadInLoops((byte[]) record.get(1));
+        for (ByteReader in = new ByteReader((byte[]) record.get(1)); in.hasMore(); ) {
+            other.addInLoop(in.i64());
+        }
         return other.hasUsed(keys) && hasUsed(other.keys) ? other.context() : context();
     }
 

@@ -424,8 +424,8 @@ public enum LogRules {
         return isSince(6);
     }
 
-    /** Before, checkpoints at one number were ordered only by how many their runs had saved there. */
-    public boolean ordersCheckpointsByKeys() {
+    /** Before, a run could replace another's checkpoint at the same number if it had saved as many there. */
+    public boolean replacesOnlyKnownCheckpoints() {
         return isSince(6);
     }
 

@@ -20,6 +20,7 @@ import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
+import java.util.Arrays;
 import java.util.Map;
 
 /** A worker's saved state. A run of the worker that has fallen behind cannot move it back. */
@@ -31,7 +32,7 @@ public final class LiveCheckpoint implements LiveObject {
 
     private long sequence = -1;
 
-    /** Orders the checkpoints at one number. It is 0 unless the state came by {@code store}. */
+    /** Counts the checkpoints at one number. It is 0 unless the state came by {@code store}. */
     private long serial;
 
     private Object stored = CommonResults.NULL;
@@ -106,8 +107,13 @@ public final class LiveCheckpoint implements LiveObject {
             throw arguments.bad("KEYS must have 8 bytes for each key");
         }
         long floor = floor(call.rules());
-        if (number < floor || (number == floor && isLaterThan(offeredSerial, keys, state, call.rules()))) {
+        if (number < floor || (number == floor && offeredSerial < serial)) {
             return false;
+        }
+        // Nothing in two runs' states or keys says which is further on, so only a run that has had this one may replace
+        // it.
+        if (number == floor && offeredSerial - 1 != serial && call.rules().replacesOnlyKnownCheckpoints()) {
+            return offeredSerial == serial && hasState(state);
         }
         ByteWriter all = CommonResults.begin(keys.length + state.length + 48)
                 .u8(Values.LIST)
@@ -124,22 +130,21 @@ public final class LiveCheckpoint implements LiveObject {
         return true;
     }
 
-    private boolean isLaterThan(long offeredSerial, byte[] keys, byte[] state, LogRules rules) {
-        if (serial == 0 || !rules.ordersCheckpointsByKeys()) {
-            return serial > offeredSerial;
-        }
-        var offered = CheckpointPlace.of(offeredSerial, new ByteReader(keys), CommonResults.valueOf(state));
-        return storedPlace().isLaterThan(offered);
-    }
-
-    private CheckpointPlace storedPlace() {
+    private boolean hasState(byte[] state) {
         ByteReader list = CommonResults.valueOf(StoredValues.result(stored));
         list.u8();
         list.varint();
         Values.read(list); // NUMBER
         Values.read(list); // SERIAL
-        list.u8();
-        return CheckpointPlace.of(serial, list.slice(list.natural()), list);
+        Values.read(list); // KEYS
+        ByteReader offered = CommonResults.valueOf(state);
+        return Arrays.equals(
+                list.array(),
+                list.position(),
+                list.position() + list.remaining(),
+                state,
+                offered.position(),
+                state.length);
     }
 
     @Override

@@ -282,6 +282,19 @@ class TurnsTest {
     }
 
     @Test
+    void atOneNumberOnlyTheNextSerialReplacesACheckpoint() {
+        store(5, 1, "a");
+
+        assertThat(List.of(store(5, 1, "a"), store(5, 1, "other"), store(5, 3, "a")))
+                .containsExactly(true, false, false);
+        assertThat(load()).asInstanceOf(LIST).containsExactly(5L, 1L, new byte[8], "a");
+
+        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_5));
+        assertThat(List.of(store(5, 1, "other"), store(5, 3, "b"), store(5, 2, "c")))
+                .containsExactly(true, true, false);
+    }
+
+    @Test
     void aFloorThatANodePassesOnFreesResultsWithNoCallFromTheClient() {
         group.send(FIRST.call(1, "value", "v", "set", (Object) new byte[100_000]));
         group.send(FIRST.call(2, "value", "v", "get"));

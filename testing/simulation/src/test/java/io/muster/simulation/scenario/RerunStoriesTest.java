@@ -97,19 +97,65 @@ class RerunStoriesTest extends TaskStory {
     void aSlowRunCannotReplaceALaterCheckpointHoweverOftenItSaves(String work) {
         SimulatedClient ahead = clientNamed("ada", c);
         SimulatedClient behind = clientNamed("ada", c);
-        for (int tree = 0; tree < 3; tree++) {
-            grow(behind, work, tree);
-            valueOf(behind.muster().checkpointAsync(new byte[] {(byte) tree}));
-        }
         IntStream.range(0, 8).forEach(tree -> grow(ahead, work, tree));
-
         valueOf(ahead.muster().checkpointAsync(new byte[] {8}));
-        grow(behind, work, 3);
 
-        assertThat(resultOf(behind.follow(behind.muster().checkpointAsync(STATE)))
-                        .status())
-                .isEqualTo(Status.SUPERSEDED);
+        for (int tree = 0; tree < 4; tree++) {
+            grow(behind, work, tree);
+            assertThat(save(behind, tree)).isEqualTo(Status.SUPERSEDED);
+        }
         assertThat(valueOf(behind.muster().resumeAsync())).contains(new byte[] {8});
+        assertThat(save(behind, 9)).isEqualTo(Status.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"steps", "loops", "receives"})
+    void norCanOneWhoseOtherThreadIsFurtherOn(String work) {
+        SimulatedClient ahead = clientNamed("ada", c);
+        SimulatedClient late = clientNamed("ada", c);
+        for (int tree = 0; tree < 3; tree++) {
+            grow(ahead, work, tree);
+            assertThat(save(ahead, tree)).isEqualTo(Status.OK);
+        }
+        IntStream.range(0, 8).forEach(tree -> grow(late, work, tree));
+
+        assertThat(save(late, 0)).isEqualTo(Status.SUPERSEDED);
+
+        grow(ahead, work, 3);
+        assertThat(save(ahead, 3)).isEqualTo(Status.OK);
+        assertThat(valueOf(late.muster().resumeAsync())).contains(new byte[] {3});
+    }
+
+    @Test
+    void norCanOneThatMakesNoCalls() {
+        SimulatedClient slow = clientNamed("ada", c);
+        assertThat(save(clientNamed("ada", c), 80)).isEqualTo(Status.OK);
+
+        assertThat(List.of(save(slow, 10), save(slow, 20), save(slow, 30))).containsOnly(Status.SUPERSEDED);
+
+        assertThat(valueOf(slow.muster().resumeAsync())).contains(new byte[] {80});
+    }
+
+    @Test
+    void aCheckpointReplacesItsRunsOwnWhoseAnswerWasLost() {
+        SimulatedClient ada = clientNamed("ada", c);
+        valueOf(ada.muster().resumeAsync());
+        stallAnswersToStores(ada);
+        for (byte state = 1; state <= 2; state++) {
+            var saved = ada.muster().withDeadline(Duration.ofMillis(100)).checkpointAsync(new byte[] {state});
+            assertThat(resultOf(ada.follow(saved)).status()).isEqualTo(Status.NO_ANSWER);
+            world.runFor(SECOND);
+        }
+        assertThat(valueOf(clientNamed("ada", c).muster().resumeAsync())).contains(new byte[] {1});
+
+        assertThat(save(ada, 3)).isEqualTo(Status.OK);
+
+        assertThat(valueOf(ada.muster().resumeAsync())).contains(new byte[] {3});
+    }
+
+    private Status save(SimulatedClient run, int state) {
+        return resultOf(run.follow(run.muster().checkpointAsync(new byte[] {(byte) state})))
+                .status();
     }
 
     private static void stallAnswersToStores(SimulatedClient saver) {
