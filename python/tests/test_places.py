@@ -13,6 +13,7 @@ from test_traces import ScriptedClient, answer, request
 import muster
 from muster import DidNotHappenError, OutcomeUnknownError, Status
 from muster._engine.checkpoints import Checkpoint
+from muster._engine.context import CallContext
 from muster._engine.procedures import Procedure
 from muster._wire.frames import Result
 
@@ -404,6 +405,37 @@ def fill_quota(filler, named):
         lambda: all(is_refused() for _ in range(50)) and status_of(named.step(next(keys)).counter("c").get) == "NO_ROOM"
     )
     return names
+
+
+def with_room(*call):
+    outcomes = []
+    eventually(lambda: outcomes.append(status_of(*call)) or outcomes[-1] != "NO_ROOM")
+    return outcomes[-1]
+
+
+def test_a_run_that_resumes_over_a_quota_makes_no_call_that_a_late_twin_cannot_repeat(client, monkeypatch):
+    def compare_and_make_room(context, request):
+        result = yield from compare(context, request)
+        while names:
+            other.value(names.pop()).delete()
+        for counter in ["ends", *"abcdefgh"]:
+            with_room(probe.step(counter).counter(counter).get)
+        return result
+
+    token = muster.Client().namespaces.create("twin-over-quota", quota=1 << 20).token
+    compare = CallContext.compare
+    with worker(token) as ahead, worker(token) as late, worker(token, "bob") as probe:
+        assert [me.counter("begun").add() for me in (ahead, late)] == [1, 1]
+        pass_step_and_loop(ahead, late, True)
+        ahead.checkpoint(b"")
+        with muster.Client(namespace=token) as other, monkeypatch.context() as patch:
+            names = fill_quota(other, probe)
+            patch.setattr(CallContext, "compare", compare_and_make_room)
+            assert status_of(call_after_step_and_loop, token, "resumes") in (1, "NO_ROOM")
+        for _ in range(2):
+            with_room(late.checkpoint, b"")
+        told = with_room(late.counter("ends").add)
+    assert (told, with_room(call_after_step_and_loop, token, "resumes")) == (1, 1)
 
 
 def test_a_run_that_resumes_with_keys_gets_its_results_over_a_quota(client):

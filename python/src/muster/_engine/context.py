@@ -9,37 +9,43 @@ from __future__ import annotations
 from .._errors import Status
 from .._wire import frames
 from .._wire.frames import Result
+from . import outcomes
 from .attempts import call_of_step
 from .keys import STEP, Keys, key_of
-from .procedures import Course
+from .procedures import Course, RequestFailedError
 from .program import InLine
 
 
 class CallContext:
     _has_compared = False
+    #: There was no room to record the keys, so a twin could not repeat a new call. A resumed run must still get its
+    #: recorded results, to reach a later checkpoint.
+    no_room: Result | None = None
 
     def __init__(self, keys: Keys, number: int) -> None:
         self._keys, self._number = keys, number
         self.own = self.current = keys.context()
 
     def must_compare(self) -> bool:
-        """A twin may yet replace the checkpoint from which this run has its keys, by an equal one with other keys."""
+        """A twin may have come to the checkpoint from which this run has its keys with other keys."""
         keys = self._keys
         return (keys.are_resumed or (keys.has_loop and keys.has_step)) and not self._has_compared
 
-    def compare(self, request: InLine) -> Course[Result]:
+    def compare(self, request: InLine) -> Course[None]:
         target = frames.target("queue", f"$keys/{key_of(STEP, request.program.name):x}")
         operation = frames.operation(target, "confirm-take", (self._keys.record(),))
         result = yield from request.make(call_of_step(operation, request.program, f"$keys/{self._number}", None))
         if result.status is Status.NO_ROOM and not (self._keys.has_loop and self._keys.has_step):
-            self._has_compared = True  # A resumed run must get its recorded results, to reach a later checkpoint.
-            return Result(Status.OK, None)
-        if not result.status:
-            self.current = self._keys.context_beside(result.value)
-            self._has_compared = True
-        return result
+            self.no_room = result
+        elif result.status:
+            raise RequestFailedError(outcomes.unknown(result))
+        else:
+            self.current, self.no_room = self._keys.context_beside(result.value), None
+        self._has_compared = True
 
-    def try_another(self) -> bool:
-        """After DIVERGED. A run that differed may have recorded the keys."""
+    def try_another(self, request: InLine) -> Course[bool]:
+        """After DIVERGED. A run that differed may have recorded the keys, or a twin may have found room for them."""
         tried, self.current = self.current, self.own
+        if self.no_room is not None:
+            yield from self.compare(request)
         return self.current != tried

@@ -65,14 +65,14 @@ class Numbered(Recorded):
         if program.turn is None:
             program.turn = yield from self._ask_for_turn("begin")
         context = self._context = self._context or CallContext(self.keys or Keys(), self._first)
-        if context.must_compare() and (compared := (yield from context.compare(self))).status:
-            raise RequestFailedError(outcomes.unknown(compared))
+        if context.must_compare():
+            yield from context.compare(self)
         if self._resumes is None:
             self._become_the_doubt((self.operations(), context.own))
         retry, connections_left, was_cut_off = bool(self._resumes), 0, False
         while True:
             program.drop_turn_if_broken(self.procedures.calls.breaks)
-            turn = 0 if program.unseen else program.turn
+            turn = 0 if program.unseen or context.no_room else program.turn
             # After a cut, a wait that it finds parked is its own, whose limit must not begin again.
             call = self._call(operation, turn, context.current, extends=self._resumes or not (turn or was_cut_off))
             call.wait_limit_at, call.uses_turn = wait_limit_at, bool(turn)
@@ -87,9 +87,11 @@ class Numbered(Recorded):
                 program.unseen = max(0, program.unseen - found)
             if result.status <= LAST_RECORDED or result.status is Status.LEASE_LOST:
                 return result
+            if result.status is Status.NOT_YOURS and context.no_room:
+                raise RequestFailedError(outcomes.unknown(context.no_room))
             if result.status is Status.DIVERGED or (result.status is Status.NOT_YOURS and program.unseen):
                 program.drop_turn()
-                if context.try_another():
+                if (yield from context.try_another(self)):
                     continue
                 raise self._diverged()
             if result.status is not Status.NOT_YOURS:

@@ -13,6 +13,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class NamedClientTest {
     private static final byte[] STATE = {20};
+    private static final byte[] ONE_KEY = {9, 0, 0, 0, 0, 0, 0, 0};
 
     private final ScriptedCluster cluster = new ScriptedCluster();
     private final Muster ada = run();
@@ -137,6 +139,42 @@ class NamedClientTest {
             assertThat(call.identity()).isEqualTo("ada#2");
             assertThat(call.view().context()).isEqualTo(TurnCalls.keyOfStep("one"));
         });
+    }
+
+    @Test
+    void aRunThatHasNoRoomForItsResumedKeysOnlyLooksForRecords() {
+        var added = addAfterResumeWithoutRoom();
+
+        Received look = cluster.next();
+        assertThat(look.call().view().turn()).isZero();
+        look.refuse(Status.NOT_YOURS);
+
+        assertThat(added).isCompletedExceptionally();
+        assertThat(failureOf(added))
+                .isInstanceOfSatisfying(
+                        OutcomeUnknownException.class,
+                        e -> assertThat(e.status()).isEqualTo(Status.NO_ROOM));
+    }
+
+    @Test
+    void andUsesTheContextOfATwinThatHasFoundRoomSince() {
+        var added = addAfterResumeWithoutRoom();
+
+        cluster.next().refuse(Status.DIVERGED);
+        cluster.next().answer(List.of(new byte[0], ONE_KEY));
+
+        Received again = cluster.next();
+        assertThat(again.call().view().context()).isZero();
+        again.answer(7);
+        assertThat(added).isCompletedWithValue(7L);
+    }
+
+    private CompletableFuture<Long> addAfterResumeWithoutRoom() {
+        ada.resumeAsync();
+        cluster.next().answer(List.of(1, 1, ONE_KEY, STATE));
+        var added = trees.incrementAndGetAsync();
+        cluster.next().refuse(Status.NO_ROOM);
+        return added;
     }
 
     @Test

@@ -25,6 +25,7 @@ final class CallContext {
 
     private long current;
     private boolean hasCompared;
+    private @Nullable Result noRoom;
     private @Nullable Call call;
 
     CallContext(Series series, StepKeys keys, Calls calls) {
@@ -38,33 +39,54 @@ final class CallContext {
         return current;
     }
 
-    /** A twin may yet replace the checkpoint from which this run has its keys, by an equal one with other keys. */
+    /**
+     * Set if there was no room to record the keys, so that a twin could not repeat a new call. A resumed run must still get its
+     * recorded results, to reach a later checkpoint.
+     */
+    @Nullable
+    Result noRoom() {
+        return noRoom;
+    }
+
+    /** A twin may have come to the checkpoint from which this run has its keys with other keys. */
     boolean mustCompare() {
         return !hasCompared && (keys.areResumed() || keys.mixStepsWithLoops());
     }
 
-    void compare(Call.Listener listener) {
+    void compare(LongConsumer goOn, Call.Listener onFailure) {
         String object = PREFIX + Long.toHexString(TurnCalls.keyOfStep(series.name));
         Identity step = new Identity.Keyed(series.nameBytes, (PREFIX + series.next()).getBytes(UTF_8));
         call = new Call(step, Operations.of(LeaseCalls.QUEUE, object, "confirm-take", keys.record()), (result, now) -> {
             if (result.value() instanceof List<?> recorded) {
-                hasCompared = true;
                 current = keys.contextBeside(recorded);
+                noRoom = null;
             } else if (result.status() == Status.NO_ROOM && !keys.mixStepsWithLoops()) {
-                hasCompared = true; // A resumed run must get its recorded results, to reach a later checkpoint.
+                noRoom = result.inDoubt();
+            } else {
+                onFailure.answered(result.inDoubt(), now); // Another run may have made the request.
+                return;
             }
-            listener.answered(result, now);
+            hasCompared = true;
+            goOn.accept(now);
         });
         calls.add(call);
     }
 
-    /** After {@code DIVERGED}. The keys may have been recorded by a run that differed. */
+    /** After {@code DIVERGED}. A run that differed may have recorded the keys, or a twin may have found room for them. */
     void tryAnother(LongConsumer sendAgain, Result diverged, Call.Listener listener, long now) {
-        if (current != own) {
-            current = own;
-            sendAgain.accept(now);
+        long tried = current;
+        current = own;
+        LongConsumer decide = then -> {
+            if (current != tried) {
+                sendAgain.accept(then);
+            } else {
+                listener.answered(diverged, then);
+            }
+        };
+        if (noRoom == null) {
+            decide.accept(now);
         } else {
-            listener.answered(diverged, now);
+            compare(decide, listener);
         }
     }
 

@@ -15,6 +15,10 @@ final class NumberedCall implements Call.Listener {
     /** Whether its request is the one that was left in doubt. */
     boolean resumes;
 
+    /** If set, the call only looks for its record, and this is its answer if there is none. */
+    @Nullable
+    Result insteadOfRunning;
+
     private boolean mayHaveArrived;
 
     /** If so, a wait that its copies find parked is its own, whose limit must not begin again. */
@@ -74,7 +78,7 @@ final class NumberedCall implements Call.Listener {
 
     private void sendAfter(long pause, long now) {
         series.dropTurnIfBroken();
-        Identity.Numbered identity = series.identityOf(body, context);
+        Identity.Numbered identity = series.identityOf(body, context, insteadOfRunning != null);
         call = request.call(identity, body, this);
         call.retry = resumes || mayHaveArrived;
         call.replacesLimit = resumes || (identity.turn() == 0 && !wasCutOff);
@@ -100,7 +104,9 @@ final class NumberedCall implements Call.Listener {
     }
 
     private void foundNoRecord(Identity.Numbered sent, long now) {
-        if (sent.turn() > 0) {
+        if (insteadOfRunning != null) {
+            listener.answered(insteadOfRunning, now);
+        } else if (sent.turn() > 0) {
             sendAfter(series.loseTurn(), now);
         } else if (!series.hasTurn()) {
             int earlier = body.stageStart();

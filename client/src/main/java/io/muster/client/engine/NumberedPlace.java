@@ -57,7 +57,8 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
                 || !series.hasTurn()
                 || series.hasUnseenRecords(asked)
                 || series.unconfirmed != null
-                || context().mustCompare();
+                || context().mustCompare()
+                || context().noRoom() != null;
     }
 
     @Override
@@ -83,13 +84,7 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
 
     private void sendInContext(CallBody body, Call.Listener listener, long now) {
         if (context().mustCompare()) {
-            context().compare((result, then) -> {
-                if (context().mustCompare()) {
-                    listener.answered(result.inDoubt(), then); // Another run may have made the request.
-                } else {
-                    sendInContext(body, listener, then);
-                }
-            });
+            context().compare(then -> sendInContext(body, listener, then), listener);
             return;
         }
 
@@ -100,6 +95,7 @@ final class NumberedPlace extends Line.Entry implements Place, Line.Starter {
                 listener.answered(result, then);
             }
         };
+        call.insteadOfRunning = context().noRoom();
         call.send(body, context().current(), unlessDiverged, now);
     }
 

@@ -117,8 +117,8 @@ final class Series {
         return false;
     }
 
-    Identity.Numbered identityOf(CallBody body, long context) {
-        return new Identity.Numbered(nameBytes, next, floor, hasUnseenRecords(body) ? 0 : turn, context);
+    Identity.Numbered identityOf(CallBody body, long context, boolean onlyLooks) {
+        return new Identity.Numbered(nameBytes, next, floor, onlyLooks || hasUnseenRecords(body) ? 0 : turn, context);
     }
 
     /** The records are counted from {@link #next} on. */
