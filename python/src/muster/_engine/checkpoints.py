@@ -82,8 +82,8 @@ class Checkpoint(_OnCheckpoint):
         if (result := (yield from self.make(Call(self.operation("load"), frames.UNRECORDED)))).status:
             raise RequestFailedError(outcomes.unknown(result))
         number, serial, _, state = result.value or _NO_CHECKPOINT
-        is_next = (number, serial) == (last.number, last.serial + 1) and isinstance(state, bytes)
-        if is_own := is_next and digest_of_state(state) in last.sent_states:
+        is_next = (number, serial) == (last.number, last.serial + 1)
+        if is_own := is_next and isinstance(state, bytes) and digest_of_state(state) in last.sent_states:
             self.program.last_checkpoint = LastCheckpoint(number, serial)
         return is_own
 
