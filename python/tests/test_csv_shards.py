@@ -1,11 +1,14 @@
 """CSV shards as pandas, spreadsheets and people write them."""
 
+import bz2
 import gzip
+import lzma
 
 import pytest
 
 forests = pytest.importorskip("muster.sklearn")
 pandas = pytest.importorskip("pandas")
+pyarrow = pytest.importorskip("pyarrow")
 
 ROWS = ["width,mass,label", "1.5,30,ash", "2.5,20,ash", "7.5,10,oak", "8.5,40,oak"]
 
@@ -31,6 +34,29 @@ def test_other_forms_of_a_table_give_the_same_forest(tmp_path, name, rows):
     model = fit(tmp_path / name, rows)
     assert model.classes_.tolist() == ["ash", "oak"]
     assert model.predict(pandas.DataFrame({"width": [4.9, 5.1], "mass": 0})).tolist() == ["ash", "oak"]
+
+
+@pytest.mark.parametrize(
+    ("suffix", "compress"),
+    [
+        ("gz", gzip.compress),
+        ("bz2", bz2.compress),
+        ("xz", lzma.compress),
+        ("zst", lambda text: pyarrow.compress(text, "zstd", asbytes=True)),
+    ],
+)
+def test_a_compressed_shard_is_read_whole_or_refused(tmp_path, suffix, compress):
+    first, second = compress("\n".join([*ROWS, ""]).encode()), compress(b"9.5,15,elm\n" * 3)
+    path = tmp_path / f"shard.csv.{suffix}"
+
+    def classes_in(content):
+        path.write_bytes(content)
+        return forests.RandomForestClassifier(1).fit([str(path)], "label").classes_.tolist()
+
+    assert classes_in(first + second) == ["ash", "elm", "oak"]
+    for spoiled in (second[: len(second) // 2], second[:-1], b"?" + second[1:]):
+        with pytest.raises(ValueError, match=path.name):
+            classes_in(first + spoiled)
 
 
 @pytest.mark.parametrize("label", ["OAK", "oak.", "\uff4f\uff41\uff4b"])

@@ -144,6 +144,17 @@ def test_a_wide_tables_passes_keep_their_limit_and_give_the_same_model(night, ki
     assert nodes_of(forest.set_params(run=night).fit(X, y)) == expected
 
 
+def test_passes_shrink_until_small_heaps_take_them(request, monkeypatch):
+    monkeypatch.setenv("MUSTER_JAVA_OPTS", "-Xmx256m")
+    nodes = request.getfixturevalue("doomed_cluster").nodes
+    X = numpy.random.default_rng(0).random((2000, 1200))
+    forest = RandomForestRegressor(32, max_depth=1, max_features=None, growth="levels", random_state=0)
+    expected = nodes_of(forest.fit(X, X.sum(axis=1)))
+    with muster.Run("small heaps", workers=2, cluster=nodes) as run:
+        assert nodes_of(forest.set_params(run=run).fit(X, X.sum(axis=1))) == expected
+        assert run.client.map("run/forests").size() == 0
+
+
 def test_a_failed_fit_leaves_the_earlier_model_whole(monkeypatch):
     X = pandas.DataFrame({"height": numpy.arange(200.0)})
     model = RandomForestClassifier(30, oob_score=True, random_state=0).fit(X, numpy.repeat(["oak", "elm"], 100))

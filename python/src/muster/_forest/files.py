@@ -2,10 +2,13 @@
 
 from __future__ import annotations
 
+import gzip
 import hashlib
+import lzma
 import os
 import warnings
 import zipfile
+import zlib
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -108,5 +111,9 @@ def _read(url: str, columns: Columns) -> tuple[tuple[str, ...], Labels | None, R
     try:
         text = columns.label if columns.has_classes else None
         return rows_of(read_table(url, columns.special, text, columns.partitions), columns)
-    except (ValueError, EOFError, zipfile.BadZipFile, pyarrow.ArrowException) as error:
+    except (ValueError, EOFError, lzma.LZMAError, zlib.error, zipfile.BadZipFile, pyarrow.ArrowException) as error:
         raise ValueError(f"{url}: {error}") from None
+    except OSError as error:
+        if type(error) not in (OSError, gzip.BadGzipFile) or error.errno is not None:
+            raise
+        raise ValueError(f"{url}: {error}") from None  # A decompressor's complaint, which names no file.

@@ -10,7 +10,7 @@ from typing import Any, Callable
 
 import joblib
 
-from .._errors import OutcomeUnknownError, Status
+from .._errors import MusterError, OutcomeUnknownError, Status
 from .._run.board import patiently
 from .._run.pickling import Shared
 from .._run.run import Run
@@ -25,6 +25,7 @@ from .sapling import Sapling
 
 _TREES_TOGETHER = 32
 _THREADS = 8
+_LEAST_PASS_BYTES = 4 << 20
 _FEWEST_SHARD_ROWS = 20_000
 _MOST_SHARD_ROWS = 500_000
 
@@ -60,8 +61,20 @@ class Levels:
                 run._unshare(shares.pop())
 
     def grow(self, shards: Sequence[Callable[[], Binned]], on_pass: Callable[[int], object]) -> Iterator[Sapling]:
-        run, seeds = self._crew.run, self._recipe.seeds
-        whole = Plan("", self._recipe, self._binning, shards, grove.PASS_BYTES)
+        """The nodes' heaps bound a task's writes, which only a refusal tells. Smaller passes give the same trees."""
+        plan = Plan("", self._recipe, self._binning, shards, grove.PASS_BYTES)
+        while plan.recipe.seeds:
+            try:
+                for sapling in self._grow(plan, on_pass):
+                    plan = plan._replace(recipe=plan.recipe._replace(seeds=plan.recipe.seeds[1:]))
+                    yield sapling
+            except MusterError as error:
+                if not _is_of_too_large_task(error) or plan.pass_bytes <= _LEAST_PASS_BYTES:
+                    raise
+                plan = plan._replace(pass_bytes=plan.pass_bytes // 2)
+
+    def _grow(self, whole: Plan, on_pass: Callable[[int], object]) -> Iterator[Sapling]:
+        run, seeds = self._crew.run, whole.recipe.seeds
         job = None if run is None else _Job(run, whole)
         together = min(_TREES_TOGETHER, whole.nodes_per_pass)
         for first in range(0, len(seeds), together):
@@ -75,6 +88,11 @@ class Levels:
             yield from trees.saplings
         if job is not None:
             job.end()
+
+
+def _is_of_too_large_task(error: MusterError) -> bool:
+    """Its worker is told so. The others only learn why the set was aborted."""
+    return error.status is Status.TOO_LARGE or (error.status is Status.ABORTED and " is too large: " in error.message)
 
 
 def _pass_here(trees: Grove) -> dict[str, Any]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import io
+import lzma
 import re
 import zipfile
 from collections.abc import Iterator, Sequence
@@ -45,7 +46,7 @@ def partitions_among(urls: Sequence[str], special: Sequence[str]) -> tuple[tuple
 def read_table(url: str, special: Sequence[str], text: str | None, partitions: Sequence[str]) -> Any:
     """The special columns are kept even if they are an index. The one named `text` gets no type by guessing."""
     name = _paths_in(url)[0].lower()
-    with _opened(url, fsspec.utils.infer_compression(name)) as file:
+    with _opened(url, "zstd" if name.endswith(".zst") else fsspec.utils.infer_compression(name)) as file:
         if name.endswith((".parquet", ".parq", ".pq")):
             table = pyarrow.parquet.read_table(file, partitioning=None)
         else:
@@ -84,15 +85,33 @@ def _opened(url: str, compression: str | None) -> Iterator[Any]:
     system, path = fsspec.url_to_fs(url)
     system.invalidate_cache()  # It may remember the length that the file had at an earlier fit.
     with system.open(path, "rb") as file:
-        if compression != "zip":
-            yield fsspec.compression.compr[compression](file, mode="rb")
-            return
-        with zipfile.ZipFile(file) as archive:  # fsspec would take its first entry, whatever else it holds.
-            names = [name for name in archive.namelist() if not name.endswith("/") and not name.startswith("__MACOSX/")]
-            if len(names) != 1:
-                raise ValueError(f"it holds {len(names)} files, such as {names[:3]}: list each as zip://NAME::URL")
-            with archive.open(names[0]) as member:
+        if compression == "zip":
+            with zipfile.ZipFile(file) as archive, archive.open(_sole_file_of(archive)) as member:
                 yield member
+        elif compression in ("bz2", "zstd"):  # fsspec's readers end quietly at a cut, or at a spoiled later stream.
+            yield pyarrow.CompressedInputStream(file, compression)
+        elif compression in ("xz", "lzma"):
+            yield io.BytesIO(b"".join(_xz_streams_in(file.read())))
+        else:
+            yield fsspec.compression.compr[compression](file, mode="rb")
+
+
+def _sole_file_of(archive: zipfile.ZipFile) -> str:
+    """fsspec would take its first entry, whatever else it holds."""
+    names = [name for name in archive.namelist() if not name.endswith("/") and not name.startswith("__MACOSX/")]
+    if len(names) != 1:
+        raise ValueError(f"it holds {len(names)} files, such as {names[:3]}: list each as zip://NAME::URL")
+    return names[0]
+
+
+def _xz_streams_in(packed: bytes) -> Iterator[bytes]:
+    """`lzma.open` takes a spoiled later stream for the file's end, and PyArrow does not read this format."""
+    while packed:
+        stream = lzma.LZMADecompressor()
+        yield stream.decompress(packed)
+        if not stream.eof:
+            raise ValueError("it has been cut short")
+        packed = stream.unused_data.lstrip(b"\0")  # Padding may follow a stream.
 
 
 def _read_csv(file: Any, label: str, text: str | None) -> Any:
