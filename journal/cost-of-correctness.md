@@ -25,3 +25,16 @@ do not show what the log's padding costs, which only the second build has.
 | Waiting | 3, 2, 2 | 3, 56, 12 |
 
 The one quiet pair is level, apart from a round's p99, which is now higher in all nine pairs.
+
+## A forest by levels
+
+The forest and method are those of [Performance](../docs/performance.md#forests), on a quiet host. Figures are seconds, and each cluster grew the forest twice.
+
+| | 31de2fe4 | 04da412d |
+|---|---|---|
+| The comparison's own levels, on fresh nodes | 11.7, 8.7, 8.9 | 9.2, 8.7, 9.3 |
+| Again | 8.4, 7.9, 7.8 | 8.2, 8.1, 8.4 |
+| `muster.sklearn`'s levels, on fresh nodes | 7.7, 5.4, 4.9 | 8.0, 5.7, 5.4 |
+| Again | 4.9, 4.9, 4.3 | 5.3, 5.0, 4.7 |
+
+The comparison's model had the same digest in all twelve runs. `muster.sklearn` is 2 to 10% slower in each pair, and its accuracy is 0.8496 against 0.8499. Its first pair also compiled its loops.

@@ -12,4 +12,7 @@ Real nodes keep records for two minutes, so it should be far rarer there. It was
 Seeds 1200001163 and 1200001578 later showed one more case. If the caller itself was told `EXPIRED`, Java stopped renewing the lease and sent nothing more, so a
 clean `close` left it held for the rest of its term. Python went on, and Java now does too.
 
-**Tests.** The published traces "a release whose caller is told that it has expired is sent again", "closing lets go again if that call has expired" and "a release that was given up is sent again if it has expired".
+Seed 1200002050, at 7a71f40af, showed a third. Java sent a given-up release for only ten seconds, by when it took the lease to have expired. But the group had had no primary, and leases
+do not age then. Java now sends it until it is answered, as Python did.
+
+**Tests.** The published traces "a release that was given up outlasts its term, since a group's time may have stood still", "a release whose caller is told that it has expired is sent again", "closing lets go again if that call has expired" and "a release that was given up is sent again if it has expired".

@@ -56,7 +56,7 @@ final class LeaseEnding extends Handler implements Call.Listener {
         } else if (!hasEnded && isLong && result.isInDoubt()) {
             owed.insistOn(request.body, purpose());
         } else if (isOwn && result.status() == Status.EXPIRED) {
-            owed.sendUntil(request.body, now + OwnLeases.TERM);
+            owed.seeThrough(request.body);
         }
         end(isRefused && item != null ? result.inDoubt() : result); // A named client has gone on without its item.
         if (item != null) {
@@ -71,7 +71,7 @@ final class LeaseEnding extends Handler implements Call.Listener {
         if (isLong) {
             owed.insistOn(call, purpose());
         } else if (goesOn) {
-            owed.keepUntil(call, now + OwnLeases.TERM);
+            owed.seeThrough(call);
         } else {
             calls.remove(call);
         }

@@ -19,20 +19,19 @@ final class OwedCalls {
         this.calls = calls;
     }
 
-    /** Takes over a call that is under way, and that is needless from the given time on. */
-    void keepUntil(Call call, long time) {
+    /** Takes over a call that is under way. A closer is not told of its failure, since time will do its work. */
+    void seeThrough(Call call) {
         keep(call, (result, now) -> {
             if (underWay.remove(call.body, call) && result.status() == Status.EXPIRED) {
-                sendUntil(call.body, time);
+                seeThrough(call.body);
             }
         });
-        calls.expireAt(call, time);
     }
 
-    void sendUntil(CallBody body, long time) {
+    void seeThrough(CallBody body) {
         Call call = Call.generated(body, Call.Listener.NOBODY);
         calls.add(call);
-        keepUntil(call, time);
+        seeThrough(call);
     }
 
     void insistOn(CallBody body, String purpose) {
