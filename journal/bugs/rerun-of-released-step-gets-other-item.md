@@ -23,12 +23,10 @@ checkpoints at different places. `RerunStoriesTest.aRerunGetsTheItemThatItsFirst
 Only the copy knew of its item, so the original went on without recording it. A copy now leaves a note before its `release` returns, in a map that belongs to
 the run (`release_notes.py`). The original and its copies read the map before each recorded call, and record what they find as their own.
 
-To record the item at once would have given a retried job its released item for ever. A copy that records its own item removes the note, so that a platform which
-runs that job again replays it from the same attempt.
+To record the item at once would have given a retried job its released item for ever. The notes [now stay](copies-count-attempts-apart.md).
 
 **Cost.** One more read before each recorded call, which needs the map's group, once the client has been pickled. Forks share a byte of memory, so they pay only
-after one has left a note. A note that its copy did not settle stays until the namespace goes. On a full node such a `release` takes effect, but gets `NO_ROOM`.
-A release that its caller gave up may leave no note, so `test_every_run_gets_an_item_whose_release_a_copy_gave_up` is expected to fail.
+after one has left a note. A note stays until the namespace goes. On a full node such a `release` takes effect, but gets `NO_ROOM`.
 
 **Tests.** `test_every_run_gets_the_item_that_a_step_released` and the one after it.
 
@@ -37,6 +35,10 @@ A release that its caller gave up may leave no note, so `test_every_run_gets_an_
 Take a first run that receives `x` under a key, releases it, saves a checkpoint, and receives `y` under the same key. One program's rerun resumes and goes on
 after the checkpoint, and must get `y`. Another's resumes, ignores the state and starts again, and must get `x`. Both find the same cluster, and both call
 `resume` and then the same `receive`. No client or node can give them different answers, and the first is what the manual promises.
+
+A second look found the proof sound, and tried the two ways round it. A refusal is an answer too, so it would stop the first program for ever. A checkpoint could start
+each key's attempts again, so that every run gets `x` after it, but then a loop that saves after each failed try never gets a new item. The second program also breaks the
+rule that a run goes on from just after its checkpoint. It gets exactly what its first run would have got, had that made the same call after the checkpoint.
 
 `test_a_key_that_is_used_again_keeps_its_attempts_across_a_checkpoint` is the first program. The second is expected to fail, as
 `test_every_run_gets_the_item_that_a_step_released[before a checkpoint]`.

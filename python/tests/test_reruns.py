@@ -586,10 +586,7 @@ def test_a_worker_without_copies_leaves_no_notes(run, client, monkeypatch):
     assert not notes
 
 
-KEEPS_ATTEMPTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy keeps the attempts that it spent")
-
-
-@pytest.mark.parametrize("goes_on", [False, pytest.param(True, marks=KEEPS_ATTEMPTS)])
+@pytest.mark.parametrize("goes_on", [False, True])
 def test_a_copy_gets_its_released_item_again_after_a_resume(run, client, goes_on):
     for item in "xy":
         client.queue("q").put(item)
@@ -604,7 +601,128 @@ def test_a_copy_gets_its_released_item_again_after_a_resume(run, client, goes_on
             client.queue("q").poll()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a release that is given up does not finish its note")
+@contextlib.contextmanager
+def helper_of(named, kind):
+    """Yields a function that runs a job on a copy of the client."""
+    if kind == "a fork that lives on":
+        ours, theirs = multiprocessing.Pipe()
+        child = multiprocessing.get_context("fork").Process(
+            target=lambda: [theirs.send(job(named)) for job in iter(theirs.recv, None)]
+        )
+        child.start()
+        theirs.close()
+        try:
+            yield lambda job: ours.send(job) or ours.recv()
+        finally:
+            ours.send(None)
+            child.join()
+    elif kind == "a copy that lives on":
+        with pickle.loads(pickle.dumps(named)) as copy:
+            yield lambda job: job(copy)
+    else:
+
+        def in_new_copy(job):
+            with pickle.loads(pickle.dumps(named)) as copy:
+                return job(copy)
+
+        yield in_new_copy
+
+
+def go_on(job):
+    return job.step("next").counter("c").add()
+
+
+EVERY_HELPER = pytest.mark.parametrize("kind", ["a fork that lives on", "a copy that lives on", "new copies"])
+
+
+@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+@EVERY_HELPER
+@pytest.mark.parametrize("first_by", ["the original", "the helper"])
+@pytest.mark.parametrize("saves", [False, True])
+def test_a_worker_and_its_copies_count_a_keys_attempts_together(run, client, kind, first_by, saves):
+    def program(named, in_helper):
+        if named.resume() is None:
+            at_first = in_helper if first_by == "the helper" else lambda job: job(named)
+            assert (at_first(release_one), at_first(go_on)) == ("x", 1)
+            client.queue("q").poll()
+            if saves:
+                named.checkpoint(b"")
+        assert (in_helper(release_one), in_helper(go_on)) == ("y", 1)
+        client.queue("q").poll()
+
+    for item in "xyz":
+        client.queue("q").put(item)
+    for _ in range(2):
+        with worker(run) as named, helper_of(named, kind) as in_helper:
+            program(named, in_helper)
+            program(named, in_helper)
+
+
+@pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+@EVERY_HELPER
+def test_a_first_copy_records_what_its_original_had_released(run, client, kind):
+    for item in "xy":
+        client.queue("q").put(item)
+    for _ in range(2):
+        with worker(run) as named:
+            assert release_one(named) == "x"
+            with helper_of(named, kind) as in_helper:
+                in_helper(go_on)
+        client.queue("q").poll()
+
+
+@pytest.mark.parametrize("keeps_connection", [False, True])
+def test_a_pickled_job_that_is_run_again_repeats_its_attempts(run, client, keeps_connection):
+    for item in "xy":
+        client.queue("q").put(item)
+    with worker(run) as named:
+        pickled = pickle.dumps(named)
+        for attempt in range(2):
+            job = pickle.loads(pickled)
+            assert (release_one(job), go_on(job), named.counter("tries").add()) == ("x", 1, attempt + 1)
+            client.queue("q").poll()
+            if not keeps_connection:
+                job.close()
+            del job
+
+
+@pytest.mark.parametrize("then", ["is repeated", "is left to the client"])
+def test_every_run_gets_an_item_whose_release_was_given_up_in_a_copy_and(run, client, monkeypatch, then):
+    def arrives_late(notes, writer, *note):
+        stalled[:] = stalled or [writer]
+        while writer in stalled or (then == "is repeated" and writer.is_abandoned):
+            yield
+        yield from add(notes, writer, *note)
+
+    async def give_up_release(copy):
+        got = await copy.step("job").queue("q").receive()
+        release = asyncio.ensure_future(copy.queue("q").release(got.lease))
+        while not stalled:
+            await asyncio.sleep(0.002)
+        release.cancel()
+        await asyncio.wait([release])
+        if then == "is repeated":
+            with fails_with(muster.DidNotHappenError, Status.LEASE_LOST):
+                await copy.queue("q").release(got.lease)
+        await copy.aclose()
+
+    async def first_run():
+        async with muster.AsyncClient(namespace=run, name="worker") as first:
+            await give_up_release(pickle.loads(pickle.dumps(first)))
+            await first.counter("done").add()
+
+    add, stalled = ReleaseNotes.add, []
+    for item in "xy":
+        client.queue("q").put(item)
+    with monkeypatch.context() as patch:
+        patch.setattr(ReleaseNotes, "add", arrives_late)
+        asyncio.run(first_run())
+    assert client.queue("q").take() == "x"
+    with worker(run) as rerun:
+        assert release_one(rerun) == "x"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy that is cut off looks like one that has died")
 def test_every_run_gets_an_item_whose_release_a_copy_gave_up(run, client, monkeypatch):
     def never_arrives(*note):
         while True:
@@ -619,6 +737,7 @@ def test_every_run_gets_an_item_whose_release_a_copy_gave_up(run, client, monkey
         with pytest.raises(muster.MusterError):
             copy.with_deadline(0.5).queue("q").release(got.lease)
         first.counter("done").add()
+        copy.close()
     assert {client.queue("q").take() for _ in "xy"} == set("xy")
     client.queue("q").put("z")
     with worker(run) as rerun:

@@ -135,6 +135,8 @@ def copy_from(blueprint: Blueprint) -> Session:
             assert settings.learned is not None
             learned = unused.driver.engine.home.learned  # Either may have the later news.
             learned.nodes = tuple(dict.fromkeys([*learned.nodes, *settings.learned.nodes]))
+        if (program := session.driver().engine.tracker.program) is not None and settings.attempts is not None:
+            program.begin_job(settings.attempts)
         others = [copy for copy in _copies if copy is not unused]
         _copies[:] = [*others, _Copy(key, ref(session), session.driver(), session.task_history)][-_KEPT_COPIES:]
     return session

@@ -117,7 +117,7 @@ class Cover:
                     return b""
             settings = own.engine.settings_for_copy()
             settings = settings._replace(
-                client_name=None, numpy=numpy_finder("array"), seen_eras=None, release_notes=None
+                client_name=None, numpy=numpy_finder("array"), seen_eras=None, release_notes=None, attempts=None
             )
             pickler = pickle.Pickler(pickled := BytesIO())
             # Unlike other copies, the standby sees the same files.

@@ -2,26 +2,50 @@
 
 from __future__ import annotations
 
+from collections import Counter
+from contextlib import suppress
+
 from .._errors import LAST_RECORDED, Status
 from .._wire import frames
 from .._wire.primitives import text
 from . import outcomes
 from .calls import Call
+from .debts import Debtor
 from .items import Received, Unconfirmed
 from .keys import STEP, key_of
-from .procedures import Course, Procedure, RequestFailedError
+from .procedures import Course, Procedure, Procedures, RequestFailedError
 from .program import InLine, Program
+from .request import Options, Request
 
 
 def record_unconfirmed_steps(follower: InLine) -> Course[None]:
     """The run goes on without those items, so its reruns must be given them. Their keys can then be used again."""
     program, notes = follower.program, follower.program.release_notes
+    if not (program.unconfirmed_steps or notes.are_in_use()):
+        return
+    names = yield from notes.names(follower)
+    resume = yield from notes.resume_after(follower, names, program.resumes)
+    if resume is not None and resume[0] > program.resumes:
+        program.unconfirmed_steps.clear()
+        program.spent_attempts, program.resumes = resume[1], resume[0]
     if program.unconfirmed_steps:
         yield from _record_own(follower)
-    if notes.are_in_use():
-        for step, item in (yield from notes.unspent(follower, program.spent_attempts)):
-            if not (yield from _record(follower, step, item, is_own=False)):
-                yield from notes.remove(follower, step, item)
+    for step, item in (yield from notes.unspent(follower, names, program.spent_attempts, program.job)):
+        if not (yield from _record(follower, step, item, is_own=False)):
+            yield from notes.remove(follower, item)
+
+
+def resume_attempts(resume: InLine, loaded: Counter[int]) -> Course[None]:
+    """Has the copies that live on go back to the checkpoint's attempts, and forgives their later items."""
+    program, notes = resume.program, resume.program.release_notes
+    if not notes.may_have_readers():
+        return
+    later = yield from notes.unspent(resume, (yield from notes.names(resume)), loaded)
+    if later or program.unconfirmed_steps or loaded != program.spent_attempts:
+        program.resumes += 1
+        yield from notes.add_resume(resume, program.resumes, loaded)
+    for _, item in later:
+        yield from notes.remove(resume, item)
 
 
 def _record_own(follower: InLine) -> Course[None]:
@@ -33,10 +57,10 @@ def _record_own(follower: InLine) -> Course[None]:
             yield
         while program.unconfirmed_steps:
             step, item = next(iter(program.unconfirmed_steps.items()))
-            if not (program.inherited and (yield from notes.is_forgiven(follower, step, item))):
-                yield from _record(follower, step, item)
-            if notes.are_in_use():  # A copy that is run again must begin with the same attempt.
-                yield from notes.remove(follower, step, item)
+            if not (yield from _record(follower, step, item)):
+                yield from notes.remove(follower, item)
+            elif program.inherited or notes.may_have_readers():
+                yield from notes.add(follower, step, item, item.is_known_lost(), program.job)
             if program.unconfirmed_steps.get(step) is item:
                 del program.unconfirmed_steps[step]
     finally:
@@ -59,12 +83,37 @@ def _record(follower: InLine, step: str, item: Unconfirmed, is_own: bool = True)
     return True
 
 
-def tell_copies(ending: Procedure, program: Program, received: Received, error: Exception | None) -> Course[None]:
+def tell_copies(
+    ending: Procedure, program: Program, received: Received | None, error: Exception | None
+) -> Course[None]:
     """Before the caller of a release or a confirm hears that it has not kept the item."""
-    step, item = received.options.step, received.if_unconfirmed
-    was_lost = getattr(error, "status", None) is Status.LEASE_LOST
-    if step is not None and item is not None and (was_lost or ending.request.effect == "release"):
-        yield from program.release_notes.add(ending, step, item, was_lost)
+    if received is None:  # It may be the repeat of a release that was given up.
+        for step, item in list(program.unconfirmed_steps.items()):
+            if item.note is None and not item.is_being_released():
+                yield from program.release_notes.add(ending, step, item, item.is_known_lost())
+    elif received.options.step is not None and received.if_unconfirmed is not None:
+        was_lost = getattr(error, "status", None) is Status.LEASE_LOST
+        if was_lost or ending.request.effect == "release":
+            yield from program.release_notes.add(ending, received.options.step, received.if_unconfirmed, was_lost)
+
+
+class LateNote(Debtor):
+    """Tells the copies of an item if the caller gives up its release."""
+
+    is_abandoned = True
+
+    def __init__(self, procedures: Procedures, program: Program, received: Received) -> None:
+        super().__init__(Request("change", Options()), procedures)
+        self._program, self._step, self._item = program, received.options.step, received.if_unconfirmed
+
+    def wind_up(self) -> Course[None]:
+        program, step, item = self._program, self._step, self._item
+        if step is None or item is None:
+            return
+        yield from item.operation(self)
+        if item.note is None and program.unconfirmed_steps.get(step) is item:
+            with suppress(RequestFailedError):  # A repeat, or the next step, tries again.
+                yield from program.release_notes.add(self, step, item, item.is_known_lost())
 
 
 def call_of_step(operation: bytes, program: Program, step: str, attempt: int | None) -> Call:

@@ -6,7 +6,7 @@ from .._errors import OutcomeUnknownError, Status
 from .._typing import Any
 from .._wire import frames, primitives
 from . import outcomes
-from .attempts import record_unconfirmed_steps
+from .attempts import record_unconfirmed_steps, resume_attempts
 from .calls import Call
 from .keys import Keys, digest_of_state
 from .numbered import RecordOfItem
@@ -131,11 +131,9 @@ class Resume(_OnCheckpoint):
         call = Call(self.operation("load"), frames.UNRECORDED)
         yield from self.make(call)
         number, serial, keys, state = self.value_of(call) or _NO_CHECKPOINT
-        program, notes = self.program, self.program.release_notes
+        program = self.program
         loaded, spent_attempts = Keys.decode(keys)
-        if notes.are_in_use():  # Copies' items are forgiven too. The map stays, since copies that live on write to it.
-            for step, item in (yield from notes.unspent(self, spent_attempts)):
-                yield from notes.remove(self, step, item)
+        yield from resume_attempts(self, spent_attempts)
         self.is_settled = True
         program.moves += 1
         program.next = program.floor = number

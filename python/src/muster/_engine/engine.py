@@ -41,7 +41,7 @@ class Engine:
         self.calls = Calls()
         self.procedures = Procedures(self.calls, settings.deadline)
         self.seen_eras = settings.seen_eras or SeenEras()
-        self.tracker = RequestTracker(settings.client_name, self.procedures, self.seen_eras, settings.release_notes)
+        self.tracker = RequestTracker(settings, self.procedures, self.seen_eras)
         self.home = Home(self)
         self.home.silence.upload_patience = self.calls.upload_patience
         #: When `advance` must next be called, if nothing happens before.
@@ -75,6 +75,7 @@ class Engine:
             seen_eras=self.seen_eras.copy(),
             learned=copy(self.home.learned),
             release_notes=None if self.tracker.program is None else self.tracker.program.release_notes,
+            attempts=None if self.tracker.program is None else self.tracker.program.attempts_so_far(),
         )
 
     def spare(self) -> Engine:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from .._errors import Status
-from .._typing import Any, Callable
+from .._typing import Any, Callable, NamedTuple
 from .._wire import values
 from .._wire.frames import Result
 from .keys import Keys
@@ -20,9 +20,8 @@ class Unconfirmed:
     #: The caller's, whose answer is recorded too.
     release: Request[Any] | None = None
     was_lost = False
-
-    #: The process that has left a release note for it.
-    noted_by: int | None = None
+    #: The name of the release note that tells the client's forks and copies of it.
+    note: str | None = None
 
     def __init__(self, number: int, keys: Keys | None, lease: int, operation: bytes) -> None:
         #: For a step, the attempts that its key had spent before.
@@ -38,11 +37,16 @@ class Unconfirmed:
         return len(recorded) > 2
 
     def operation(self, recorder: Procedure) -> Course[bytes]:
-        while self.release is not None and not (self.release.done or self.release.procedure.is_abandoned):
+        while self.release is not None and self.is_being_released():
             self.release.procedure.followers = {*self.release.procedure.followers, recorder}
             yield
-        status = getattr(self.release and self.release.error, "status", None)
-        return self.operation_if(self.was_lost or status is Status.LEASE_LOST)
+        return self.operation_if(self.is_known_lost())
+
+    def is_being_released(self) -> bool:
+        return self.release is not None and not (self.release.done or self.release.procedure.is_abandoned)
+
+    def is_known_lost(self) -> bool:
+        return self.was_lost or getattr(self.release and self.release.error, "status", None) is Status.LEASE_LOST
 
     def operation_if(self, was_lost: bool) -> bytes:
         return self._operation[:-1] + values.encode([True]) if was_lost else self._operation
@@ -52,6 +56,17 @@ class Unconfirmed:
         if recorded.status:
             return recorded.status is Status.WRONG_TYPE  # The queue is gone, and its name has another use.
         return bool(recorded.value) and self.is_record(recorded.value) and recorded.value[0] == self.lease
+
+
+class AttemptsSoFar(NamedTuple):
+    """What a fork or a pickled copy has from its original. Release notes tell it of the rest."""
+
+    #: Empty in the original. Copies from one pickle have the same, and are taken for tries at one job.
+    job: str = ""
+    resumes: int = 0
+    spent: tuple[int, ...] = ()
+    #: The step, attempt, lease and operation of each unconfirmed item that has no note.
+    unnoted: tuple[tuple[str, int, int, bytes], ...] = ()
 
 
 class Received:

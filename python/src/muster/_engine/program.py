@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 from collections import Counter, OrderedDict
 from itertools import takewhile
 
@@ -11,7 +12,7 @@ from .._wire import primitives
 from .._wire.frames import Result
 from . import outcomes
 from .eras import SeenEras
-from .items import Received, Unconfirmed
+from .items import AttemptsSoFar, Received, Unconfirmed
 from .keys import Keys, key_of
 from .procedures import Course, Procedure, Procedures, RequestFailedError, misuse
 from .release_notes import ReleaseNotes
@@ -31,7 +32,7 @@ class LastCheckpoint(NamedTuple):
 class Program:
     """Its calls are numbered in one series. Only the run that has the name's latest turn may add to that."""
 
-    def __init__(self, name: str, seen_eras: SeenEras, release_notes: ReleaseNotes) -> None:
+    def __init__(self, name: str, seen_eras: SeenEras, release_notes: ReleaseNotes, so_far: AttemptsSoFar) -> None:
         self.name = name
         self.seen_eras = seen_eras
         self.release_notes = release_notes
@@ -50,6 +51,9 @@ class Program:
         self.recorders: OrderedDict[Procedure, None] = OrderedDict()
         #: By a step's key, how many unconfirmed items have been recorded under it.
         self.spent_attempts: Counter[int] = Counter()
+        #: How many of the original's resumes have changed those, as far as this copy knows.
+        self.resumes = 0
+        self.job = ""
         #: How often it has moved on, or has stored or loaded its place.
         self.moves = 0
         #: None until the run has begun. Under turn 0, a call only looks for its record.
@@ -75,6 +79,25 @@ class Program:
         self.numbered_item: object = None
         #: Items whose confirms have given their callers no outcome, and so may be repeated.
         self.unanswered_confirms: dict[object, Received] = {}
+        self.begin_job(so_far)
+
+    def begin_job(self, so_far: AttemptsSoFar) -> None:
+        """An earlier job in this process counts only by its notes, as one in any other does."""
+        for step, item in self.unconfirmed_steps.copy().items():
+            if item.note is not None:
+                del self.unconfirmed_steps[step]
+        for step, attempt, lease, operation in so_far.unnoted:
+            self.unconfirmed_steps.setdefault(step, Unconfirmed(attempt, None, lease, operation))
+        self.job, self.resumes, self.spent_attempts = so_far.job, so_far.resumes, Counter(so_far.spent)
+
+    def attempts_so_far(self) -> AttemptsSoFar:
+        """Any thread may call this."""
+        unnoted = tuple(
+            (step, item.number, item.lease, item.operation_if(item.is_known_lost()))
+            for step, item in self.unconfirmed_steps.copy().items()
+            if item.note is None
+        )
+        return AttemptsSoFar(os.urandom(8).hex(), self.resumes, tuple(self.spent_attempts.copy().elements()), unnoted)
 
     def drop_turn(self) -> None:
         """The take-over before its next new call will fence its own late copies, and count the records afresh."""

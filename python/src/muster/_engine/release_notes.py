@@ -1,11 +1,13 @@
 """Tells a named client's forks and pickled copies of the items that any of them has released or lost under a step key.
 
-Whichever goes on first must record such an item, and the one that had it may have ended by then.
+Whichever goes on first must record such an item, and the one that had it may have ended by then. The notes stay, so
+that all count a key's attempts alike, whichever process gets which job. A resume tells them where to begin again.
 """
 
 from __future__ import annotations
 
 import os
+from collections import Counter
 
 from .._errors import OutcomeUnknownError, Status
 from .._typing import Any
@@ -13,8 +15,19 @@ from .._wire import frames
 from . import outcomes
 from .calls import Call
 from .items import Unconfirmed
-from .keys import STEP, key_of
+from .keys import STEP, Keys, key_of
 from .procedures import Course, Procedure, RequestFailedError
+
+_RESUMED = "resumed/"
+_forks = 0
+
+
+def _count_fork() -> None:
+    global _forks
+    _forks += 1
+
+
+os.register_at_fork(before=_count_fork)
 
 
 class ReleaseNotes:
@@ -27,6 +40,7 @@ class ReleaseNotes:
         #: Forks share this byte, so that they cost nothing until one of them has left a note.
         self._is_in_use = mmap(-1, 1)
         self._is_in_use[0] = map_name is not None
+        self._earlier_forks = _forks
 
     def __reduce__(self) -> tuple[object, ...]:
         self._is_in_use[0] = True
@@ -35,27 +49,53 @@ class ReleaseNotes:
     def are_in_use(self) -> bool:
         return bool(self._is_in_use[0])
 
-    def add(self, writer: Procedure, step: str, item: Unconfirmed, was_lost: bool) -> Course[None]:
-        self._is_in_use[0] = True
-        yield from self._call(writer, "put", _key(step, item), [step, item.lease, item.operation_if(was_lost)])
-        item.noted_by = os.getpid()
+    def may_have_readers(self) -> bool:
+        return self.are_in_use() or _forks != self._earlier_forks
 
-    def is_forgiven(self, reader: Procedure, step: str, item: Unconfirmed) -> Course[bool]:
-        """The original's resume removes the notes of copies that live on."""
-        return item.noted_by == os.getpid() and (yield from self._call(reader, "get", _key(step, item))) is None
+    def add(self, writer: Procedure, step: str, item: Unconfirmed, was_lost: bool, job: str = "") -> Course[None]:
+        """A job signs the note once it has recorded the item itself."""
+        name = f"{key_of(STEP, step):x}/{item.number}/{job}"
+        if item.note != name:
+            yield from self._put(writer, name, [step, item.lease, item.operation_if(was_lost)])
+            yield from self.remove(writer, item)
+            item.note = name
 
-    def remove(self, writer: Procedure, step: str, item: Unconfirmed) -> Course[None]:
-        yield from self._call(writer, "remove", _key(step, item))
+    def remove(self, writer: Procedure, item: Unconfirmed) -> Course[None]:
+        if item.note is not None:
+            yield from self._call(writer, "remove", item.note)
 
-    def unspent(self, reader: Procedure, spent_attempts: dict[int, int]) -> Course[list[tuple[str, Unconfirmed]]]:
-        """Each step's earlier attempts come first."""
+    def add_resume(self, writer: Procedure, number: int, spent_attempts: Counter[int]) -> Course[None]:
+        yield from self._put(writer, f"{_RESUMED}{number}", Keys().encode(spent_attempts))
+
+    def names(self, reader: Procedure) -> Course[list[str]]:
+        return (yield from self._call(reader, "keys")) if self.are_in_use() else []
+
+    def resume_after(self, reader: Procedure, names: list[str], known: int) -> Course[tuple[int, Counter[int]] | None]:
+        """The number of the original's last resume and the attempts that it loaded, if that is news."""
+        number = max((int(name.removeprefix(_RESUMED)) for name in names if name.startswith(_RESUMED)), default=0)
+        if number <= known:
+            return None
+        return number, Keys.decode((yield from self._call(reader, "get", f"{_RESUMED}{number}")))[1]
+
+    def unspent(
+        self, reader: Procedure, names: list[str], spent_attempts: Counter[int], job: str = ""
+    ) -> Course[list[tuple[str, Unconfirmed]]]:
+        """Each step's earlier attempts come first. A job that is run again must repeat those that it has signed."""
         found = []
-        for attempt, key in sorted((int(key.split("/")[1]), key) for key in (yield from self._call(reader, "keys"))):
-            is_spent = attempt < spent_attempts.get(int(key.split("/")[0], 16), 0)
-            if not is_spent and (note := (yield from self._call(reader, "get", key))) is not None:
+        for attempt, name in sorted((int(name.split("/")[1]), name) for name in names if not name.startswith(_RESUMED)):
+            key, _, signer = name.split("/")
+            if attempt < spent_attempts[int(key, 16)] or (job and signer == job):
+                continue
+            if (note := (yield from self._call(reader, "get", name))) is not None:
                 step, lease, operation = note
-                found.append((step, Unconfirmed(attempt, None, lease, operation)))
+                item = Unconfirmed(attempt, None, lease, operation)
+                item.note = name
+                found.append((step, item))
         return found
+
+    def _put(self, writer: Procedure, key: str, value: object) -> Course[None]:
+        self._is_in_use[0] = True
+        yield from self._call(writer, "put", key, value)
 
     def _call(self, caller: Procedure, method: str, *arguments: object) -> Course[Any]:
         operation = frames.operation(frames.target("map", self._map_name), method, arguments)
@@ -66,7 +106,3 @@ class ReleaseNotes:
         if result.status:
             raise RequestFailedError(outcomes.unknown(result))
         return result.value
-
-
-def _key(step: str, item: Unconfirmed) -> str:
-    return f"{key_of(STEP, step):x}/{item.number}"

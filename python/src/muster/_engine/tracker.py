@@ -9,13 +9,13 @@ from .._typing import Any
 from .._wire import frames
 from .._wire.primitives import MAX_CHAIN_CALLS, MAX_PAYLOAD_BYTES, bad_argument
 from .arrivals import AnonymousArrival, Delete, GivenUpArrivals, NamedArrival
-from .attempts import tell_copies
+from .attempts import LateNote, tell_copies
 from .checkpoints import Checkpoint, Resume
 from .debts import Debtor
 from .effect import BEGINS_LEASE, HANDS_OUT_LEASE, ON_LEASE, READS
 from .eras import SeenEras
 from .holders import on_lease
-from .items import Received
+from .items import AttemptsSoFar, Received
 from .leases import HandOut, HeldLeases, LeaseName, LettingGo
 from .named_takes import NumberedConfirm, NumberedTake, StepConfirm, StepTake
 from .numbered import Numbered
@@ -23,6 +23,7 @@ from .procedures import Course, Procedure, Procedures, RequestFailedError
 from .program import Program
 from .release_notes import ReleaseNotes
 from .request import WAITS, Options, Request
+from .settings import Settings
 from .steps import Step
 from .takes import Take
 from .unnamed import SingleCall, Watch
@@ -53,10 +54,11 @@ class _Answered(Procedure):
 
 
 class RequestTracker:
-    def __init__(
-        self, client_name: str | None, procedures: Procedures, seen_eras: SeenEras, notes: ReleaseNotes | None
-    ) -> None:
-        self.program = None if client_name is None else Program(client_name, seen_eras, notes or ReleaseNotes())
+    def __init__(self, settings: Settings, procedures: Procedures, seen_eras: SeenEras) -> None:
+        self.program: Program | None = None
+        if settings.client_name is not None:
+            notes, attempts = settings.release_notes or ReleaseNotes(), settings.attempts or AttemptsSoFar()
+            self.program = Program(settings.client_name, seen_eras, notes, attempts)
         self.held = HeldLeases()
         self.owed_items = procedures.owed
         self._procedures = procedures
@@ -169,8 +171,10 @@ class RequestTracker:
             name = LeaseName.in_call(request)
             received = program.items.get(name) or program.unanswered_confirms.get(name)
             ending = self._for_received_item(request, program, name, received)
-            if received is not None and effect != "renew" and (program.inherited or program.release_notes.are_in_use()):
+            if effect != "renew" and (program.inherited or program.release_notes.are_in_use()):
                 ending.epilogue = partial(tell_copies, ending, program, received)
+                if received is not None and effect == "release":
+                    procedures.begin(LateNote(procedures, program, received))
             return ending
         if effect == "acquire":
             return _Answered(request, procedures, bad_argument(_NO_NAMED_ACQUIRE))
