@@ -532,6 +532,65 @@ with muster.Run(NAME, workers=1) as run:
     assert program(text).split() == ["ImportError", "0", "20", "300"]
 
 
+@pytest.mark.parametrize(
+    ("source", "function"),
+    [
+        ("def price(): return 1", "price"),
+        ("class Shop:\n    @staticmethod\n    def price(): return 1\nprice = lambda: Shop.price()", "Shop.price"),
+    ],
+    ids=["function", "method"],
+)
+def test_no_worker_answers_for_a_module_that_was_patched_from_its_edited_file(program, tmp_path, source, function):
+    """That is how IPython's `%autoreload` follows an edit."""
+    (tmp_path / "pricing.py").write_text(source)
+    text = f"""
+import importlib, pathlib, pricing
+
+def show():
+    future = run.executor.submit(lambda: pricing.price())
+    print(type(future.exception()).__name__ if future.exception() else future.result())
+
+with muster.Run(NAME, workers=1) as run:
+    show()
+    pathlib.Path(pricing.__file__).write_text({source.replace("1", "20")!r})
+    show()
+    pricing.{function}.__code__ = (lambda: 20).__code__
+    show()
+    importlib.reload(pricing)
+    show()
+"""
+    assert program(text).split() == ["1", "1", "ImportError", "20"]
+
+
+def test_a_call_that_meets_another_version_is_not_made(program, tmp_path):
+    source = "import muster.worker\ndef sell(): muster.worker.client().counter('sold').add(1)"
+    (tmp_path / "pricing.py").write_text(source)
+    text = f"""
+import pathlib, pricing
+with muster.Run(NAME, workers=1) as run:
+    pathlib.Path(pricing.__file__).write_text({source.replace("1", "20")!r})
+    print(type(run.executor.submit(pricing.sell).exception()).__name__, run.client.counter("sold").get())
+"""
+    assert program(text) == "ImportError 0"
+
+
+def test_a_worker_follows_a_module_that_was_saved_during_the_call_that_imported_it(program, tmp_path):
+    (tmp_path / "pricing.py").write_text("def price(): return 1")
+    text = """
+import importlib, pathlib, pricing
+
+def import_and_save():
+    import pricing
+    pathlib.Path(pricing.__file__).write_text("def price(): return 20")
+
+with muster.Run(NAME, workers=1) as run:
+    run.executor.submit(import_and_save).result()
+    importlib.reload(pricing)
+    print(run.executor.submit(pricing.price).result())
+"""
+    assert program(text) == "20"
+
+
 def test_the_workers_program_follows_edits_though_the_user_started_it(name, tmp_path, monkeypatch):
     source = "import os\ndef price(): return os.chdir('/') or {}"
     (tmp_path / "followed_by_hand.py").write_text(source.format(1))

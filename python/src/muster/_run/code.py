@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from .._import_witness import digest_on_disk, installation_of, is_standard, witnessed
 from .import_times import earliest_import_of
+from .patches import is_patched
 from .pickling import digest_of
 
 #: For an installed file that changed about when it was imported.
@@ -96,6 +97,17 @@ class Imports:
         self.look()
 
     def look(self, imported_since: float = math.inf) -> Code:
+        code = self._look_at_imports(imported_since)
+        if self._with_installed:  # Only drivers are edited as they run.
+            return code
+        patched = {
+            spec.name: module._replace(digest=_DOUBTFUL + _PROCESS)
+            for spec in self._latest[2]
+            if (module := code.modules.get(spec.name)) and is_patched(spec, module.digest)
+        }
+        return Code({**code.modules, **patched}) if patched else code
+
+    def _look_at_imports(self, imported_since: float) -> Code:
         code, count, own = self._latest
         if len(sys.modules) + len(_done_without) == count and all(_spec_if_imported(spec.name) is spec for spec in own):
             return code
