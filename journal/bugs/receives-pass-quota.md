@@ -17,4 +17,4 @@ Once it had confirmed those, 1,000 takers took 21,000 items, and all that took 2
 them, and a `poll` can miss its deadline. A program that receives everything before it confirms anything needs a quota with room for its leases.
 
 **Tests.** `FullQueueStoriesTest.leasesOfSmallItemsKeepNearTheQuotaAndEveryReceiverGetsItsTurn` and `GroupLeasesTest.farOverAQuotaAQueueLendsOneItemAtATime`.
-`aTakeFarOverTheQuotaEndsAtItsWaitLimit` is expected to fail.
+Wait limits [now end such requests](take-waits-past-its-limit.md).

@@ -9,7 +9,8 @@
 **Fix.** Keys are [no longer repeated](task-that-clears-a-map-kills-nodes.md). A batch of one attempt that gets `TOO_LARGE` aborts its set, unless another attempt has won. The members of a larger batch
 always come again in smaller ones.
 
-**What is left.** A merge into keys that its batch has set carries up to a bit for each of its keys. By reckoning, one of over half a million keys that is within 2% of 64 MiB can so pass the limit of a call, which aborts its set.
-`PiledWritesTest.aMergeIntoAKeyThatItsBatchHasSetGrowsByLessThanACallHasToSpare` shows the growth, and is expected to fail.
+**Later.** A merge into keys that its batch had set carried a bit for each of its keys, so one of over half a million keys within 2% of 64 MiB passed the limit of a call. It now carries the gaps between
+the places of those keys, which a task's 65,536 writes bound, and a node's `stage` may exceed the limit by that bound. `PiledWritesTest.aMergeIntoAKeyThatItsBatchHasSetGrowsByLessThanACallHasToSpare` shows the first.
+On real nodes, a task that set 60,000 keys and merged 64 MiB and 40 KB into 600,000 was done.
 
 **Tests.** `PiledWritesTest.theCheckOfMergesAfterADeleteKeepsAndSendsNoKeys`, `ManyPiecesTest.aPieceThatIsTooLargeAbortsTheSetBeforeItsWorkerIsTold`.

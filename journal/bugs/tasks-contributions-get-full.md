@@ -18,3 +18,5 @@ Batches that are staged and not yet decided hold the quota, and show in no statu
 **Cost.** A refusal takes one more call, and a worker may hear of it later. Other calls that add data can still get `FULL` during such a burst, which the changelog's upgrade steps say.
 
 **Test.** `StagedRoomStoriesTest.aWorkerIsNotRefusedWhileOtherNodesGetItsSetsTasksDone`. It does not show the longer wait, since applying takes no time in the simulator.
+
+**Later.** What was left is [fixed](paused-home-holds-quota.md).

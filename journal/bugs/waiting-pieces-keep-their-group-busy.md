@@ -22,3 +22,8 @@ The other call's longest wait was then 0.5 s.
   What that costs was not measured. `twoBatchesDoNotWaitForEachOtherInOneMap` is expected to fail.
 - The task of 2 million keys succeeded both before and after this fix, but took over a minute, where release 0.5.0 answered `FULL` after 40 s. Its index is still built in the end, perhaps for a second attempt.
   The index is in no footprint, so `theIndexOfShapesIsCounted` is expected to fail.
+
+**Later.** [The index is counted](index-of-shapes-was-not-counted.md), and [batches no longer wait for each other](clashing-batches-wait-for-each-other.md).
+The task of 24,000 pieces is no bug. Its pieces must be applied in turn, and each takes one commit, so its time is proportional to its writes. At a load of 90 to 150, tasks of 3,000, 12,000 and 48,000 pieces took
+4.6, 3.4 and 4.4 ms for each, where a plain `set` took 4.6, 4.0 and 4.3. Release 0.5.0 took 3.6 ms for each of 24,000. Consecutive steps in one slot could share a piece, which would be a gain in speed only.
+One cost is known from reading and was not measured: `Staging.onAnswer` scans a namespace's pieces for each staged call of a deployed type.

@@ -11,3 +11,9 @@
 The write itself still waits until there is room, as the manual says. Its task is committed and may be partly written, and a set is never aborted for lack of room.
 
 **Tests.** `StagingTest.aWriteThatCannotFitAsksForNoRoomUntilItCan`.
+
+**Whom it still held up.** This was found by reading. A node takes up at most 256 abandoned batches at once, and a write that waits keeps its place for good. So 256 of them kept that node from finishing any other set's batch whose home had died.
+Now each set may always have one under way: `ManyPiecesTest.writesThatWaitForGoodKeepNoOtherSetsBatchFromBeingRecovered`.
+
+Three waits remain, none of them measured. Its own set is not done. A batch that would give one of its keys another shape must wait, or the committed merge could be refused.
+And if it was first in the queue of batches that are short of room, it keeps that place for up to 30 s, once.

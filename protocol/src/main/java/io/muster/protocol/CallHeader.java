@@ -140,6 +140,14 @@ public final class CallHeader {
         out.blob(client).blob(step);
     }
 
+    /** A copy of a whole call, with another wait limit. */
+    public static byte[] withWaitLimit(byte[] call, int offset, int length, long waitLimitMillis) {
+        ByteReader in = new ByteReader(call, offset, length);
+        ByteWriter out = new ByteWriter(length).u8(in.u8()).varint(in.varint()).varint(waitLimitMillis + 1);
+        in.varint();
+        return out.raw(in).toArray();
+    }
+
     private static void begin(ByteWriter out, int kind, int flags, long namespace, long waitLimitMillis) {
         int kindBits =
                 kind == NUMBERED_IN_FLAGS ? kind : (kind & LOW_KIND_BITS) | (kind > LOW_KIND_BITS ? HIGH_KIND_BIT : 0);

@@ -17,7 +17,9 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.TurnCalls;
 import io.muster.protocol.Values;
+import io.muster.state.apply.CheckedKeys;
 import io.muster.state.apply.GoneBackMethods;
+import io.muster.state.apply.Staging;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
@@ -88,7 +90,8 @@ final class Admission {
 
     /** The result that turns the call back, or null if it may go on. */
     byte @Nullable [] refusal(CallView call, Role role, boolean isChained) {
-        if (call.argumentsLength() > Limits.MAX_PAYLOAD_BYTES) {
+        int addedByHome = role.isNode() && Staging.stages(call) ? CheckedKeys.MOST_BYTES : 0;
+        if (call.argumentsLength() - addedByHome > Limits.MAX_PAYLOAD_BYTES) {
             return Status.TOO_LARGE.result("the arguments take " + call.argumentsLength() + " bytes; the limit is "
                     + Limits.MAX_PAYLOAD_BYTES);
         }

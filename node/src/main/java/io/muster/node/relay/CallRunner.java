@@ -9,6 +9,7 @@ import io.muster.objects.core.Partial;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.state.apply.LowFloor;
@@ -330,8 +331,20 @@ final class CallRunner {
                 end(call, SEND_AGAIN);
             }
             case LOCKED -> sender.onLocked(call);
-            default -> sender.defer(call);
+            default -> defer(call);
         }
+    }
+
+    /** A request for a lease may be put off for as long as other leases last, and no wait limit runs in its group meanwhile. */
+    private void defer(PendingCall call) {
+        if (call.isSmall() && !call.isMember()) {
+            view.wrap(call.bytes, call.offset, call.length);
+            if (view.waitLimitMillis() > 0 && LeaseCalls.isRequest(view)) {
+                call.shortenWaitLimit(view, home.nowMillis());
+                pending.charge(call, call.share);
+            }
+        }
+        sender.defer(call);
     }
 
     /** The view is on the call. */

@@ -46,6 +46,9 @@ final class PendingCall extends Charged {
     /** Whether {@link #resendAt} is a short pause that the group asked for, rather than the guard against loss. */
     boolean deferred;
 
+    /** How much has been taken off its wait limit since it was received. */
+    private long waitedMillis;
+
     /** Whether it is one of the {@link ResumedCopies}. */
     boolean resumes;
 
@@ -132,6 +135,17 @@ final class PendingCall extends Charged {
         keepOnly(lengthWithoutArguments);
         bytes[offset] |= (byte) CallHeader.WITHDRAW;
         refusal = ifNotMade;
+    }
+
+    /** Its next copy carries what is left of its wait limit. The view is on it, and it must then be charged anew. */
+    void shortenWaitLimit(CallView view, long now) {
+        long left = Math.max(0, view.waitLimitMillis() - (now - receivedAt - waitedMillis));
+        waitedMillis = now - receivedAt;
+        bytes = CallHeader.withWaitLimit(bytes, offset, length, left);
+        borrowed = false;
+        offset = 0;
+        headerLength -= length - bytes.length;
+        length = bytes.length;
     }
 
     /** It has no group, since the node itself answers it. */

@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * open, its batcher's lock guards it. From then on it belongs to the thread that sends it.
  */
 final class AttemptBatch {
+    private static final long SHORTEST_PAUSE_NANOS = 20_000_000;
+
+    /** A piece that waits is sent again within half of this. */
+    private static final long LONGEST_PAUSE_NANOS = 2_000_000_000;
+
     final List<WorkerCall> members = new ArrayList<>();
     final PiledWrites writes;
     final boolean joinsWave;
@@ -107,6 +112,7 @@ final class AttemptBatch {
 
     private void stage(BatcherPort port, Adders threads, long id, BatchLease lease, Runnable roomFreed) {
         Stager stager = new Stager(port, batcher.set, id, members.getFirst().worker, this::moveOn);
+        long beganAt = batcher.nanos();
         stager.stageAll(writes, threads, () -> {
             byte[] failure = stager.failure();
             if (failure == null) {
@@ -117,13 +123,28 @@ final class AttemptBatch {
             }
             release(lease);
             // Only this node knows of the batch, so nobody will ask for its commit.
-            new StagedBatch(port, batcher.set, id, stager.receipts(), () -> {}).discard(roomFreed);
-            if (stager.mismatch().isEmpty()) {
-                onRefusal(port, failure);
-            } else {
+            StagedBatch staged = new StagedBatch(port, batcher.set, id, stager.receipts(), this::moveOn);
+            if (!stager.mismatch().isEmpty()) {
+                staged.discard(roomFreed);
                 abortForMismatch(port, stager.mismatch());
+                return;
             }
+            staged.discard(
+                    () -> { // The next try needs their room.
+                        roomFreed.run();
+                        if (failure[0] == Status.CONFLICT.code()) {
+                            giveWay(port, batcher.nanos() - beganAt);
+                        } else {
+                            onRefusal(port, failure);
+                        }
+                    });
         });
+    }
+
+    /** It stays away for longer than it held its keys, so that a rival that waits for them finds them free. */
+    private void giveWay(BatcherPort port, long heldNanos) {
+        long pause = Math.clamp(4 * heldNanos, SHORTEST_PAUSE_NANOS, LONGEST_PAUSE_NANOS);
+        port.after(pause, batcher::nanos, () -> false, () -> refused(port, new long[0], tasksOf(members)));
     }
 
     /** After the abort, the same question fetches the workers' answer. */
@@ -174,6 +195,7 @@ final class AttemptBatch {
 
     /** The worker that is told so is alone in its batch. An earlier copy of its call may have won, and taken the room. */
     private void foundNoRoom(BatcherPort port, byte[] refusal) {
+        batcher.shortage.noteRefusal(refusal);
         if (batcher.mayFindRoom(members.size(), isSole) || refusal[0] == Status.TOO_LARGE.code()) {
             members.forEach(member -> batcher.expectAgain(member, false));
             WorkerCall.answer(members, WorkerCall.NO_ROOM_YET);

@@ -181,7 +181,7 @@ final class AttemptBatcher {
 
     /** A wave's sums could not be staged. Batches of this node's own shrink until they fit, or their workers are told why not. */
     synchronized void sendBackOutsideWaves(List<WorkerCall> members) {
-        avoidsWavesUntil = node.nanos() + RoomShortage.WRITING_PATIENCE_NANOS;
+        avoidsWavesUntil = node.nanos() + RoomShortage.LONG_PATIENCE_NANOS;
         members.forEach(member -> expectAgain(member, false));
         WorkerCall.answer(members, WorkerCall.NO_ROOM_YET);
     }

@@ -48,10 +48,7 @@ public final class BatchRecovery {
         Map<Job, List<AbandonedBatch>> jobs =
                 search.get().stream().collect(Collectors.groupingBy(Job::of, LinkedHashMap::new, Collectors.toList()));
         jobs.forEach((job, ends) -> {
-            long alike = underWay.stream()
-                    .filter(other -> other.applies == job.applies)
-                    .count();
-            if (alike < MOST_UNDER_WAY && underWay.add(job)) {
+            if (mayBegin(job) && underWay.add(job)) {
                 switch (ends.getFirst()) {
                     case AbandonedBatch.Unapplied batch ->
                         new StagedBatch(port, job.set, job.batch, batch.receipts(), () -> {})
@@ -61,6 +58,13 @@ public final class BatchRecovery {
                 }
             }
         });
+    }
+
+    /** Each set has a place of its own, since another's writes may wait for room for good. */
+    private boolean mayBegin(Job job) {
+        List<Job> alike =
+                underWay.stream().filter(other -> other.applies == job.applies).toList();
+        return alike.size() < MOST_UNDER_WAY || alike.stream().noneMatch(other -> other.set.equals(job.set));
     }
 
     private static boolean isContested(List<AbandonedBatch> pieces) {

@@ -181,6 +181,7 @@ final class Claims {
                     if (phase == AttemptBatcher.Phase.ENDED && !usesReserve) {
                         ask(port, batcher, callers, true, stuck, then);
                     } else {
+                        batcher.shortage.noteRefusal(result);
                         boolean mayPass = phase == AttemptBatcher.Phase.UNDER_WAY && batcher.shortage.mayPass();
                         then.accept(mayPass ? WorkerCall.NO_ROOM_YET : result);
                     }

@@ -1,5 +1,6 @@
 package io.muster.node.tasks;
 
+import io.muster.state.core.QuotaSteps;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongSupplier;
@@ -9,8 +10,11 @@ final class RoomShortage {
     /** How long a node must have staged nothing, and seen no task done, before it believes that room is not just held by other batches. */
     private static final long PATIENCE_NANOS = 2_000_000_000;
 
-    /** The same while the set's writes are being made. It has an end, since those may be waiting for room themselves. */
-    static final long WRITING_PATIENCE_NANOS = 15_000_000_000L;
+    /**
+     * The same while the set's writes are being made, which may be waiting for room themselves. It is also for a quota, which
+     * a dead home's staged writes hold until their lease has lapsed.
+     */
+    static final long LONG_PATIENCE_NANOS = 15_000_000_000L;
 
     /** The first may still meet batches that began before their homes knew of the shortage. */
     private static final int MOST_SOLE_TRIES = 2;
@@ -25,6 +29,7 @@ final class RoomShortage {
     private int lateSoleTries;
     private long doneSeen;
     private boolean isWriting;
+    private boolean isOverQuota;
 
     RoomShortage(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
@@ -47,6 +52,10 @@ final class RoomShortage {
         doneSeen = done;
     }
 
+    synchronized void noteRefusal(byte[] refusal) {
+        isOverQuota = QuotaSteps.areCauseOf(refusal);
+    }
+
     /** For a batch that has found no room. Only one that was first in the {@link RoomQueue} can show that there is none. */
     synchronized boolean mayPassForBatch(boolean wasSole) {
         if (isRecent()) {
@@ -65,7 +74,7 @@ final class RoomShortage {
         long now = nanoClock.getAsLong();
         since = isShort ? since : now;
         isShort = true;
-        return now - since < (isWriting ? WRITING_PATIENCE_NANOS : PATIENCE_NANOS);
+        return now - since < (isWriting || isOverQuota ? LONG_PATIENCE_NANOS : PATIENCE_NANOS);
     }
 
     /** The action must only hand work to a thread, which later calls {@link #leaveLine}. */

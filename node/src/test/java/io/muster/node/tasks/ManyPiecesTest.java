@@ -9,6 +9,7 @@ import io.muster.objects.tasks.CountAndJob;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.api.AbandonedBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +63,22 @@ class ManyPiecesTest {
         assertThat(port.answers).isEmpty();
         port.answerAll(Values.result(null));
         assertThat(port.answers).containsExactly(Status.TOO_LARGE);
+    }
+
+    @Test
+    void writesThatWaitForGoodKeepNoOtherSetsBatchFromBeingRecovered() {
+        List<AbandonedBatch> found = new ArrayList<>();
+        IntStream.range(0, 1000)
+                .forEach(batch -> found.add(new AbandonedBatch.Unapplied(0, SET.nameBytes(), batch, new long[3])));
+        BatchRecovery recovery =
+                new BatchRecovery(new AttemptBatchers(() -> 0, new PileMemory(0), null), port, () -> found);
+        recovery.tick(0);
+        int stuck = port.calls;
+        assertThat(stuck).isLessThan(found.size());
+
+        found.add(new AbandonedBatch.Unapplied(1, SET.nameBytes(), 1, new long[3]));
+        recovery.tick(1000);
+        assertThat(port.calls).isEqualTo(stuck + 1);
     }
 
     private static PiledWrites manyWrites() {

@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PiledWritesTest {
     private final Random random = new Random(1);
@@ -65,9 +64,6 @@ class PiledWritesTest {
 
     /** A call may exceed 64 MiB by only 64 KiB. */
     @Test
-    @ExpectedToFail(
-            value = "it carries a bit for each key up to the last that was set",
-            withExceptions = AssertionError.class)
     void aMergeIntoAKeyThatItsBatchHasSetGrowsByLessThanACallHasToSpare() {
         byte[] merge =
                 ofMap("merge-all", IntStream.range(0, 600_000).boxed().collect(Collectors.toMap(i -> "k" + i, _ -> 1)));

@@ -414,6 +414,11 @@ public enum LogRules {
         return isSince(6);
     }
 
+    /** Before, a request that a queue had no room to lend to was put off even with no time left to wait. */
+    public boolean refusesOverdueLoans() {
+        return isSince(6);
+    }
+
     /** Before, the named parties of latches and barriers took no room either. */
     public boolean chargesParties() {
         return isSince(6);

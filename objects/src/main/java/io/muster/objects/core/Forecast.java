@@ -24,6 +24,11 @@ public interface Forecast {
     /** The next calls' merges into these keys will not meet what the keys hold now, and so may have any shape. */
     default void expectReplaced(Predicate<String> keys) {}
 
+    /** What the check of shapes may keep for the keys of the calls so far, while they are staged. */
+    default long bytesToCheck() {
+        return 0;
+    }
+
     /** For entries of version 5. */
     default NewShapes newShapes() {
         return new NewShapes();

@@ -23,6 +23,11 @@ final class MergeForecast implements Forecast {
     /** A shorter key's value is counted again for each merge, which costs less than remembering it. */
     private static final int SHORTEST_REMEMBERED = 256;
 
+    /** A key's fingerprint, and a pointer to its shape and count, which like keys share. */
+    private static final int BYTES_TO_CHECK_KEY = 16;
+
+    private static final int BYTES_TO_CHECK_SHAPE = 128;
+
     static final Set<String> METHODS = Set.of("merge", "merge-and-get", "merge-all", Combiner.METHOD);
 
     private final Entries map;
@@ -32,6 +37,8 @@ final class MergeForecast implements Forecast {
     private Predicate<String> isReplacedFirst = key -> false;
     private @Nullable String mismatch;
     private long longestNewValue;
+    private long keys;
+    private long longValues;
 
     MergeForecast(Entries map, LogRules rules) {
         this.map = map;
@@ -48,6 +55,8 @@ final class MergeForecast implements Forecast {
             return brief.roomIn(map, rules, this);
         }
         List<Merges.Part> parts = Merges.read(method, in, rules.sums()).parts();
+        keys += parts.size();
+        longValues += parts.size();
         long room = Merges.roomForOldValues(parts.size());
         for (Merges.Part part : parts) {
             room += roomFor(part.key(), part.addend());
@@ -85,6 +94,16 @@ final class MergeForecast implements Forecast {
             return room + addend.roomToStart();
         }
         return room + (earlier == null ? fresh : earlier).roomToMerge(addend, old);
+    }
+
+    void countShortValue() {
+        keys++;
+    }
+
+    /** Short values have few shapes, but any other may have its own. */
+    @Override
+    public long bytesToCheck() {
+        return BYTES_TO_CHECK_KEY * keys + BYTES_TO_CHECK_SHAPE * longValues;
     }
 
     void noteShape(Key key, Layout given, @Nullable Object held) {

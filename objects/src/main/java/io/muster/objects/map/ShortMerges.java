@@ -197,6 +197,7 @@ final class ShortMerges implements Partial {
         long room = 0;
         for (Walk given = new Walk(entries); given.isOnEntry(); given.next()) {
             Object old = cursor.seek(given.in.array(), given.keyFrom, given.keyTo);
+            forecast.countShortValue();
             if (old == null || !held.load(old, merge) || !held.isLike(given.value)) {
                 forecast.noteShape(given.key(), given.value.layout(), old);
             }

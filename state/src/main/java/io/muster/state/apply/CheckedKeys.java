@@ -3,6 +3,8 @@ package io.muster.state.apply;
 import io.muster.objects.map.KeyShapes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Limits;
+import io.muster.protocol.TaskCalls;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
@@ -20,8 +22,16 @@ public record CheckedKeys(boolean followsDelete, BitSet replaced) {
     /** Tells them from the first flag of {@link Staging#beginWrite}, which they precede. */
     private static final int MARK = 2;
 
+    /** For a single task's merge: each place stands for another of the task's writes. */
+    public static final int MOST_BYTES = 4 * TaskCalls.MAX_WRITES;
+
     public void writeTo(ByteWriter out) {
-        out.u8(MARK).bool(followsDelete).blob(replaced.toByteArray());
+        out.u8(MARK).bool(followsDelete).varint(replaced.cardinality());
+        int last = 0;
+        for (int place : replaced.stream().toArray()) {
+            out.varint(place - last);
+            last = place;
+        }
     }
 
     public static @Nullable CheckedKeys read(ByteReader in) {
@@ -29,7 +39,12 @@ public record CheckedKeys(boolean followsDelete, BitSet replaced) {
             return null;
         }
         in.skip(1);
-        return new CheckedKeys(in.bool(), BitSet.valueOf(in.blob()));
+        CheckedKeys keys = new CheckedKeys(in.bool(), new BitSet(0));
+        for (int left = in.count(), place = 0; left > 0; left--) {
+            place += in.upTo(Limits.MAX_PAYLOAD_BYTES - place);
+            keys.replaced.set(place);
+        }
+        return keys;
     }
 
     Predicate<String> replacedKeysOf(KeyShapes merge) {

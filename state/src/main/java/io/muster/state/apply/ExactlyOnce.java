@@ -14,6 +14,7 @@ import io.muster.protocol.Values;
 import io.muster.state.api.GroupState.Combined;
 import io.muster.state.compat.OldCalls;
 import io.muster.state.compat.Withdrawals;
+import io.muster.state.core.QuotaSteps;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.namespace.GroupNamespaces;
@@ -390,7 +391,7 @@ final class ExactlyOnce {
         if (host.account.wasPutOff()) {
             return host.account.isHeldByFloor() ? LowFloor.ANSWER : AWAITS_ROOM;
         }
-        String cause = space.overQuota ? "the namespace is over its quota" : "a node is short of memory or disk";
+        String cause = space.overQuota ? QuotaSteps.CAUSE : "a node is short of memory or disk";
         String message = cause + ", so '" + call.method() + "' may not add data";
         return call.kind() == CallHeader.GENERATED
                 ? Status.FULL.result(message)

@@ -104,7 +104,12 @@ final class PieceRoom {
                     checked == null
                             ? _ -> false
                             : checked.replacedKeysOf(new KeyShapes(write.method(), call.arguments())));
-            return forecast.roomFor(write.method(), call.arguments());
+            long before = forecast.bytesToCheck();
+            long growth = forecast.roomFor(write.method(), call.arguments());
+            // The check keeps nothing once the write is made, so it may use the room that is reserved for then.
+            return rules.checksShapesByKey()
+                    ? Math.max(growth, write.call().length + forecast.bytesToCheck() - before)
+                    : growth;
         } catch (Refusal | MalformedException e) {
             // A bad contribution is refused when it is made, since it must also fail its round.
             if (badMerge == null && type == LiveMap.TYPE) {

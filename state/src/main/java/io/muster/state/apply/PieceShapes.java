@@ -16,20 +16,24 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
  * Keeps a piece from being staged if one of its merges is malformed or has the wrong shape, so that its batch is refused before any
  * of it is written. No two batches are ever staged together if one could make a merge of the other fail.
+ *
+ * <p>A batch waits only for lower ids, so none wait for each other. One that meets a higher id gives way, and begins again.
  */
 record PieceShapes(GroupNamespaces namespaces, NamespaceState space) {
-    /** Two batches may wait for each other in two slots. The one with the higher id is slower to contest, so that one of them is left. */
-    private static final long LONGER_WAIT_MILLIS = 5 * StagedWrites.PATIENCE_MILLIS;
+    /** A rival that has staged nothing in the map for so long may have no home. */
+    private static final long SILENCE_MILLIS = 5 * StagedWrites.PATIENCE_MILLIS;
 
     /** The piece must be among the namespace's pending shapes. */
     void check(StoredObject piece, PieceRoom room) {
         long batch = ((StagedWrites) piece.live).batch;
         boolean mustWait = false;
+        boolean mustGiveWay = false;
         for (var map : space.shapes.writesOf(piece).entrySet()) {
             MapShapes staged = space.shapes.of(map.getKey());
             boolean hasUncheckedMerges = map.getValue().merges() && !room.isCheckedByHome(map.getKey());
@@ -49,13 +53,15 @@ record PieceShapes(GroupNamespaces namespaces, NamespaceState space) {
                 throw new Refusal(Status.BAD_ARGUMENT, reason(map.getKey(), mismatches.getFirst()));
             }
             for (long rival : rivals) {
-                long patience = batch < rival ? StagedWrites.PATIENCE_MILLIS : LONGER_WAIT_MILLIS;
-                contestIfOlder(staged.writesOf(rival).getFirst().piece, patience);
+                contestIfSilent(staged.writesOf(rival));
                 mustWait = true;
+                mustGiveWay |= rival > batch;
             }
         }
         if (mustWait) {
-            throw new Refusal(Status.LATER, "other tasks' writes may yet give a key another shape");
+            throw new Refusal(
+                    mustGiveWay ? Status.CONFLICT : Status.LATER,
+                    "other tasks' writes may yet give a key another shape");
         }
     }
 
@@ -86,12 +92,12 @@ record PieceShapes(GroupNamespaces namespaces, NamespaceState space) {
                         + "', to which another merge gives " + shapes.first());
     }
 
-    /** Its home may be dead, or waiting for this batch. Its set then gives up its whole batch, unless it is committed. */
-    private void contestIfOlder(StoredObject piece, long millis) {
-        StagedWrites rival = (StagedWrites) piece.live;
-        if (namespaces.clocks.now - rival.stagedAt >= millis) {
-            namespaces.snapshots.beforeChange(space.generation, piece);
-            rival.worker = TaskCalls.CONTESTED;
+    /** Its set then gives up the whole batch, unless it is committed. */
+    private void contestIfSilent(SortedSet<Writes> rival) {
+        if (namespaces.clocks.now - ((StagedWrites) rival.getLast().piece.live).stagedAt >= SILENCE_MILLIS) {
+            StoredObject first = rival.getFirst().piece;
+            namespaces.snapshots.beforeChange(space.generation, first);
+            ((StagedWrites) first.live).worker = TaskCalls.CONTESTED;
         }
     }
 

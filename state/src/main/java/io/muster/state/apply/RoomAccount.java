@@ -52,6 +52,7 @@ final class RoomAccount {
     private boolean isStoppedByQuota;
     private boolean farAboveFloor;
     private boolean waiting;
+    private boolean hasNoTimeLeft;
     private long prepaid;
     private long reserved;
     private long data;
@@ -128,6 +129,7 @@ final class RoomAccount {
         isStoppedByQuota = overQuota && call.kind() > CallHeader.GENERATED && rules().hasTurns();
         farAboveFloor = !named && call.sequence() - call.floor() >= MOST_REFUSALS_WHEN_OVERFULL;
         waiting = false;
+        hasNoTimeLeft = call.waitLimitMillis() == 0;
         prepaid = Room.prepaidFor(call.end() - call.operationOffset());
         data = reserved = expected = freed = refusedBytes = 0;
         records = recordBytes;
@@ -301,7 +303,8 @@ final class RoomAccount {
     void reserveLoan(long length, boolean isOnlyLoan) {
         boolean isFarOverQuota = quotaStep >= QuotaSteps.PAST_ALL_GROWTH && rules().holdsLoansToQuotas();
         if (checked && (room.isOverfull() || isFarOverQuota) && !isOnlyLoan) {
-            throw putOff(0);
+            // Not WAIT_LIMIT, which would tell a consumer that the queue has no item for it.
+            throw hasNoTimeLeft && rules().refusesOverdueLoans() && !isHeldByFloor() ? shortage() : putOff(0);
         }
         if (checked && rules().footprint(length) > length) {
             requireChargesWithinCeiling(length);

@@ -15,11 +15,13 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
 import io.muster.state.api.AbandonedBatch;
 import io.muster.state.apply.StagedWrites.Write;
 import io.muster.state.compat.SharedPieces;
 import io.muster.state.compat.evidence.OldNumbers;
+import io.muster.state.core.QuotaSteps;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.namespace.GroupNamespaces;
@@ -40,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code stage BATCH TURN SET WORKER}, followed by the writes: a ticket. A late copy gets a new one, which no
- *       commit names, so its writes can never be made. A merge of the wrong shape gives BAD_ARGUMENT. {@link CheckedKeys} may precede a write.
+ *       commit names, so its writes can never be made. A merge of the wrong shape gives BAD_ARGUMENT, and CONFLICT
+ *       means that the batch must give way to another. {@link CheckedKeys} may precede a write.
  *   <li>{@code stage-any-shape}: the same, and in version 5 with no check of shapes.
  *   <li>{@code apply-staged BATCH TURN TICKET}: null once the writes have been made, why one was refused, or false if
  *       it has got further, and should be called again at once.
@@ -60,8 +63,7 @@ public final class Staging {
     private static final byte[] NOT_YET = Status.LATER.result("the writes are waiting for room or for their type");
     private static final byte[] NO_ROOM =
             Status.FULL.result("a node is short of memory or disk, so it may not add data");
-    private static final byte[] OVER_QUOTA =
-            Status.FULL.result("the namespace is over its quota, so it may not add data");
+    private static final byte[] OVER_QUOTA = Status.FULL.result(QuotaSteps.CAUSE + ", so it may not add data");
 
     private final TypeTable types;
     private final GroupNamespaces namespaces;
@@ -354,7 +356,7 @@ public final class Staging {
                             space.generation,
                             staged.set,
                             staged.batch,
-                            staged.worker,
+                            keeperOf(staged, space),
                             Slots.ofKey(waits.key),
                             staged.turn));
                 }
@@ -362,6 +364,11 @@ public final class Staging {
         }
         foundAbandonedBatches = !found.isEmpty();
         return found;
+    }
+
+    /** Over a quota, others need a piece's room. So it is kept only while its home asks for that, whatever its worker does. */
+    private static long keeperOf(StagedWrites staged, NamespaceState space) {
+        return space.overQuota && staged.worker != TaskCalls.CONTESTED ? staged.batch : staged.worker;
     }
 
     private static byte[] noRoom(NamespaceState space) {

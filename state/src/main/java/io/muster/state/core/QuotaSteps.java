@@ -1,5 +1,7 @@
 package io.muster.state.core;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,7 +21,14 @@ public final class QuotaSteps {
     /** It also refuses new checkpoints of any size, and whatever else adds an object. */
     public static final int PAST_ALL_GROWTH = 3;
 
+    /** How the message of a call that is refused for this begins. */
+    public static final String CAUSE = "the namespace is over its quota";
+
     private QuotaSteps() {}
+
+    public static boolean areCauseOf(byte[] refusal) {
+        return new String(refusal, 1, refusal.length - 1, UTF_8).startsWith(CAUSE);
+    }
 
     public static SortedMap<Long, Integer> byGeneration(long[] listed) {
         SortedMap<Long, Integer> steps = new TreeMap<>();

@@ -13,8 +13,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How many of each batch's writes to a map give each shape to each key. It is in no footprint, so it keeps only fingerprints of keys,
- * and takes about 16 bytes for each key of a batch.
+ * How many of each batch's writes to a map give each shape to each key. It keeps only fingerprints of keys, in the room that
+ * each staged write has for {@link io.muster.objects.core.Forecast#bytesToCheck}.
  */
 final class ShapeCounts {
     private static final int MEAN_BUCKET_LIMIT = 32;
@@ -32,6 +32,9 @@ final class ShapeCounts {
 
     void remove(Writes writes) {
         change(writes, -1);
+        if (buckets.length > 1 && size < (long) MEAN_BUCKET_LIMIT / 4 * buckets.length) {
+            spreadOver(Integer.highestOneBit((int) Math.max(1, 2 * size / MEAN_BUCKET_LIMIT)));
+        }
     }
 
     void forEachClash(Key key, @Nullable Layout layout, boolean merges, ClashVisitor visitor) {
@@ -74,18 +77,21 @@ final class ShapeCounts {
     }
 
     private void growIfCrowded() {
-        if (size <= (long) MEAN_BUCKET_LIMIT * buckets.length) {
-            return;
+        if (size > (long) MEAN_BUCKET_LIMIT * buckets.length) {
+            spreadOver(2 * buckets.length);
         }
-        int half = buckets.length;
-        buckets = Arrays.copyOf(buckets, 2 * half);
-        for (int low = 0; low < half; low++) {
-            Bucket old = buckets[low];
-            buckets[low] = new Bucket();
-            buckets[low + half] = new Bucket();
-            for (int i = 0; i < old.keys.length; i++) {
-                bucketOf(old.keys[i]).append(old.keys[i], old.counts[i]);
+    }
+
+    /** Each old bucket is emptied at once, so the keys are never all held twice. */
+    private void spreadOver(int count) {
+        Bucket[] old = buckets;
+        buckets = new Bucket[count];
+        Arrays.setAll(buckets, _ -> new Bucket());
+        for (Bucket bucket : old) {
+            for (int i = 0; i < bucket.keys.length; i++) {
+                bucketOf(bucket.keys[i]).append(bucket.keys[i], bucket.counts[i]);
             }
+            bucket.resize(0);
         }
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
-import io.muster.state.Replica;
 import io.muster.state.api.AbandonedBatch;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -17,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PieceShapesTest extends StagingStory {
     private record Staged(long batch, Object ticket) {}
@@ -120,32 +118,40 @@ class PieceShapesTest extends StagingStory {
     }
 
     @Test
-    @ExpectedToFail(value = "the index of shapes is in no footprint", withExceptions = AssertionError.class)
     void theIndexOfShapesIsCounted() {
-        assertThat(countedForTwoBatches(1, 0.5) + countedForTwoBatches(0.5, 1))
-                .isGreaterThan(countedForTwoBatches(1, 1) + countedForTwoBatches(0.5, 0.5));
+        CallView longs = mergeOfManyKeys("a", 1);
+        CallView doubles = mergeOfManyKeys("b", 0.5);
+        assertThat(apply(stage(longs, doubles))).isNull();
+        long before = replica.state.view().bytes();
+        stage(longs);
+        batch++;
+        stage(doubles);
+        assertThat(replica.state.view().bytes() - before)
+                .isGreaterThan(longs.argumentsLength() + doubles.argumentsLength() + 16 * 10_000);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a batch that waits goes on staging its other pieces",
-            withExceptions = AssertionError.class)
-    void twoBatchesDoNotWaitForEachOtherInOneMap() {
+    void twoBatchesDoNotWaitForEachOther() {
         stage(write("map", "merge", "first", 1));
         batch = BATCH + 1;
-        stage(write("map", "set", "first", "done"));
-        turn++;
         stage(write("map", "merge", "second", 1));
+        turn++;
+        assertThat(stage(write("map", "set", "first", "done"))).isEqualTo(Status.LATER);
         batch = BATCH;
-        assertThat(stage(write("map", "set", "second", "done"))).isInstanceOf(Long.class);
+        assertThat(stage(write("map", "set", "second", "done"))).isEqualTo(Status.CONFLICT);
     }
 
-    private long countedForTwoBatches(Object first, Object second) {
-        replica = new Replica();
-        stage(mergeOfManyKeys("a", first));
+    @Test
+    void aRivalThatIsStillStagingIsNotContested() {
+        stage(write("map", "merge", "first", 1));
+        replica.pass(60_000);
+        turn++;
+        stage(write("map", "merge", "second", 1));
         batch++;
-        stage(mergeOfManyKeys("b", second));
-        return replica.state.view().bytes();
+        assertThat(stage(write("map", "set", "first", "done"))).isEqualTo(Status.LATER);
+        assertThat(replica.state.view().abandonedBatches())
+                .map(AbandonedBatch.Unsettled.class::cast)
+                .noneMatch(piece -> piece.worker() == TaskCalls.CONTESTED);
     }
 
     /** Returns what one shape costs. */

@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A queue has taken all the room that there is. */
 class FullQueueStoriesTest extends Story {
@@ -59,15 +58,18 @@ class FullQueueStoriesTest extends Story {
         }
     }
 
-    @Test
-    @ExpectedToFail("a request that is put off is not yet in the queue's line")
-    void aTakeFarOverTheQuotaEndsAtItsWaitLimit() {
+    @ParameterizedTest
+    @CsvSource({"0", "1", "20"})
+    void aTakeFarOverTheQuotaEndsAtItsWaitLimit(int seconds) {
         SimulatedClient client = clientWithQuota();
         receiveOverTheQuota(client, 1500);
 
-        Answer take = client.follow(client.muster().queue("jobs").pollAsync(Duration.ofSeconds(1)));
-        world.runFor(5 * SECOND);
+        Answer take = client.follow(client.muster().queue("jobs").pollAsync(Duration.ofSeconds(seconds)));
+        world.runFor(seconds * 900L * MILLISECOND);
+        assertThat(take.isGiven()).isFalse();
+        world.runFor(4 * SECOND);
         assertThat(take.isGiven()).isTrue();
+        assertThat(resultOf(take).status()).isEqualTo(Status.FULL);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.cluster.SimulatedNetwork.between;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.engine.Operations;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +31,8 @@ class ShapeStoriesTest extends WaveStory {
 
     /** Each such vector is a piece of its own. */
     private static final int LONG_LENGTH = 150_000;
+
+    private int finishesSent;
 
     @ParameterizedTest
     @ValueSource(ints = {3, 100, LENGTH})
@@ -53,11 +57,32 @@ class ShapeStoriesTest extends WaveStory {
     @ValueSource(ints = {3, 100})
     void ofTwoBatchesThatRaceForNewKeysOnlyOneWrites(int length) {
         network.delay(packet -> between(a, b).test(packet) ? 40 * MILLISECOND : 0);
-        assertNoAnswerFor(SECOND, finishTwoThatDiffer(length, a, b).toArray(Answer[]::new));
+        finishTwoThatDiffer(length, a, b);
         assertAborted(List.of(raw(clientOf(c), "await", 2)));
 
+        assertThat(finishesSent).as("the two, and one that gave way").isGreaterThan(2);
         assertThat(read("counter", COUNTER, "get").value()).isEqualTo(1L);
         assertThat(sum()).isNotNull().isEqualTo(read("map", ON_B, "get", "k").value());
+    }
+
+    /** No batch is contested so soon. */
+    @Test
+    void twoBatchesThatEachHoldAKeyOfTheOtherDoNotWaitForEachOther() {
+        network.delay(packet -> between(a, b).test(packet) ? 40 * MILLISECOND : 0);
+        List<byte[]> writes = Stream.of(SUM, ON_B)
+                .flatMap(map -> Stream.of(
+                        Operations.encode("map", map, "merge", "k", 1),
+                        Operations.encode("map", map, "set", "k", "done"),
+                        Operations.encode("map", map, "remove", "k")))
+                .toList();
+        List<SimulatedClient> workers = workers(1, this::clientOnlyOf, a, b);
+        handOut(2);
+        List<Answer> answers =
+                together(() -> List.of(finish(workers.get(0), 2, 0, writes), finish(workers.get(1), 2, 1, writes)));
+
+        within(1900 * MILLISECOND, () -> answers.stream().anyMatch(Answer::isGiven));
+        assertAllSucceed(answers);
+        assertThat(sum()).isNull();
     }
 
     @Test
@@ -250,6 +275,8 @@ class ShapeStoriesTest extends WaveStory {
 
     private List<Answer> finishTwoThatDiffer(int length, Machine firstHome, Machine secondHome) {
         List<SimulatedClient> workers = workers(1, this::clientOnlyOf, firstHome, secondHome);
+        workers.forEach(worker ->
+                worker.afterSending(frame -> finishesSent += new String(frame, ISO_8859_1).contains("finish") ? 1 : 0));
         handOut(2);
         world.runFor(5 * SECOND); // A wave waits for a task in proportion to how long tasks take.
         return together(() -> List.of(

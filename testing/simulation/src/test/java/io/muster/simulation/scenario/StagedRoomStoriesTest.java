@@ -1,5 +1,6 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +25,7 @@ import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.workload.Bulky;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -243,6 +245,37 @@ class StagedRoomStoriesTest extends TaskStory {
 
         valueOf(steady.muster().callAsync("value", SUM, "delete"));
         assertAllSucceed(List.of(worker, others));
+    }
+
+    /** A slow batch has a lease of its own, which outlasts its home. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFrozenHomesStagedWritesDoNotHoldTheQuotaUntilOthersAreRefused(boolean isSlow) {
+        Namespace run = valueOf(clientOf(a).muster().namespaces().createAsync("run", null, 1 << 20));
+        SimulatedClient first = cluster.connect(
+                "first", cluster.builder().addresses(c.address()).pinned().namespace(run), null);
+        SimulatedClient late = cluster.connect(
+                "late", cluster.builder().addresses(b.address()).pinned().namespace(run), null);
+        work(first, tasksOf(first, 2).withLease(Duration.ofMinutes(1)), task -> {
+            task.value(SUM).set(new byte[1_200_000]);
+            task.value(SUM).set(1);
+            task.counter(ON_B).add(1);
+            network.delay(packet -> isSlow && around(c).test(packet) ? 400 * MILLISECOND : 0);
+        });
+        until(a, Moment.WRITES_STAGED);
+        if (isSlow) {
+            within(10 * SECOND, () -> bytesOn(a) > 1_200_000);
+        }
+        c.pause();
+        world.runFor(SECOND);
+
+        Answer worker = work(late, tasksOf(late, 2), task -> task.counter(ON_B).add(1));
+        assertNoAnswerFor(isSlow ? 5 * SECOND : SECOND / 2, worker);
+        assertAllSucceed(List.of(worker));
+        assertThat(valueOf(late.muster().counter(ON_B).getAsync())).isEqualTo(2);
+        assertThat(valueOf(late.muster().value(SUM).getAsync()))
+                .as("the frozen home's batch")
+                .isNull();
     }
 
     /** The filler leaves room for the writes, but not for all their copies on the way. */
