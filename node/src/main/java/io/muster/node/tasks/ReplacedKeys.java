@@ -9,6 +9,7 @@ import io.muster.state.core.Hashes;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,7 @@ final class ReplacedKeys<W> {
 
     private long replacedBytes;
     private long mergedBytes;
+    private long mergedKeys;
     private @Nullable Layout lastMerged;
 
     /** Unless they do, the keys that are only merged into need not be followed. */
@@ -51,18 +53,25 @@ final class ReplacedKeys<W> {
     @Nullable
     String check(long bytesOfWrites) {
         writes.forEach(write -> shapesOf.apply(write).forEach(this::weigh, (key, _) -> weigh(key, null, Effect.SET)));
-        long bytes = replacedBytes + (mergesDiffer ? mergedBytes : 0);
-        long passes = 1 + bytes / Math.max(LEAST_BYTES_PER_PASS, bytesOfWrites / 2);
+        long bytesPerPass = Math.max(LEAST_BYTES_PER_PASS, bytesOfWrites / 2);
+        mergesDiffer = mergesDiffer && MergedShapes.mayDiffer(this::merges, mergedKeys, bytesPerPass);
+        long passes = 1 + (replacedBytes + (mergesDiffer ? mergedBytes : 0)) / bytesPerPass;
         for (int pass = 0; pass < passes && mismatch == null; pass++) {
             new Pass(pass, passes).run();
         }
         return mismatch;
     }
 
+    /** One at a time, since a total is encoded to be read. */
+    private Iterator<KeyShapes> merges() {
+        return writes.stream().map(shapesOf).filter(KeyShapes::merges).iterator();
+    }
+
     private void weigh(Key key, @Nullable Layout layout, Effect effect) {
         if (effect == Effect.MERGE) {
             mergesDiffer |= lastMerged != null && !lastMerged.equals(layout);
             lastMerged = layout;
+            mergedKeys++;
             mergedBytes += BYTES_PER_MERGED_KEY + key.length();
         } else {
             replacedBytes += BYTES_PER_REPLACED_KEY + 2L * key.length();

@@ -62,6 +62,20 @@ class PiledWritesTest {
         assertThat(piled(merge, ofMap("delete"), other).checkReplacedKeys()).isNull();
     }
 
+    /** Each pass allocates for each key, so bytes stand in for time. */
+    @Test
+    void twoShapesInDifferentKeysTakeFewMorePassesThanOne() {
+        assertThat(bytesToCheck(0.5)).isLessThan(3 * bytesToCheck(1));
+    }
+
+    private static long bytesToCheck(Object other) {
+        PiledWrites writes = piled(ofMap("delete"), ofMap("merge-all", manyKeys()), ofMap("merge", "other", other));
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        assertThat(writes.checkReplacedKeys()).isNull();
+        return threads.getCurrentThreadAllocatedBytes() - before;
+    }
+
     /** A call may exceed 64 MiB by only 64 KiB. */
     @Test
     void aMergeIntoAKeyThatItsBatchHasSetGrowsByLessThanACallHasToSpare() {

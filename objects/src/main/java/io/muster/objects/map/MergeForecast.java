@@ -23,10 +23,10 @@ final class MergeForecast implements Forecast {
     /** A shorter key's value is counted again for each merge, which costs less than remembering it. */
     private static final int SHORTEST_REMEMBERED = 256;
 
-    /** A key's fingerprint, and a pointer to its shape and count, which like keys share. */
-    private static final int BYTES_TO_CHECK_KEY = 16;
+    /** A key's fingerprint, its count and its shape's number, in a table with free places. */
+    private static final int BYTES_TO_CHECK_KEY = 24;
 
-    private static final int BYTES_TO_CHECK_SHAPE = 128;
+    private static final int BYTES_TO_CHECK_SHAPE = 192;
 
     static final Set<String> METHODS = Set.of("merge", "merge-and-get", "merge-all", Combiner.METHOD);
 

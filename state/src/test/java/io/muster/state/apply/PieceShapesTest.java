@@ -127,7 +127,7 @@ class PieceShapesTest extends StagingStory {
         batch++;
         stage(doubles);
         assertThat(replica.state.view().bytes() - before)
-                .isGreaterThan(longs.argumentsLength() + doubles.argumentsLength() + 16 * 10_000);
+                .isGreaterThan(longs.argumentsLength() + doubles.argumentsLength() + 24 * 10_000);
     }
 
     @Test
