@@ -132,3 +132,12 @@ def test_partitions_that_cannot_be_features_are_named(tmp_path):
     TABLE.assign(day=["2024-01-01", "2024-01-02"] * 3).to_parquet(tmp_path, partition_cols=["day"])
     with pytest.warns(UserWarning, match=r"\['day'\] are left out"):
         assert_has_learnt(fit(*tmp_path.rglob("*.parquet")))
+
+
+def test_a_parquet_page_that_fails_its_checksum_is_refused(tmp_path):
+    path, widths = tmp_path / "shard.parquet", numpy.arange(100.0)
+    table = pandas.DataFrame({"width": widths, "label": widths > 50})
+    table.to_parquet(path, compression=None, use_dictionary=False, write_page_checksum=True)
+    path.write_bytes(path.read_bytes().replace(widths[40:42].tobytes(), widths[60:62].tobytes()))
+    with pytest.raises(ValueError, match=r"shard\.parquet.*checksum"):
+        RandomForestClassifier(1).fit([str(path)], "label")

@@ -48,7 +48,7 @@ def read_table(url: str, special: Sequence[str], text: str | None, partitions: S
     name = _paths_in(url)[0].lower()
     with _opened(url, "zstd" if name.endswith(".zst") else fsspec.utils.infer_compression(name)) as file:
         if name.endswith((".parquet", ".parq", ".pq")):
-            table = pyarrow.parquet.read_table(file, partitioning=None)
+            table = pyarrow.parquet.read_table(file, partitioning=None, page_checksum_verification=True)
         else:
             table = _read_csv(file, special[0], text)
     index = (table.schema.pandas_metadata or {}).get("index_columns", [])

@@ -31,7 +31,7 @@ public final class OwnObject<T> extends SharedObject {
     public CompletableFuture<?> runAsync(Consumer<T> call) {
         return callAsync(object -> {
             call.accept(object);
-            return object;
+            return null;
         });
     }
 

@@ -1,6 +1,5 @@
 package io.muster.client.types;
 
-import java.lang.reflect.Array;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -19,6 +18,26 @@ import org.jspecify.annotations.Nullable;
 /** What a {@link SharedType} interface declares. Internal: proxies, nodes and the test kit share it. */
 public record Contract(Class<?> face, String name, Map<String, Signature> methods) {
     private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_.-]{0,99}");
+
+    /** Arithmetic would leave a zero as it was. */
+    private static final Map<Class<?>, Object> STAND_INS = Map.of(
+            boolean.class,
+            false,
+            char.class,
+            'e',
+            byte.class,
+            (byte) -101,
+            short.class,
+            (short) -101,
+            int.class,
+            -101,
+            long.class,
+            -101L,
+            float.class,
+            -101.5f,
+            double.class,
+            -101.5);
+
     private static final ClassValue<Contract> KNOWN = new ClassValue<>() {
         @Override
         protected Contract computeValue(Class<?> face) {
@@ -60,18 +79,25 @@ public record Contract(Class<?> face, String name, Map<String, Signature> method
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, calls));
     }
 
-    /** The one call that {@code action} makes. It is not run: the action gets zero or null for a result. */
+    /** The one call that {@code action} makes. It is not run: the action gets a stand-in for its result, and may not work on that. */
     public <T> Call capture(Class<T> type, Function<T, ?> action) {
         List<Call> made = new ArrayList<>(1);
-        Object unused = action.apply(proxy(type, call -> {
+        Object returned = action.apply(proxy(type, call -> {
             made.add(call);
-            Class<?> result = call.signature.method.getReturnType();
-            return result == void.class ? null : Array.get(Array.newInstance(result, 1), 0);
+            return standInFor(call);
         }));
         if (made.size() != 1) {
             throw new IllegalArgumentException("the action must call one method of " + name + ", not " + made.size());
         }
+        if (returned != null && !returned.equals(standInFor(made.get(0)))) {
+            throw new IllegalArgumentException(
+                    "the action must return its call's result unchanged: work on that with the future's thenApply");
+        }
         return made.get(0);
+    }
+
+    private static @Nullable Object standInFor(Call call) {
+        return STAND_INS.get(call.signature.method.getReturnType());
     }
 
     private static Contract read(Class<?> face) {
