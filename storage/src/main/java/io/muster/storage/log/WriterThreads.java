@@ -23,6 +23,7 @@ final class WriterThreads {
     private final Lane log;
     private final Lane background;
     private final Lane cleaner;
+    private final FullDiskSpell spell = new FullDiskSpell();
     private final AtomicBoolean failed = new AtomicBoolean();
 
     WriterThreads(StoreThreads threads) {
@@ -53,6 +54,9 @@ final class WriterThreads {
     }
 
     void tryAgain() {
+        if (spell.ends(isWaitingForRoom())) {
+            LOG.warn("The disk takes writes again");
+        }
         log.tryAgain();
         background.tryAgain();
         cleaner.tryAgain();
@@ -89,7 +93,7 @@ final class WriterThreads {
             try {
                 tasks.element().run();
             } catch (DiskFullException e) {
-                if (!lacksRoom) {
+                if (spell.begins()) {
                     LOG.error("The disk is full ({}). This node waits until you free some of it", e.getMessage());
                 }
                 lacksRoom = true;
@@ -101,10 +105,7 @@ final class WriterThreads {
                 }
                 return;
             }
-            if (lacksRoom) {
-                LOG.warn("The disk takes writes again");
-                lacksRoom = false;
-            }
+            lacksRoom = false;
             tasks.remove();
             if (unfinished.decrementAndGet() > 0) {
                 executor.execute(this::runNext);
