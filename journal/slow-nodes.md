@@ -121,6 +121,8 @@ On a quieter machine, that case found the node in six runs of six with the new w
 
 A resting cluster times nothing, so a slow node can count as sound between two runs. It then has work for the first seconds of the next.
 
+[Light loss](bugs/light-loss-goes-unnoticed.md) and [the taking of turns](bugs/weak-nodes-take-turns.md) were taken up again for 0.6.0.
+
 ## A round of nine seconds
 
 On 425 machines one death in five cost a round of 9.3 s. On 36 simulated nodes with junctions and pulled totals, 3 of 31 deaths cost 4.1 to 4.6 s. A pull bears 2 s of silence,

@@ -1,6 +1,6 @@
 # Moves waited for room that was there
 
-**Found by** the simulator, as seed 1100037363 on ba90cef23.
+**Found by** the simulator, as seed 1100037363 on ba90cef23. Seed 1200000359 on 04da412d5 showed the same, and passes there with this fix.
 
 **How it showed.** A founder was joined by seven nodes, all short of memory. The limits were then raised to 488 MiB or more, and each node held under 200 KB.
 Yet two groups stayed on one replica for good, and the directory's primary logged that they could not move for want of memory.

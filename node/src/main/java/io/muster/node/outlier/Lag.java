@@ -14,6 +14,9 @@ final class Lag {
     /** Time for a node's primaries and clients to come back, and to slow it. */
     private static final int RELAPSE_PERIODS = 32;
 
+    /** Time for them to leave, and for the median to show it. */
+    private static final int SHEDDING_PERIODS = 10;
+
     /** Their median is known by the time of a verdict, and leaves out a single pause. */
     private final int[] recentMillis = new int[2 * OwnScore.BAD_PERIODS - 1];
 
@@ -23,9 +26,21 @@ final class Lag {
     private int memoryPeriods = FIRST_MEMORY_PERIODS;
     private double millis;
     private int millisWhenLastAside;
+    private int millisWithWork;
+    private boolean laggedWithoutWork;
 
     int millis() {
         return Math.max(PlacesAside.MILD_LAG_MILLIS, (int) millis);
+    }
+
+    /** As it was when the node last stood aside. */
+    int millisWithWork() {
+        return millisWithWork;
+    }
+
+    /** Since it last stood aside. If so, its fault did not depend on its work, and good periods show that it is mended. */
+    boolean laggedWithoutWork() {
+        return laggedWithoutWork;
     }
 
     /** Each correction is a new map for every node, so small ones are left out. */
@@ -50,7 +65,9 @@ final class Lag {
         if (periods - firstPeriodAside < OwnScore.BAD_PERIODS) {
             // The figure with which it asked may be that of the period in which the fault began.
             millis = Math.max(millis, median);
+            millisWithWork = millis();
         }
+        laggedWithoutWork = periods - firstPeriodAside >= SHEDDING_PERIODS && (laggedWithoutWork || median > 0);
         millis += (median - millis) / (median > millis ? FIRST_MEMORY_PERIODS : memoryPeriods);
         lastPeriodAside = periods;
         millisWhenLastAside = millis();

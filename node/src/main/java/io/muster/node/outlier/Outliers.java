@@ -79,6 +79,7 @@ public final class Outliers {
     /** Once it is warm, or a neighbour is. A node that has restarted must say at once that it lacks clients. */
     private boolean isWitness;
 
+    private Contender contender = Contender.NONE;
     private boolean isAsking;
     private long nextTimingAt;
     private long unpulsedAt;
@@ -246,6 +247,7 @@ public final class Outliers {
         long pace = intake.endPeriod(length) ? intake.bytesPerSecond : 0;
         links.endPeriod();
         disk.judge(heard.values());
+        contender = heard.values().stream().map(Testimony::contender).reduce(contender, Contender::orLater);
         isWitness |= now >= warmAt || !heard.isEmpty();
         Map<Integer, Score> padded = testify(nanos, takesClients ? spread.clients() : -1);
         if (now >= warmAt) {
@@ -254,6 +256,9 @@ public final class Outliers {
             lag.endPeriod(score.lagMillis(), map.asideOf(self).isSlow());
             if (score.verdict().isSlow() && !wasSlow) {
                 LOG.info("This node's round trips take about {} ms longer than others'", score.lagMillis());
+            }
+            if (score.verdict().isSlow() && score.lagMillis() > 0 && !map.isAside(self)) {
+                contender = new Contender(clock.clusterTime(), lag.millis());
             }
             tellDirectory(score.verdict());
             LOG.debug("Moved {} bytes a second, stalled for {} ns, and heard {}", bytes, stalledNanos, heard);
@@ -291,7 +296,8 @@ public final class Outliers {
                             peakBytes,
                             intake.bytesPerSecond,
                             disk.peakMillis(),
-                            clients)
+                            clients,
+                            contender)
                     .write(peers.begin(node, Lane.CONTROL, Topic.TESTIMONY));
         });
         return padded;
@@ -299,8 +305,15 @@ public final class Outliers {
 
     private boolean wouldChange(Member listed, Aside verdict) {
         return listed.aside().isSlow()
-                ? !verdict.isSlow() || lag.hasMovedFrom(listed.lagMillis())
+                ? (!verdict.isSlow() && !wouldOnlyTakeTurns()) || lag.hasMovedFrom(listed.lagMillis())
                 : verdict.isSlow() && new PlacesAside(map).admit(self, lag.millis());
+    }
+
+    /** Weak machines are sound as soon as they have no work. So is one whose fault ended just then, which the longest hold frees. */
+    private boolean wouldOnlyTakeTurns() {
+        return !lag.laggedWithoutWork()
+                && score.wasBadLately(clock.now())
+                && contender.isAlike(lag.millisWithWork(), clock.clusterTime());
     }
 
     private void tellDirectory(Aside verdict) {

@@ -19,6 +19,7 @@ final class OwnScore {
     private static final long FIRST_HOLD_MILLIS = 5_000;
     private static final long LONGEST_HOLD_MILLIS = 600_000;
 
+    private final LastingLateness lasting = new LastingLateness();
     private double badPeriods;
     private int lagMillis;
 
@@ -31,6 +32,10 @@ final class OwnScore {
 
     Aside verdict() {
         return verdict;
+    }
+
+    boolean wasBadLately(long now) {
+        return now - lastBadAt < LONGEST_HOLD_MILLIS;
     }
 
     /** How much later than others it was in the last period, or 0 if that was not a bad one. */
@@ -51,12 +56,15 @@ final class OwnScore {
             long bytes,
             long uploadPace,
             long now) {
-        boolean lags = heard.size() > 1 && (isLate(heard, stalledPercent) || isThin(heard, sent, bytes));
-        long load = lags && isDelayedAtItsUsualLoad(heard, stalledPercent, bytes) ? 0 : bytes;
-        boolean isBad = lags && !Testimony.mostSay(heard, each -> couldDoNoBetter(each, load, uploadPace));
+        boolean isHeard = heard.size() > 1;
+        long load = isHeard && isDelayedAtItsUsualLoad(heard, stalledPercent, bytes) ? 0 : bytes;
+        boolean isExcused = Testimony.mostSay(heard, each -> couldDoNoBetter(each, load, uploadPace));
+        boolean hasLasted = lasting.goesOn(isHeard ? bare(heard) : Score.PROMPT, stalledPercent, isExcused);
+        boolean lags = hasLasted || (isHeard && (isLate(heard, stalledPercent) || isThin(heard, sent, bytes)));
+        boolean isBad = lags && !isExcused;
         promptBytes = lags ? promptBytes : Math.max(bytes, promptBytes - promptBytes / 64);
         lagMillis = isBad ? worstLagMillis(heard, sent) : 0;
-        badPeriods = Math.clamp(badPeriods + (isBad ? weightOf(heard) : -1), 0, BAD_PERIODS);
+        badPeriods = Math.clamp(badPeriods + (hasLasted ? BAD_PERIODS : isBad ? weightOf(heard) : -1), 0, BAD_PERIODS);
         if (verdict == Aside.NO && badPeriods >= BAD_PERIODS) {
             verdict = stalledPercent >= STALLING_PERCENT ? Aside.SLOW_PROCESS : Aside.SLOW_NETWORK;
             // A thin link may look sound whenever it has no work.
@@ -103,7 +111,8 @@ final class OwnScore {
         Lateness others = pooled.ofOthers();
         int strictness = verdict == Aside.NO ? 1 : 2;
         return strictness * own.veryLate() >= 20 + 3 * others.veryLate()
-                || strictness * (own.late() - 2 * stalledPercent) >= 8 + 4 * others.late();
+                || strictness * (own.late() - 2 * stalledPercent) >= 8 + 4 * others.late()
+                || strictness * (own.veryLate() - 2 * stalledPercent) >= 4 + 4 * others.veryLate();
     }
 
     /**

@@ -15,8 +15,10 @@ import java.util.function.Predicate;
  * @param uploadPace the bytes a second at which its clients' large calls last came
  * @param syncMillis about the longest that its syncs have lately taken
  * @param clients how many the sender has, or -1 if it takes none
+ * @param contender the latest that the sender knows of, which may be itself
  */
-record Testimony(Score bare, Score padded, long peakBytes, long uploadPace, long syncMillis, int clients) {
+record Testimony(
+        Score bare, Score padded, long peakBytes, long uploadPace, long syncMillis, int clients, Contender contender) {
     private static final RecordCodec<Testimony> CODEC = new RecordCodec<>(Testimony.class);
 
     /** How late the receiver was, and how late the sender's other neighbours were. */

@@ -6,6 +6,7 @@ import io.muster.node.outlier.Testimony.Score;
 import io.muster.placement.map.Member.Aside;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OwnScoreTest {
     private static final long PACE = 12_000_000;
@@ -50,12 +51,40 @@ class OwnScoreTest {
         assertThat(after(3, lossy, 0)).isEqualTo(Aside.SLOW_NETWORK);
     }
 
+    /** Like the figures of real nodes at 3% loss. */
+    @Test
+    void lightLossCountsOnceItHasLasted() {
+        assertThat(afterLightLoss(4, 1)).isEqualTo(Aside.NO);
+        assertThat(afterLightLoss(4, 1)).isEqualTo(Aside.SLOW_NETWORK);
+    }
+
+    @Test
+    void butNeverIfTheOthersAreNearlyAsOftenLate() {
+        assertThat(afterLightLoss(500, 8)).isEqualTo(Aside.NO);
+    }
+
+    @Test
+    @ExpectedToFail("a node must be late half as often again as the others, or weaker hosts would be blamed")
+    void lightLossCountsOnVeryBusyHostsToo() {
+        Score lossy = new Score(new Lateness(22, 1, 10), new Lateness(14, 0, 6));
+        assertThat(after(100, lossy, 0)).isEqualTo(Aside.SLOW_NETWORK);
+    }
+
+    private Aside afterLightLoss(int turns, int othersLate) {
+        for (int i = 0; i < turns; i++) {
+            for (int late : List.of(18, 12, 5)) {
+                after(1, new Score(new Lateness(late, 0, late / 2), new Lateness(othersLate, 0, othersLate / 2)), 0);
+            }
+        }
+        return score.verdict();
+    }
+
     private Aside after(int periods, Score bare, long ownPace) {
         return after(periods, bare, ownPace, 1000);
     }
 
     private Aside after(int periods, Score bare, long ownPace, long bytes) {
-        Testimony testimony = new Testimony(bare, Score.PROMPT, 1000, PACE, 0, 10);
+        Testimony testimony = new Testimony(bare, Score.PROMPT, 1000, PACE, 0, 10, Contender.NONE);
         for (int i = 0; i < periods; i++) {
             now += 600;
             score.judge(List.of(testimony, testimony), List.of(), 0, bytes, ownPace, now);

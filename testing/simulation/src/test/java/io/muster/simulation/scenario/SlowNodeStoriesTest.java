@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six nodes under a light load, of which one limps. */
 class SlowNodeStoriesTest extends Story {
@@ -59,7 +58,6 @@ class SlowNodeStoriesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("a node must be late four times as often as the others")
     void soDoesOneAmongNodesThatAreAllALittleLateAtTimes() {
         network.delay(packet -> (dice.chance(0.06) ? 15 * MILLISECOND : 0)
                 + (SimulatedNetwork.around(a).test(packet) && dice.chance(0.02) ? 200 * MILLISECOND : 0));
@@ -178,11 +176,24 @@ class SlowNodeStoriesTest extends Story {
 
     /** As in an overload, where the weaker machines are late only while they have work. */
     @Test
-    @ExpectedToFail("each is sound once it stands aside, so it leaves its place to the other")
     void weakNodesThatOutnumberThePlacesDoNotTakeTurns() {
         network.delay(
                 packet -> List.of(a, b).contains(packet.from()) && !isAside(packet.from()) ? 25 * MILLISECOND : 0);
         assertThat(changesOfPlaceIn(40)).isLessThanOrEqualTo(1);
+
+        network.delay(_ -> 0);
+        within(20 * SECOND, () -> !isAside(a) && !isAside(b));
+    }
+
+    @Test
+    void butAMendedNodeLeavesItsPlaceToOneThatIsAsSlowAsItWas() {
+        delay(30, 0);
+        untilItHasGivenWay(Aside.SLOW_NETWORK);
+        delay(30, 30);
+        assertThat(changesOfPlaceIn(10)).isZero();
+
+        delay(0, 30);
+        within(10 * SECOND, () -> isAside(b) && !isAside(a));
     }
 
     @Test
