@@ -14,13 +14,12 @@ the frames are read as before, and it counts towards the log's size. A start lea
 
 **Two gaps were closed later.** After a reboot there is no mark, and the start still writes the last frame again. That write cannot just go, since
 a restarted container has no mark either, and may read pages that never reached the disk. So `LastFrame` first makes a copy durable, from the start
-of the frame's first block, and a start that finds the copy puts it back before it reads the log. It costs such a start three more syncs and room for one frame.
+of the frame's first block, and [every reader](readers-missed-the-copy-of-the-last-frame.md) lays the copy over the segment. It costs such a start three more syncs and room for one frame.
 And a disk with under 1 GiB free [was not padded](padding-fills-disks-during-backup.md). Now every disk is.
 
 **The warning.** A last block that was spoiled under a mark was logged as "an old copy". The two cannot be told apart, since a recycled segment has other
 bytes past its end too, and both make the replicas count as having lost data. The warning now names both.
 
-**What is left.** A drive that spoils more than 4 KiB at once counts as a lost disk. Salvage does not read the copy, so a folder whose last start was cut
-short at that very write should be started once more first.
+**What is left.** A drive that spoils more than 4 KiB at once counts as a lost disk.
 
 **Tests.** `SpoiledBlocksTest`. The cluster's simulator has disks that tear single bytes, so its seeds write no padding.

@@ -4,7 +4,10 @@ import static io.muster.storage.Machine.entries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.storage.Store.Contents;
+import io.muster.storage.log.SalvageReader;
+import io.muster.storage.memory.EarlierRelease;
 import io.muster.storage.memory.MemoryDisk;
+import java.io.IOException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +60,44 @@ class SpoiledBlocksTest {
             }
 
             assertThat(entries(machine.reboot(), 0)).containsExactly("kept");
+        }
+    }
+
+    @Test
+    void salvageReadsWhatTheNextStartWould() throws IOException {
+        for (int seed = 0; seed < 1000; seed++) {
+            Machine machine = started(seed);
+            machine.commit(0, 1, "kept");
+            machine.disk.losePower();
+            CrashTest.startHalfway(machine);
+            machine.disk.losePower();
+
+            SalvageReader remains = new SalvageReader(machine.disk);
+
+            assertThat(entries(remains.latestWholeState().load(), 0)).containsExactly("kept");
+            assertThat(entries(remains.fragments().getLast().load(), 0)).containsExactly("kept");
+        }
+    }
+
+    @Test
+    void aPowerCutDuringAnUpgradeCostsNeitherReleaseAnything() {
+        for (int seed = 0; seed < 1000; seed++) {
+            var machine = new Machine(seed, SEGMENT_BYTES);
+            machine.start();
+            machine.commit(0, 1, "kept");
+            machine.commit(0, 2, "in the same block");
+            machine.disk.losePower();
+            EarlierRelease.leave(machine.disk);
+            machine.disk.spoilWholeBlocksOf(BLOCK_BYTES);
+            for (int start = 0; start < 2; start++) {
+                CrashTest.startHalfway(machine);
+                machine.disk.losePower();
+            }
+
+            Contents contents = seed % 2 == 0 ? machine.start() : machine.startOn(machine.disk);
+
+            assertThat(entries(contents, 0)).containsExactly("kept", "in the same block");
+            assertThat(contents.damaged()).isFalse();
         }
     }
 

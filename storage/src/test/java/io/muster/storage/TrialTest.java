@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.storage.Store.Contents;
 import io.muster.storage.compat.FolderUpgrade;
+import io.muster.storage.disk.FileNames;
 import io.muster.storage.memory.EarlierRelease;
 import io.muster.storage.memory.MemoryDisk;
 import java.io.IOException;
@@ -128,6 +129,56 @@ class TrialTest {
 
         assertThat(Model.of(machine.reboot())).isEqualTo(old);
         assertThat(machine.trial.id()).isNotZero().isNotEqualTo(first);
+    }
+
+    @Test
+    void aFrameThatTheEarlierReleaseFailedToSyncOutlivesPowerCutsOnceATrialHasReadIt() {
+        runEarlierReleaseUntilASyncFails();
+        assertThat(entries(machine.start(), 0)).containsExactly("synced", "only in the cache");
+        long trial = machine.trial.id();
+
+        assertThat(entries(machine.reboot(), 0)).containsExactly("synced", "only in the cache");
+        assertThat(machine.trial.id()).isEqualTo(trial);
+        machine.trial.commit(VERDICT);
+        Contents contents = machine.reboot();
+        assertThat(entries(contents, 0)).containsExactly("synced", "only in the cache");
+        assertThat(contents.damaged()).isFalse();
+    }
+
+    @Test
+    void theCopyOfThatFrameGoesWithItsSegment() {
+        runEarlierReleaseUntilASyncFails();
+        machine.start();
+        machine.trial.commit(VERDICT);
+        assertThat(machine.disk.list()).anyMatch(FileNames::isLastFrame);
+
+        machine.snapshot(0, 2, "state");
+
+        assertThat(machine.disk.list()).noneMatch(FileNames::isLastFrame);
+    }
+
+    @Test
+    void anOldLogThatLosesMoreOnTrialIsDamaged() throws IOException {
+        runEarlierReleaseUntilASyncFails();
+        machine.start();
+        crash(true);
+        String segment = machine.files("log-").getLast();
+        int at = machine.find(segment, "synced");
+        try (var file = machine.disk.open(segment)) {
+            file.write(at, new byte[4], 4);
+        }
+
+        assertThat(machine.start().damaged()).isTrue();
+    }
+
+    private void runEarlierReleaseUntilASyncFails() {
+        machine = new Machine(1, 4096);
+        machine.start();
+        machine.commit(0, 1, "synced");
+        machine.disk.failNextSync();
+        machine.commit(0, 2, "only in the cache");
+        crash(false);
+        EarlierRelease.leave(machine.disk);
     }
 
     @Test

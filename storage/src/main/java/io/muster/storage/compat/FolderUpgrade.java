@@ -8,7 +8,6 @@ import io.muster.storage.disk.FrameWriter;
 import io.muster.storage.disk.Framing;
 import io.muster.storage.disk.UnusableFolderException;
 import java.io.IOException;
-import java.util.HexFormat;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +48,7 @@ public final class FolderUpgrade implements FolderTrial {
             trial = UpgradeTraces.trialOf(log, files);
             if (trial == 0) {
                 trial = Framing.randomNonZero(random);
-                files.begin(log.end() + HexFormat.of().toHexDigits(trial));
+                files.begin(UpgradeTraces.markerOf(log, trial));
             }
             overlay = new TrialDisk(folder);
             return;

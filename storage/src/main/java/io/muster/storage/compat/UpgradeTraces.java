@@ -5,6 +5,7 @@ import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FilePosition;
 import io.muster.storage.disk.FrameScanner;
+import io.muster.storage.disk.LastFrame;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,9 +23,9 @@ public record UpgradeTraces(Disk folder) {
      * The newest segment that can be read.
      *
      * @param isNewest false if a later one is damaged
-     * @param end begins the name of a trial of this very log: every start of a release begins a segment, and so changes it
+     * @param end names a trial of an earlier release's log: every start of a release begins a segment, and so changes its salt
      */
-    public record LogEnd(long segment, int format, boolean isOfEarlierRelease, boolean isNewest, String end) {}
+    public record LogEnd(long segment, int format, boolean isOfEarlierRelease, boolean isNewest, FilePosition end) {}
 
     public @Nullable Verdict verdict() throws IOException {
         TrialFiles unfinished = commitCutShort();
@@ -47,7 +48,7 @@ public record UpgradeTraces(Disk folder) {
         List<String> segments =
                 folder.list().stream().filter(FileNames::isSegment).toList();
         for (String name : segments.reversed()) {
-            try (var file = folder.open(name)) {
+            try (var file = LastFrame.openSegment(folder, name)) {
                 FrameScanner frames = FrameScanner.open(file, name);
                 if (frames != null) {
                     boolean isOld = frames.isOfEarlierRelease();
@@ -56,24 +57,33 @@ public record UpgradeTraces(Disk folder) {
                             frames.version(),
                             isOld,
                             name.equals(segments.getLast()),
-                            isOld ? nameOf(frames.skipToEnd()) : "");
+                            isOld ? frames.skipToEnd() : FilePosition.NOWHERE);
                 }
             }
         }
         return null;
     }
 
-    /** The trial of a log that ends like this, or 0. */
+    /**
+     * The trial of this log, or 0. A log that has become shorter since is still the same: the trial has a copy of its last frame,
+     * and finds any greater loss as damage, which a fresh trial would not.
+     */
     static long trialOf(LogEnd log, TrialFiles files) throws IOException {
-        return files.after(files.marker() + log.end).stream()
-                .filter(id -> id.matches("[0-9a-f]{16}"))
-                .map(HexFormat::fromHexDigitsToLong)
+        return files.after(files.marker() + hex(log.end.salt()) + "-").stream()
+                .filter(rest -> rest.matches("[0-9]{1,18}-[0-9a-f]{16}"))
+                .map(rest -> rest.split("-", 2))
+                .filter(endAndId -> log.end.offset() <= Long.parseLong(endAndId[0]))
+                .map(endAndId -> HexFormat.fromHexDigitsToLong(endAndId[1]))
                 .findFirst()
                 .orElse(0L);
     }
 
-    private static String nameOf(FilePosition end) {
-        return HexFormat.of().toHexDigits(end.salt()) + "-" + end.offset() + "-";
+    static String markerOf(LogEnd log, long trial) {
+        return hex(log.end.salt()) + "-" + log.end.offset() + "-" + hex(trial);
+    }
+
+    private static String hex(long number) {
+        return HexFormat.of().toHexDigits(number);
     }
 
     private @Nullable Verdict read(String name) throws IOException {

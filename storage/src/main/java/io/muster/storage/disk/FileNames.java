@@ -7,13 +7,13 @@ import java.util.regex.Pattern;
 public final class FileNames {
     public static final String IDENTITY = "identity";
     public static final String NEXT_IDENTITY = "identity.new";
-    public static final String LAST_FRAME = "last-frame";
     public static final String NEXT_LAST_FRAME = "last-frame.new";
     public static final String START_NOTE = "failed-starts";
     public static final String LAST_RUN = "last-run";
 
     private static final String SEGMENT_PREFIX = "log-";
     private static final String SET_ASIDE_PREFIX = "damaged-";
+    private static final String LAST_FRAME_PREFIX = "last-frame-";
     private static final String OUTVOTED_PREFIX = "outvoted-";
     private static final Pattern SEGMENT = Pattern.compile("log-[0-9]{12}");
     private static final Pattern NEWEST = Pattern.compile("newest-[0-9]+");
@@ -30,6 +30,19 @@ public final class FileNames {
 
     public static long segmentNumber(String name) {
         return Long.parseLong(name.substring(SEGMENT_PREFIX.length()));
+    }
+
+    /** See {@link LastFrame}. */
+    public static String lastFrameOf(String segment) {
+        return LAST_FRAME_PREFIX + segment.substring(SEGMENT_PREFIX.length());
+    }
+
+    public static boolean isLastFrame(String name) {
+        return name.startsWith(LAST_FRAME_PREFIX) && isSegment(segmentOfLastFrame(name));
+    }
+
+    public static String segmentOfLastFrame(String name) {
+        return SEGMENT_PREFIX + name.substring(LAST_FRAME_PREFIX.length());
     }
 
     /** An empty file that exists while this segment is the log's newest. */

@@ -9,6 +9,7 @@ import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FilePosition;
 import io.muster.storage.disk.FrameScanner;
+import io.muster.storage.disk.LastFrame;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -65,7 +66,7 @@ final class LoadedContents implements Store.Contents {
     private void readSegment(long segment, FilePosition end, LiveEntries.Filter filter, Consumer<LoggedEntry> entries)
             throws IOException {
         String name = FileNames.segment(segment);
-        try (var file = disk.open(name)) {
+        try (var file = LastFrame.openSegment(disk, name)) {
             FrameScanner frames = FrameScanner.open(file, name);
             if (frames == null || frames.next() == null) {
                 throw new IOException("its start has changed since it was first read");

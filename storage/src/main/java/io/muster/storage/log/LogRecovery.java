@@ -4,6 +4,7 @@ import io.muster.storage.Store;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FrameWriter;
+import io.muster.storage.disk.LastFrame;
 import io.muster.storage.disk.Mark;
 import java.io.IOException;
 import java.util.HashSet;
@@ -63,7 +64,7 @@ final class LogRecovery {
     /** Makes the state durable, clears away all else, and starts this run's first segment. */
     Store.Contents resume(Segments segments) throws IOException {
         syncWhatWasFound();
-        deleteAll(FileNames::isScratch);
+        deleteAll(name -> FileNames.isScratch(name) || hasOutlivedItsSegment(name));
         if (scan.damage() == null) {
             resumeWhole(segments);
         } else {
@@ -90,18 +91,7 @@ final class LogRecovery {
             disk.syncDirectory();
         }
         if (scan.newestSegment() > 0) {
-            if (!endsAtMark) {
-                LastFrame.read(
-                                disk,
-                                scan.newestSegment(),
-                                scan.lastFrameOffset(),
-                                state.end().offset())
-                        .persist(disk);
-            }
-            // A seal would tell an earlier release that the next segment is missing.
-            if (!scan.endsInEarlierFormat()) {
-                segments.sealLater(new FrameWriter(disk.open(FileNames.segment(scan.newestSegment())), state.end()));
-            }
+            settleEndOf(FileNames.segment(scan.newestSegment()), segments);
         }
         if (behindMark) {
             // A recycled segment holds other bytes past its end, so a spoiled block cannot be told from an unwritten
@@ -116,6 +106,20 @@ final class LogRecovery {
             deleteAll(this::isUnneeded);
         }
         startSegment(segments);
+    }
+
+    /**
+     * An earlier release's segment is never written to, and so keeps its copy. That release could not mend a spoiled block, and
+     * a seal would tell it that the next segment is missing.
+     */
+    private void settleEndOf(String segment, Segments segments) throws IOException {
+        LastFrame copy = endsAtMark ? null : LastFrame.copy(disk, segment, scan.lastFrameOffset(), state.end());
+        if (!scan.endsInEarlierFormat()) {
+            if (copy != null) {
+                copy.putBack(disk);
+            }
+            segments.sealLater(new FrameWriter(disk.open(segment), state.end()));
+        }
     }
 
     private void resumeDamaged(Segments segments) throws IOException {
@@ -159,6 +163,14 @@ final class LogRecovery {
         segments.inherit(state.neededSegments(), state.end(), timesCopied);
         segments.start(state.logIndex().roll(next), state.logIndex().shelves());
         deleteAll(name -> FileNames.isNewest(name) && !name.equals(FileNames.newest(next)));
+    }
+
+    private boolean hasOutlivedItsSegment(String name) {
+        if (!FileNames.isLastFrame(name)) {
+            return false;
+        }
+        String segment = FileNames.segmentOfLastFrame(name);
+        return !files.contains(segment) && !files.contains(FileNames.setAside(segment));
     }
 
     private boolean isUnneeded(String name) {

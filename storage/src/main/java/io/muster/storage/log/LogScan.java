@@ -6,6 +6,7 @@ import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FilePosition;
 import io.muster.storage.disk.FrameScanner;
+import io.muster.storage.disk.LastFrame;
 import io.muster.storage.disk.Mark;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -75,7 +76,7 @@ final class LogScan {
 
     /** If two heads name one segment, the later wins: the earlier is left over from before some damage. */
     private void noteSettledEnd(String name) throws IOException {
-        try (var file = disk.open(name)) {
+        try (var file = LastFrame.openSegment(disk, name)) {
             SegmentHead head = readHead(FrameScanner.open(file, name), FileNames.segmentNumber(name));
             if (head != null) {
                 settledEnds.put(head.previousEnd().salt(), head.previousEnd());
@@ -92,7 +93,7 @@ final class LogScan {
 
     private void read(String name) throws IOException {
         long number = FileNames.segmentNumber(name);
-        try (var file = disk.open(name)) {
+        try (var file = LastFrame.openSegment(disk, name)) {
             FrameScanner frames = FrameScanner.open(file, name);
             SegmentHead head = readHead(frames, number);
             if (frames == null || head == null) {

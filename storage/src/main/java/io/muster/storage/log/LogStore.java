@@ -66,7 +66,6 @@ public final class LogStore implements Store {
     public Contents load() {
         invariant(writer == null, "a store is loaded once");
         try {
-            LastFrame.finishPersisting(disk);
             var recovery = new LogRecovery(disk);
             lineage = recovery.lineageOr(Framing.randomNonZero(random));
             logIndex = recovery.logIndex();

@@ -135,7 +135,9 @@ public final class SalvageReader {
         files.stream()
                 .filter(FileNames::isSetAside)
                 .forEach(name -> realNames.put(FileNames.beforeSetAside(name), name));
-        files.stream().filter(FileNames::holdsData).forEach(name -> realNames.put(name, name));
+        files.stream()
+                .filter(name -> FileNames.holdsData(name) || FileNames.isLastFrame(name))
+                .forEach(name -> realNames.put(name, name));
         return new Renamed(disk, realNames);
     }
 

@@ -166,6 +166,10 @@ final class Segments {
             long number = live.getFirst();
             disk.rename(FileNames.segment(number), FileNames.spare(number));
             spares.addLast(FileNames.spare(live.removeFirst()));
+            String copy = FileNames.lastFrameOf(FileNames.segment(number));
+            if (disk.list().contains(copy)) {
+                deleteInBackground(copy);
+            }
         }
         lookAtFreeSpace();
     }
