@@ -14,6 +14,7 @@ import io.muster.storage.memory.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** An upgrade is committed once every member is ready. Until then nothing is served, and the earlier release can go on. */
@@ -127,12 +128,20 @@ class TrialStoriesTest extends TrialStory {
         add(5);
         cutPowerAtTheVerdict();
         goOnWithEarlierRelease(List.of(b, c));
+        cluster.forgetReplicas(); // The two histories have used the same terms for different entries.
 
         cluster.members().forEach(Machine::start);
 
         within(10 * SECOND, () -> !b.isMember() && !c.isMember());
         assertThat(List.of(b, c)).allMatch(TrialStory::isEarlierReleases);
         assertNoAnswerFor(5 * SECOND, clientOnlyOf(a).call(GET));
+        assertThat(Stream.of(a, b, c).map(TrialStoriesTest::counterIn))
+                .as("neither history has taken anything from the other")
+                .containsExactly(5L, 10L, 10L);
+    }
+
+    private static long counterIn(Machine machine) {
+        return new Salvaged(List.of(machine.drive().disk().copy())).counter(ADD.name());
     }
 
     @Test
