@@ -124,6 +124,12 @@ final class AttemptBatch {
             release(lease);
             // Only this node knows of the batch, so nobody will ask for its commit.
             StagedBatch staged = new StagedBatch(port, batcher.set, id, stager.receipts(), this::moveOn);
+            if (stager.failedInOrder() && tasks.size() > 1) { // Each task may be sound by itself.
+                roomFreed.run();
+                batcher.shrinkBatches(members.size());
+                refused(port, new long[0], new long[0]);
+                return;
+            }
             if (!stager.mismatch().isEmpty()) {
                 staged.discard(roomFreed);
                 abortForMismatch(port, stager.mismatch());

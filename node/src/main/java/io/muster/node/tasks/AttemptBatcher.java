@@ -242,8 +242,12 @@ final class AttemptBatcher {
 
     /** A batch has found no room. Returns whether its members should come again, in smaller batches and after others. */
     synchronized boolean mayFindRoom(int members, boolean wasSole) {
-        mostMembers = Math.max(1, members / 4);
+        shrinkBatches(members);
         return shortage.mayPassForBatch(wasSole && members == 1);
+    }
+
+    synchronized void shrinkBatches(int refusedMembers) {
+        mostMembers = Math.max(1, refusedMembers / 4);
     }
 
     BatchLease placeInRoomQueue(BatcherPort port, long batch) {

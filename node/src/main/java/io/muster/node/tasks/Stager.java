@@ -37,6 +37,7 @@ final class Stager {
     private final Runnable stuck;
     private final LongArrayList receipts = new LongArrayList();
     private byte @Nullable [] failure;
+    private boolean failedInOrder;
 
     /** @param worker whose lease keeps the pieces of a batch that is no wave */
     Stager(BatcherPort port, SetAddress set, long batch, long worker, Runnable stuck) {
@@ -60,6 +61,7 @@ final class Stager {
                     stageStretches(writes, threads, then);
                 } else {
                     failure = Status.BAD_ARGUMENT.result(mismatch);
+                    failedInOrder = true;
                     then.run();
                 }
             });
@@ -129,6 +131,11 @@ final class Stager {
         return failure != null && failure[0] == Status.BAD_ARGUMENT.code()
                 ? new String(failure, 1, failure.length - 1, UTF_8)
                 : "";
+    }
+
+    /** Whether the {@link #mismatch} lies in the order of the batch's own writes, in which its tasks take turns. */
+    boolean failedInOrder() {
+        return failedInOrder;
     }
 
     /** The result of a call that failed, after which nothing more is staged. */

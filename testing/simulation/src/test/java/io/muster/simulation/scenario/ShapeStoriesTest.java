@@ -65,6 +65,22 @@ class ShapeStoriesTest extends WaveStory {
         assertThat(sum()).isNotNull().isEqualTo(read("map", ON_B, "get", "k").value());
     }
 
+    @Test
+    void tasksThatTravelTogetherMayEachReplaceAKeyAndMergeTheirOwnShape() {
+        List<SimulatedClient> workers = workers(2, this::clientOnlyOf, c);
+        handOut(2);
+        assertAllSucceed(together(() -> IntStream.range(0, 2)
+                .mapToObj(task -> finish(
+                        workers.get(task),
+                        2,
+                        task,
+                        List.of(
+                                Operations.encode("map", SUM, "remove", "k"),
+                                Operations.encode("map", SUM, "merge", "k", wide(1, 3 + task)))))
+                .toList()));
+        assertThat(sum()).asString().isIn(Arrays.toString(wide(1, 3)), Arrays.toString(wide(1, 4)));
+    }
+
     /** No batch is contested so soon. */
     @Test
     void twoBatchesThatEachHoldAKeyOfTheOtherDoNotWaitForEachOther() {
