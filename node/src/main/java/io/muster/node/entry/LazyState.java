@@ -52,7 +52,8 @@ public final class LazyState {
     private final AtomicLong callsServed = new AtomicLong();
 
     /** The other thread, which a node's groups share, and the way back from it. */
-    public record Worker(Executor thread, CallRuns runs, long worthWakingBytes, Executor nodeThread) {}
+    public record Worker(
+            Executor thread, CallRuns runs, long worthWakingBytes, long mostResultBytes, Executor nodeThread) {}
 
     private record Owed(Consumer<CallRuns> work, long bytes, boolean wakesNode) {}
 
@@ -128,7 +129,7 @@ public final class LazyState {
     /** Has the other thread run reads, as {@link #applyAside} has it apply an entry. Their bytes must not change. */
     public void readAside(ByteReader run, Replies replies) {
         get();
-        LateReplies late = new LateReplies(replies, cost.nanoClock);
+        LateReplies late = new LateReplies(replies, worker.mostResultBytes(), cost.nanoClock);
         asideReplies = late;
         aside = new Owed(
                 runs -> callsServed.addAndGet(runs.run(state, run.array(), run.position(), run.remaining(), late)),
@@ -158,7 +159,8 @@ public final class LazyState {
             get();
         }
         handOver();
-        asideReplies = replies == Replies.NONE ? null : new LateReplies(replies, cost.nanoClock);
+        asideReplies =
+                replies == Replies.NONE ? null : new LateReplies(replies, worker.mostResultBytes(), cost.nanoClock);
         Replies late = asideReplies == null ? replies : asideReplies;
         List<Entry> entries = Arrays.asList(calls);
         int bytes = calls.length();

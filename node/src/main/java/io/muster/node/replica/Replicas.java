@@ -87,7 +87,11 @@ public final class Replicas implements ReplicaKeeper {
         offeredCalls = new OfferedCalls(view, outbox, new LongCalls(view, outbox, longDeletes));
         missedEntries = new MissedEntries(view, store, budget);
         followerWorker = new LazyState.Worker(
-                followerThread, new CallRuns(), view.settings().deferredEntryBytes(), view.nodeThread());
+                followerThread,
+                new CallRuns(),
+                view.settings().deferredEntryBytes(),
+                view.settings().queuedBytes(),
+                view.nodeThread());
         snapshots = new Snapshots(view, store, outbox, budget, this);
         throttle = new Throttle(store, budget, snapshots);
     }

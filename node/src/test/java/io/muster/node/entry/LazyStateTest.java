@@ -37,7 +37,7 @@ class LazyStateTest {
     private final LazyState state = new LazyState(
             new GroupStates(BuiltInTypes.all(), 1000).empty(0, Slots.COUNT),
             new CallRuns(),
-            new LazyState.Worker(otherThread, new CallRuns(), 128, _ -> wakeUps.release()),
+            new LazyState.Worker(otherThread, new CallRuns(), 128, Long.MAX_VALUE, _ -> wakeUps.release()),
             new ApplyCost(System::nanoTime, Long.MAX_VALUE));
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<Answer> answers = new ArrayList<>();

@@ -53,7 +53,7 @@ final class Replay {
         Entry entry = new Entry(1, bytes);
         switch (entry.kind()) {
             case Commands.CALLS -> {
-                var worker = new LazyState.Worker(Runnable::run, runs, Long.MAX_VALUE, Runnable::run);
+                var worker = new LazyState.Worker(Runnable::run, runs, Long.MAX_VALUE, Long.MAX_VALUE, Runnable::run);
                 new LazyState(state, runs, worker, new ApplyCost(() -> 0, Long.MAX_VALUE)).applyNow(entry, replies);
             }
             case Commands.SPLIT -> {
