@@ -30,13 +30,20 @@ public final class HomePile {
     /** A wait limit runs only once its call is logged, so the call is held for no more than this part of it. */
     private static final int LIMIT_PARTS = 16;
 
+    /** Its primary plans by the size that was offered, so new keys may make a pile only so many times that, or this part of the memory. */
+    private static final int MOST_GROWTH = 3;
+
+    private static final int SLIGHT_PARTS = 32;
+
     final Kin kin;
     final long id;
     final int slot;
     final int targetHash;
     final int label;
     final long openedAt;
+    final boolean hasOneLayout;
 
+    private final long mostBytes;
     private final int origin;
     private final PileMemory memory;
     private final Pile sum;
@@ -82,6 +89,9 @@ public final class HomePile {
         label = Operation.labelOf(
                 new ByteReader(call.bytes(), call.operationOffset(), call.end() - call.operationOffset()));
         openedAt = now;
+        hasOneLayout = partial.hasOneLayout();
+        mostBytes =
+                Math.clamp(MOST_GROWTH * partial.bytes(), memory.limitBytes() / SLIGHT_PARTS, memory.limitBytes() / 2);
         sum = new Pile(memory);
         round = partial instanceof RoundPart part ? new RoundKey(call.namespace(), objectKey, part.round()) : null;
         roundSize = partial instanceof RoundPart part ? part.parties() : 0;
@@ -137,7 +147,7 @@ public final class HomePile {
 
     /** Returns false, having changed nothing, if it is closed or full, or they do not go together. */
     synchronized boolean add(CallView call, Partial partial, EnvelopeWriter.Call member, boolean mayBeHeld) {
-        if (isClosed() || !sum.tryAdd(partial, CombinedMembers.MAX, false)) {
+        if (isClosed() || wouldOutgrow(partial) || !sum.tryAdd(partial, CombinedMembers.MAX, false)) {
             return false;
         }
         members.add(member);
@@ -154,6 +164,13 @@ public final class HomePile {
         return true;
     }
 
+    private boolean wouldOutgrow(Partial more) {
+        return !hasOneLayout
+                && sum.members() > 0
+                && sum.bytes() + more.bytes() > mostBytes
+                && sum.bytes() + sum.growthOnAdding(more) > mostBytes;
+    }
+
     /** Moves its members and their sum to another open pile of the same target, or returns false. */
     boolean addTo(HomePile other) {
         synchronized (id < other.id ? this : other) {
@@ -162,6 +179,7 @@ public final class HomePile {
                         || isClosed()
                         || other.isClosed()
                         || sum.members() + other.sum.members() > CombinedMembers.MAX
+                        || (!hasOneLayout && sum.bytes() + other.sum.bytes() > other.mostBytes)
                         || !other.sum.takeOver(sum)) {
                     return false;
                 }

@@ -105,10 +105,29 @@ final class OfferLine {
                 long few = Math.max(waitingBytes / 4, OPEN_BATCH_BULKS * settings.bulkTotalBytes());
                 most = first.goesApart ? 0 : Math.min(settings.heavyBytes() / 2, isFinished ? waitingBytes : few);
             }
-            batch.add(piles);
+            List<OfferedPile> taken = piles.subList(0, countThatFit(piles));
+            batch.add(taken);
             targets.remove();
+            taken.clear();
+            if (!piles.isEmpty()) {
+                waiting.put(first.notice.targetHash(), piles);
+                break;
+            }
         }
         return batch;
+    }
+
+    /** Piles that may have different keys need not shrink by meeting, and each junction and replica must hold their sum. */
+    private int countThatFit(List<OfferedPile> piles) {
+        long bytes = 0;
+        for (int count = 0; count < piles.size(); count++) {
+            OfferedPile pile = piles.get(count);
+            bytes += pile.notice.hasOneLayout() ? 0 : pile.queuedBytes;
+            if (count > 0 && bytes > settings.pileBytes() / 4) {
+                return count;
+            }
+        }
+        return piles.size();
     }
 
     private boolean needsLogRoom(OfferedPile pile) {

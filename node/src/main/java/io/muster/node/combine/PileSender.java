@@ -112,7 +112,16 @@ public final class PileSender {
         PileNotice notice(Form form, Payload envelope, PileNotice.@Nullable Parties parties) {
             Cohort cohort = pile.kin.cohort();
             int fleet = cohort != null && (isFinished || isAhead) ? cohort.fleet() : PileNotice.UNFINISHED;
-            return new PileNotice(form, pile.id, pile.targetHash, goesApart, pile.bytes(), envelope, fleet, parties);
+            return new PileNotice(
+                    form,
+                    pile.id,
+                    pile.targetHash,
+                    goesApart,
+                    pile.hasOneLayout,
+                    pile.bytes(),
+                    envelope,
+                    fleet,
+                    parties);
         }
     }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Pledge}s, which take effect last, and a run of these.
  *
  * @param goesApart whether it has spoiled a sum, and must not be added to others again
+ * @param hasOneLayout whether a sum of such piles is about as long as one of them; with different keys it is as long as all
  * @param bytes about how long its combined call is
  * @param envelope empty in an offer
  * @param fleet whose round has no more for it at its home, or {@link #UNFINISHED}
@@ -21,6 +22,7 @@ public record PileNotice(
         long id,
         int targetHash,
         boolean goesApart,
+        boolean hasOneLayout,
         long bytes,
         Payload envelope,
         int fleet,
@@ -60,6 +62,7 @@ public record PileNotice(
         long id = in.i64();
         int targetHash = in.i32();
         boolean goesApart = in.bool();
+        boolean hasOneLayout = in.bool();
         long bytes = in.varint();
         int fleet = (int) in.signed();
         Parties parties = in.bool() ? readParties(in) : null;
@@ -69,6 +72,7 @@ public record PileNotice(
                 id,
                 targetHash,
                 goesApart,
+                hasOneLayout,
                 bytes,
                 Payload.of(in.array(), in.skip(length), length),
                 fleet,
@@ -85,6 +89,7 @@ public record PileNotice(
                 .i64(id)
                 .i32(targetHash)
                 .bool(goesApart)
+                .bool(hasOneLayout)
                 .varint(bytes)
                 .signed(fleet);
         out.bool(parties != null);

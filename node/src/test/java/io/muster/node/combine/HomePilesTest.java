@@ -2,6 +2,7 @@ package io.muster.node.combine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.pile.PileMemory;
 import io.muster.node.pile.Pulls;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
@@ -38,6 +39,21 @@ class HomePilesTest {
 
         assertThat(sent.stream().map(Payload::length)).allMatch(size -> size <= Pulls.MOST_ANSWER_BYTES);
         assertThat(membersSent()).hasSize(140);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyNewKeysCloseAPileThatHasOutgrownItsOffer(boolean haveOwnKeys) {
+        HomePiles small = new HomePiles(0, new PileMemory(32 << 20), Payload.BULK_BYTES, () -> 0, () -> {}, 0);
+        long[] vector = new Random(1).longs(1 << 16, 1L << 50, 1L << 51).toArray();
+        for (int worker = 0; worker < 12; worker++) {
+            Totals.add(small, 0, worker, call("merge-all", Map.of("key " + (haveOwnKeys ? worker : 0), vector)));
+        }
+        sent.addAll(Totals.close(small));
+
+        assertThat(sent).allMatch(total -> total.length() < 2 << 20);
+        assertThat(sent.size() > 1).isEqualTo(haveOwnKeys);
+        assertThat(membersSent()).hasSize(12);
     }
 
     @Test

@@ -59,6 +59,6 @@ class OffersAheadTest {
     }
 
     private static PileNotice notice(Form form, int fleet) {
-        return new PileNotice(form, 1, 7, false, Payload.BULK_BYTES, Payload.EMPTY, fleet, null);
+        return new PileNotice(form, 1, 7, false, true, Payload.BULK_BYTES, Payload.EMPTY, fleet, null);
     }
 }

@@ -64,7 +64,8 @@ class OversizeTotalsTest {
 
         offers.take(
                 1,
-                new PileNotice(PileNotice.Form.TOTAL, 1, 0, false, sum.length(), sum, PileNotice.UNFINISHED, null),
+                new PileNotice(
+                        PileNotice.Form.TOTAL, 1, 0, false, true, sum.length(), sum, PileNotice.UNFINISHED, null),
                 0,
                 null);
         offers.turn(0, 2);
