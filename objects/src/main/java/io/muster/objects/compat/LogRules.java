@@ -374,6 +374,11 @@ public enum LogRules {
         return isSince(6);
     }
 
+    /** Before, contributions that version 3 had combined and staged were taken for a map's merges. */
+    public boolean packsOldContributions() {
+        return isSince(6);
+    }
+
     /** Before, a set knew its workers' job by 32 bits of its digest. */
     public boolean knowsWholeJobs() {
         return isSince(6);

@@ -1,6 +1,7 @@
 package io.muster.objects.rendezvous;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.compat.OldArrays;
@@ -14,6 +15,7 @@ import io.muster.objects.vectors.Addend;
 import io.muster.objects.vectors.Merge;
 import io.muster.objects.vectors.Pages;
 import io.muster.objects.vectors.RunningTotal;
+import io.muster.objects.vectors.Sums;
 import io.muster.objects.vectors.Total;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -120,6 +122,17 @@ final class Contributions implements Partial, Contribution, RoundPart {
 
     @Override
     public void writeTo(ByteWriter out) {
+        writeParties(out);
+        total().writeTo(out);
+    }
+
+    /** The same for those that were read from a log, whose total may be in an older format. */
+    void writeAsApplied(ByteWriter out) {
+        writeParties(out);
+        Sums.PACKED.writeTotal(requireNonNull(addend).toAccumulator(), 0, true, out);
+    }
+
+    private void writeParties(ByteWriter out) {
         target.merge
                 .writeTo(out)
                 .varint(target.round)
@@ -129,7 +142,6 @@ final class Contributions implements Partial, Contribution, RoundPart {
         for (int member = 0; member < members; member++) {
             out.varint(party(member)).i64(fingerprint(member));
         }
-        total().writeTo(out);
     }
 
     @Override

@@ -76,6 +76,13 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
     private long openBytes;
     private @Nullable String abortMessage;
 
+    /** Rewrites the arguments of a combined call that version 3 staged. Later versions stage none. */
+    public static ByteReader packOldTotal(ByteReader old) {
+        ByteWriter out = new ByteWriter();
+        Contributions.readCombined(old, LogRules.VERSION_3).writeAsApplied(out);
+        return new ByteReader(out.array(), 0, out.size());
+    }
+
     @Override
     public ObjectType type() {
         return TYPE;

@@ -6,6 +6,7 @@ import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Partial;
 import io.muster.objects.map.LiveMap;
+import io.muster.objects.rendezvous.LiveAllreduce;
 import io.muster.objects.tasks.TaskSet;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Footprint;
@@ -290,7 +291,9 @@ public final class Staging {
         CallView call = write.view();
         ByteReader total = write.total() ? call.arguments() : null;
         if (total != null && !write.isPacked() && host.rules().packsTotals()) {
-            total = LiveMap.packOldTotal(total);
+            boolean isOfRound = host.rules().packsOldContributions()
+                    && LiveAllreduce.TYPE.name().equals(call.type().toString());
+            total = isOfRound ? LiveAllreduce.packOldTotal(total) : LiveMap.packOldTotal(total);
         }
         boolean ran = dispatch(space, call, total, write.room(), replies);
         if (!ran && host.account.wasPutOff()) {

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StagingTest extends StagingStory {
     @Test
@@ -141,6 +142,30 @@ class StagingTest extends StagingStory {
         replica.call(Caller.generated(1, 1).call("map", NAME, "merge", "k", later));
         assertThat(apply(ticket)).isNull();
         assertThat(((double[]) replica.call(write("map", "get", "k")))[7]).isEqualTo(0.1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 12, 200})
+    void soAreContributionsThatVersion3Combined(int parties) {
+        ByteWriter out = new ByteWriter().raw(write("allreduce", "contribute").bytes());
+        // A sum for round 0 that does not wait, with two parties' fingerprints, no magnitude and two terms.
+        out.u8(0).varint(0).varint(parties).bool(false).varint(2);
+        out.varint(0).i64(10).varint(1).i64(11).varint(0).varint(2);
+        Values.write(out, new double[] {1});
+        Values.write(out, new double[] {2});
+        stagesTotals = true;
+        replica.state.allow(Room.UNLIMITED.under(LogRules.VERSION_3));
+        Object ticket = stage(new CallView().wrap(out.array(), 0, out.size()));
+
+        replica = replica.restored();
+        replica.state.allow(Room.UNLIMITED);
+        assertThat(apply(ticket)).isNull();
+        for (int party = 2; party < parties; party++) {
+            replica.call(Caller.generated(party, 1)
+                    .call("allreduce", NAME, "contribute", parties, party, 0, "sum", new double[] {1}));
+        }
+        assertThat(replica.call(Caller.generated(1, 1).call("allreduce", NAME, "total", 0)))
+                .isEqualTo(new double[] {parties + 1});
     }
 
     private static SparseDoubles scattered(int length, int given, double scale) {
