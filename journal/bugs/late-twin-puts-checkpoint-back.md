@@ -4,6 +4,8 @@
 
 **How it showed.** A twin's first checkpoint replaced another run's third. If it replaced an equal one from which a rerun had gone on, all later runs got `DIVERGED`.
 
+The independent test of the core then found two forms with one thread: `twin-that-receives-again-puts-checkpoint-back` and `twin-that-released-puts-checkpoint-back`. The fix below covers both.
+
 **Cause.** The node guessed which of two checkpoints at one number was later. 0.5.0 went by how often each run had saved. The next guess went by their keys, and
 the one after that left out keys that the other run had inside a loop. And a resumed run did not record the keys of its context.
 

@@ -60,7 +60,7 @@ def _record_own(follower: InLine) -> Course[None]:
             if not (yield from _record(follower, step, item)):
                 yield from notes.remove(follower, item)
             elif program.inherited or notes.may_have_readers():
-                yield from notes.add(follower, step, item, item.is_known_lost(), program.job)
+                yield from notes.add(follower, step, item, job=program.job)
             if program.unconfirmed_steps.get(step) is item:
                 del program.unconfirmed_steps[step]
     finally:
@@ -76,7 +76,7 @@ def _record(follower: InLine, step: str, item: Unconfirmed, is_own: bool = True)
     result = yield from follower.make(call_of_step(operation, program, step, item.number))
     if result.status > LAST_RECORDED and result.status is not Status.CONFLICT:
         raise RequestFailedError(outcomes.unknown(result))
-    if not item.is_settled_by(result) or (is_own and program.unconfirmed_steps.get(step) is not item):
+    if (is_own and program.unconfirmed_steps.get(step) is not item) or not item.is_settled_by(result):
         return False
     key = key_of(STEP, step)
     program.spent_attempts[key] = max(program.spent_attempts[key], item.number + 1)
@@ -90,7 +90,7 @@ def tell_copies(
     if received is None:  # It may be the repeat of a release that was given up.
         for step, item in list(program.unconfirmed_steps.items()):
             if item.note is None and not item.is_being_released():
-                yield from program.release_notes.add(ending, step, item, item.is_known_lost())
+                yield from program.release_notes.add(ending, step, item)
     elif received.options.step is not None and received.if_unconfirmed is not None:
         was_lost = getattr(error, "status", None) is Status.LEASE_LOST
         if was_lost or ending.request.effect == "release":
@@ -113,7 +113,7 @@ class LateNote(Debtor):
         yield from item.operation(self)
         if item.note is None and program.unconfirmed_steps.get(step) is item:
             with suppress(RequestFailedError):  # A repeat, or the next step, tries again.
-                yield from program.release_notes.add(self, step, item, item.is_known_lost())
+                yield from program.release_notes.add(self, step, item)
 
 
 def call_of_step(operation: bytes, program: Program, step: str, attempt: int | None) -> Call:

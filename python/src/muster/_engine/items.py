@@ -2,13 +2,17 @@
 
 from __future__ import annotations
 
-from .._errors import Status
+from .._errors import OutcomeUnknownError, Status
 from .._typing import Any, Callable, NamedTuple
 from .._wire import values
 from .._wire.frames import Result
 from .keys import Keys
-from .procedures import Course, Procedure
+from .procedures import Course, Procedure, RequestFailedError
 from .request import Options, Request
+
+_ANOTHER_ITEM = "another run of this client got something else where this run released an item: stop, or resume"
+
+ItemFields = tuple[int, int, bytes, bool]
 
 
 class Unconfirmed:
@@ -20,6 +24,8 @@ class Unconfirmed:
     #: The caller's, whose answer is recorded too.
     release: Request[Any] | None = None
     was_lost = False
+    #: Whether its confirm has told the caller to receive again.
+    is_received_again = False
     #: The name of the release note that tells the client's forks and copies of it.
     note: str | None = None
 
@@ -51,11 +57,34 @@ class Unconfirmed:
     def operation_if(self, was_lost: bool) -> bytes:
         return self._operation[:-1] + values.encode([True]) if was_lost else self._operation
 
+    def fields(self, was_lost: bool = False) -> ItemFields:
+        """For a fork or a copy."""
+        operation = self.operation_if(was_lost or self.is_known_lost())
+        return self.number, self.lease, operation, self.is_received_again
+
+    @staticmethod
+    def from_fields(fields: ItemFields) -> Unconfirmed:
+        attempt, lease, operation, is_received_again = fields
+        item = Unconfirmed(attempt, None, lease, operation)
+        item.is_received_again = is_received_again
+        return item
+
     def is_settled_by(self, recorded: Result) -> bool:
-        """Not by a confirm of the same lease: that item has left its queue, so to pass it would be to lose it."""
-        if recorded.status:
+        """Fails the request if another run got something else there, which the caller would take for its next item."""
+        if recorded.status and recorded.status is not Status.DELETED:
             return recorded.status is Status.WRONG_TYPE  # The queue is gone, and its name has another use.
-        return bool(recorded.value) and self.is_record(recorded.value) and recorded.value[0] == self.lease
+        record = [] if recorded.status else recorded.value or []
+        if record[:1] == [self.lease]:
+            return self.is_record(record)  # A confirmed item has left its queue, so to pass it would be to lose it.
+        if self.is_record(record) and self._is_like(record):
+            return True
+        if self.is_received_again:
+            return False
+        raise RequestFailedError(OutcomeUnknownError(Status.SUPERSEDED, _ANOTHER_ITEM))
+
+    def _is_like(self, twins_record: list[Any]) -> bool:
+        # The operation ends with its one argument, which is then compared under the same lease.
+        return self.operation_if(self.is_known_lost()).endswith(values.encode([[self.lease, *twins_record[1:]]]))
 
 
 class AttemptsSoFar(NamedTuple):
@@ -65,8 +94,8 @@ class AttemptsSoFar(NamedTuple):
     job: str = ""
     resumes: int = 0
     spent: tuple[int, ...] = ()
-    #: The step, attempt, lease and operation of each unconfirmed item that has no note.
-    unnoted: tuple[tuple[str, int, int, bytes], ...] = ()
+    #: The unconfirmed items that have no notes, with their steps.
+    unnoted: tuple[tuple[str, ItemFields], ...] = ()
 
 
 class Received:

@@ -225,16 +225,21 @@ class _NamedConfirm(Recorded, Debtor):
         target, number = self._lease
         result = yield from self.record(frames.operation(target, "confirm-take", (number,)))
         if result.status is Status.DELETED or (not result.status and (result.value or [0])[0] != number):
-            raise RequestFailedError(DidNotHappenError(*_TWINS_ITEM))
+            raise self._loss(_TWINS_ITEM)
         if not result.status and Unconfirmed.is_record(result.value):
             result = _NOT_CONFIRMED_BEFORE
         if result.status is Status.LEASE_LOST:
             self._is_lost = True
             if isinstance(self, Numbered):
                 self.program.doubt = None
-            raise RequestFailedError(DidNotHappenError(*result))
+            raise self._loss(result)
         self.settle(result)
         return True
+
+    def _loss(self, why: Result) -> RequestFailedError:
+        if self._received.if_unconfirmed is not None:
+            self._received.if_unconfirmed.is_received_again = True
+        return RequestFailedError(DidNotHappenError(*why))
 
     def wind_up(self) -> Course[None]:
         if isinstance(self.request.error, MisuseError):

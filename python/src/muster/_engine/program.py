@@ -86,16 +86,14 @@ class Program:
         for step, item in self.unconfirmed_steps.copy().items():
             if item.note is not None:
                 del self.unconfirmed_steps[step]
-        for step, attempt, lease, operation in so_far.unnoted:
-            self.unconfirmed_steps.setdefault(step, Unconfirmed(attempt, None, lease, operation))
+        for step, fields in so_far.unnoted:
+            self.unconfirmed_steps.setdefault(step, Unconfirmed.from_fields(fields))
         self.job, self.resumes, self.spent_attempts = so_far.job, so_far.resumes, Counter(so_far.spent)
 
     def attempts_so_far(self) -> AttemptsSoFar:
         """Any thread may call this."""
         unnoted = tuple(
-            (step, item.number, item.lease, item.operation_if(item.is_known_lost()))
-            for step, item in self.unconfirmed_steps.copy().items()
-            if item.note is None
+            (step, item.fields()) for step, item in self.unconfirmed_steps.copy().items() if item.note is None
         )
         return AttemptsSoFar(os.urandom(8).hex(), self.resumes, tuple(self.spent_attempts.copy().elements()), unnoted)
 

@@ -52,11 +52,13 @@ class ReleaseNotes:
     def may_have_readers(self) -> bool:
         return self.are_in_use() or _forks != self._earlier_forks
 
-    def add(self, writer: Procedure, step: str, item: Unconfirmed, was_lost: bool, job: str = "") -> Course[None]:
+    def add(
+        self, writer: Procedure, step: str, item: Unconfirmed, was_lost: bool = False, job: str = ""
+    ) -> Course[None]:
         """A job signs the note once it has recorded the item itself."""
         name = f"{key_of(STEP, step):x}/{item.number}/{job}"
         if item.note != name:
-            yield from self._put(writer, name, [step, item.lease, item.operation_if(was_lost)])
+            yield from self._put(writer, name, [step, list(item.fields(was_lost))])
             yield from self.remove(writer, item)
             item.note = name
 
@@ -87,8 +89,7 @@ class ReleaseNotes:
             if attempt < spent_attempts[int(key, 16)] or (job and signer == job):
                 continue
             if (note := (yield from self._call(reader, "get", name))) is not None:
-                step, lease, operation = note
-                item = Unconfirmed(attempt, None, lease, operation)
+                step, item = note[0], Unconfirmed.from_fields(note[1])
                 item.note = name
                 found.append((step, item))
         return found

@@ -54,7 +54,8 @@ final class NumberedCall implements Call.Listener {
 
     /** The item is owed no more once the listener hears a recorded status. */
     void record(UnconfirmedItem item, Call.Listener whom, long now) {
-        Call.Listener settler = (result, then) -> {
+        Call.Listener settler = (answer, then) -> {
+            Result result = item.judge(answer);
             if (result.status().isRecorded()) {
                 series.settleUnconfirmed(item.isSettledBy(result));
             }

@@ -95,6 +95,9 @@ final class ReceivedItems {
             return null;
         }
         letGo(item);
+        if (item.record != null) {
+            item.record.markReleased();
+        }
         item.oweRecord.run();
         return item.record;
     }

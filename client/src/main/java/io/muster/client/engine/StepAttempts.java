@@ -111,7 +111,8 @@ final class StepAttempts {
     }
 
     private void send(Debt debt) {
-        calls.add(new Call(debt.identity, debt.item.record(), (result, now) -> answered(debt, result, now)));
+        calls.add(new Call(
+                debt.identity, debt.item.record(), (result, now) -> answered(debt, debt.item.judge(result), now)));
     }
 
     private void answered(Debt debt, Result result, long now) {

@@ -11,10 +11,18 @@ import org.jspecify.annotations.Nullable;
  * the rerun of a worker which died of an item receives afresh.
  */
 final class UnconfirmedItem {
+    private static final Result ANOTHER_ITEM = new Result(
+            Status.SUPERSEDED,
+            "another run of this client got something else where this run released an item: stop, or resume");
+
     private final LeaseTerms terms;
     private final long lease;
     private CallBody record;
     private boolean isBeingReleased;
+
+    /** If not, its confirm has told the caller to receive again. */
+    private boolean wasReleased;
+
     private @Nullable LongConsumer afterRelease;
 
     /** That of its receive, if that was numbered. */
@@ -42,8 +50,16 @@ final class UnconfirmedItem {
 
     /** Its caller has been told {@code LEASE_LOST}, and so will a rerun's be. */
     void markLost() {
-        Object recorded = Operations.argumentsOf(record.current().bytes()).get(0);
-        record = terms.namedConfirm(List.of(lease, ((List<?>) Objects.requireNonNull(recorded)).get(1), true));
+        record = terms.namedConfirm(List.of(lease, ownRecord().get(1), true));
+    }
+
+    void markReleased() {
+        wasReleased = true;
+    }
+
+    private List<?> ownRecord() {
+        return (List<?>) Objects.requireNonNull(
+                Operations.argumentsOf(record.current().bytes()).get(0));
     }
 
     void beginRelease() {
@@ -75,13 +91,31 @@ final class UnconfirmedItem {
         afterRelease = null;
     }
 
-    /** Not by a confirm of the same lease: that item has left its queue, so to pass it would be to lose it. */
+    /**
+     * The answer to its record, or a refusal if another run got something else there. A caller that has released its item would
+     * take that for the next one, and stay behind for good.
+     */
+    Result judge(Result result) {
+        boolean isAnothers = result.value() instanceof List<?> recorded
+                ? !recorded.get(0).equals(lease)
+                : result.isOk() || result.status() == Status.DELETED;
+        return wasReleased && isAnothers && !isSettledBy(result) ? ANOTHER_ITEM : result;
+    }
+
+    /**
+     * Also by a twin's equal record under its own lease. Not by a confirm of the same lease: that item has left its queue, so to
+     * pass it would be to lose it.
+     */
     boolean isSettledBy(Result result) {
         if (result.status() == Status.WRONG_TYPE) {
             return true; // The queue is gone, and its name has another use.
         }
         return result.value() instanceof List<?> recorded
                 && isRecord(recorded)
-                && recorded.get(0).equals(lease);
+                && (recorded.get(0).equals(lease) || withoutLease(recorded).equals(withoutLease(ownRecord())));
+    }
+
+    private CallBody withoutLease(List<?> recorded) {
+        return terms.namedConfirm(List.of(0L, recorded.get(1), recorded.get(2)));
     }
 }

@@ -64,6 +64,54 @@ class RerunStoriesTest extends TaskStory {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twinsThatReleaseTheSameItemStayInStep(boolean hasKey) {
+        SharedQueue jobs = clientOf(c).muster().queue(ON_A);
+        Stream.of("not mine", "mine").forEach(item -> valueOf(jobs.putAsync(item)));
+        List<SimulatedClient> twins = List.of(clientNamed("ada", c), clientNamed("ada", c));
+        twins.forEach(twin -> assertThat(receiveAndRelease(twin, hasKey)).isEqualTo("not mine"));
+        valueOf(jobs.takeAsync());
+
+        twins.forEach(twin -> assertThat(receiveAndRelease(twin, hasKey)).isEqualTo("mine"));
+
+        twins.forEach(twin -> assertThat(save(twin, 1)).isEqualTo(Status.OK));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void oneThatReleasedAnotherItemThanItsTwinGotMustResume(boolean hasKey, boolean twinConfirms) {
+        SharedQueue jobs = clientOf(c).muster().queue(ON_A);
+        Stream.of("x", "y").forEach(item -> valueOf(jobs.putAsync(item)));
+        SimulatedClient late = clientNamed("ada", c);
+        SimulatedClient ahead = clientNamed("ada", c);
+        assertThat(receiveAndRelease(late, hasKey)).isEqualTo("x");
+        valueOf(jobs.takeAsync());
+        SharedQueue twins = queueOf(ahead, hasKey);
+        long lease = valueOf(twins.receiveAsync()).lease();
+        valueOf(twinConfirms ? twins.confirmAsync(lease) : twins.releaseAsync(lease));
+        grow(ahead, "steps", 0);
+
+        assertThat(save(late, 1)).isEqualTo(Status.SUPERSEDED);
+        for (Muster view : List.of(late.muster(), late.muster().step("next"))) {
+            assertThat(resultOf(late.follow(view.counter(ON_B).getAsync())).status())
+                    .isEqualTo(Status.SUPERSEDED);
+        }
+
+        assertThat(valueOf(late.muster().resumeAsync())).isEmpty();
+        assertThat(receiveAndRelease(late, hasKey)).isEqualTo("y");
+    }
+
+    private Object receiveAndRelease(SimulatedClient run, boolean hasKey) {
+        var item = valueOf(queueOf(run, hasKey).receiveAsync());
+        valueOf(run.muster().queue(ON_A).releaseAsync(item.lease()));
+        return item.value();
+    }
+
+    private static SharedQueue queueOf(SimulatedClient run, boolean hasKey) {
+        return (hasKey ? run.muster().step("job") : run.muster()).queue(ON_A);
+    }
+
     @Test
     void aRerunPassesASetThatItsFirstRunDeleted() {
         for (int run = 0; run < 2; run++) {

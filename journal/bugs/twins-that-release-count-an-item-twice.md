@@ -1,0 +1,15 @@
+# Overlapping runs that both released an item counted a later one twice
+
+**Found by** the independent test of the core, as `twins-that-release-count-an-item-twice` and `twins-that-release-spoil-checkpoint`.
+
+**How it showed.** Two runs each received and released an item in the same round. The second was then a round behind, and added a confirmed item again under the next round's key.
+If it saved a checkpoint, every rerun from there got `DIVERGED`. It took no fault, in Java or Python, with or without a key.
+
+**Cause.** Only a record with the run's own lease settled a released item. For any other the client kept its number, as if the caller had been told to receive again. But a caller whose `release` has returned goes on.
+
+**Fix.** A twin's record of an equal item, with the same answer, settles it too. If the twin got anything else there, the item stays owed, so every recorded call and checkpoint gets `SUPERSEDED` until the run resumes.
+A caller whose `confirm` got `LEASE_LOST` has been told to receive again, and still gets the twin's record then. So does one that releases an item which an earlier run confirmed, which would otherwise be lost.
+
+**Cost.** Such a run must resume, and replay from its checkpoint. `DIVERGED` was rejected, since programs take it for a bug of their own and do not resume.
+
+**Tests.** `RerunStoriesTest.twinsThatReleaseTheSameItemStayInStep` and the one after it. `python/tests/test_twins.py` has their likes, and draws schedules of three runs that confirm, release and save.
