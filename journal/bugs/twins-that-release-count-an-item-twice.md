@@ -10,6 +10,11 @@ If it saved a checkpoint, every rerun from there got `DIVERGED`. It took no faul
 **Fix.** A twin's record of an equal item, with the same answer, settles it too. If the twin got anything else there, the item stays owed, so every recorded call and checkpoint gets `SUPERSEDED` until the run resumes.
 A caller whose `confirm` got `LEASE_LOST` has been told to receive again, and still gets the twin's record then. So does one that releases an item which an earlier run confirmed, which would otherwise be lost.
 
-**Cost.** Such a run must resume, and replay from its checkpoint. `DIVERGED` was rejected, since programs take it for a bug of their own and do not resume.
+With that mended, the case showed a second cause. A run that still trusted its turn did not look for a `receive`'s record, and got a fresh item where its twin had confirmed another. A `receive` now always looks.
+
+The tester also read a third way to fall behind: after `NO_ROOM`, a checkpoint forgot the released item and kept its number, although its store might fail or a twin might record the item.
+Now the checkpoint counts the item's number or attempt as used, as one with room does, and the item stays owed until the store has succeeded. Two published traces show it.
+
+**Cost.** A numbered `receive` takes one more round trip. A refused run must resume, and replay from its checkpoint. `DIVERGED` was rejected, since programs take it for a bug of their own and do not resume.
 
 **Tests.** `RerunStoriesTest.twinsThatReleaseTheSameItemStayInStep` and the one after it. `python/tests/test_twins.py` has their likes, and draws schedules of three runs that confirm, release and save.

@@ -392,9 +392,10 @@ def test_a_run_cannot_pass_an_item_that_its_twin_confirmed_where_it_released_ano
         released = one.queue("jobs").receive()
         with twin.queue("jobs").receive():
             one.queue("jobs").release(released.lease)
-        with diverges():
-            one.counter("after").add()
-        assert one.queue("jobs").receive().value == "b"
+        for call in one.counter("after").add, one.queue("jobs").receive:
+            with fails_with(OutcomeUnknownError, Status.SUPERSEDED):
+                call()
+        assert (client.counter("after").get(), one.resume(), one.queue("jobs").receive().value) == (0, None, "b")
 
 
 def test_a_rerun_that_releases_a_confirmed_item_cannot_pass_it(run, client):

@@ -110,7 +110,7 @@ def spell(value):
     if isinstance(value, list):
         return f"[{' '.join(map(spell, value))}]"
     if isinstance(value, bytes):
-        return {16: "KEY", 0: "0keys", 8: "1keys"}.get(len(value)) or value.decode()
+        return {16: "KEY", 0: "0keys", 8: "1keys", 32: "4keys"}.get(len(value)) or value.decode()
     return "null" if value is None else str(value).lower()
 
 

@@ -56,6 +56,14 @@ def test_one_that_released_another_item_than_its_twin_got_must_resume(run, clien
         assert (late.resume(), receive_and_release(late, way)) == (None, "y")
 
 
+def test_a_run_whose_twin_has_taken_over_unnoticed_gets_that_ones_item(run, client):
+    for item in "xy":
+        client.queue("jobs").put(item)
+    with worker(run) as late, worker(run) as ahead:
+        assert [me.counter("c").add() for me in (late, ahead)] == [1, 1]
+        assert ahead.queue("jobs").take() == late.queue("jobs").receive().value == "x"
+
+
 ROUNDS = 8
 
 

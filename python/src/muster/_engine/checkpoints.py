@@ -2,13 +2,16 @@
 
 from __future__ import annotations
 
+from collections import Counter
+
 from .._errors import OutcomeUnknownError, Status
 from .._typing import Any
 from .._wire import frames, primitives
 from . import outcomes
 from .attempts import record_unconfirmed_steps, resume_attempts
 from .calls import Call
-from .keys import Keys, digest_of_state
+from .items import Unconfirmed
+from .keys import STEP, Keys, digest_of_state, key_of
 from .numbered import RecordOfItem
 from .procedures import Course, RequestFailedError, misuse
 from .program import InLine, LastCheckpoint
@@ -16,6 +19,16 @@ from .program import InLine, LastCheckpoint
 #: More than the other arguments of a checkpoint take, apart from its keys.
 _OVERHEAD_BYTES = 64
 _NO_CHECKPOINT = 1, 0, b"", None
+
+
+def _has_room_for(recording: Course[None]) -> Course[bool]:
+    try:
+        yield from recording
+    except RequestFailedError as failed:
+        if getattr(failed.error, "status", None) is not Status.NO_ROOM:
+            raise
+        return False
+    return True
 
 
 class _OnCheckpoint(InLine):
@@ -42,25 +55,31 @@ class Checkpoint(_OnCheckpoint):
         yield from self.queue()
         program, (state,) = self.program, self.request.arguments
         assert self.keys is not None
-        yield from self._record_unconfirmed()
+        passed_steps, number = yield from self._record_unconfirmed()
         yield from self._check_eras()
-        size = len(state) + len(self.keys.encode(program.spent_attempts)) + _OVERHEAD_BYTES
+        passed_attempts = Counter({key_of(STEP, step): item.number + 1 for step, item in passed_steps.items()})
+        spent_attempts = program.spent_attempts | passed_attempts
+        size = len(state) + len(self.keys.encode(spent_attempts)) + _OVERHEAD_BYTES
         if size > primitives.MAX_PAYLOAD_BYTES:
             raise RequestFailedError(primitives.too_large("a checkpoint's size", size, primitives.MAX_PAYLOAD_BYTES))
-        keys = self.keys.encode(program.spent_attempts, spare_bytes=primitives.MAX_PAYLOAD_BYTES - size)
+        keys = self.keys.encode(spent_attempts, spare_bytes=primitives.MAX_PAYLOAD_BYTES - size)
         program.moves += 1
-        while not (yield from self._store(keys, state)):
+        while not (yield from self._store(number, keys, state)):
             if not (yield from self._recognize_stored()):
                 why = f"another run of client '{program.name}' has saved a checkpoint that may be later"
                 raise RequestFailedError(OutcomeUnknownError(Status.SUPERSEDED, f"{why}: stop, or resume"))
-        program.last_checkpoint = LastCheckpoint(program.next, program.last_checkpoint.serial + 1)
-        program.floor = program.next
+        program.last_checkpoint = LastCheckpoint(number, program.last_checkpoint.serial + 1)
+        program.spent_attempts |= passed_attempts
+        for step, item in passed_steps.items():
+            if program.unconfirmed_steps.get(step) is item:
+                del program.unconfirmed_steps[step]
+        if number != program.next:
+            program.next, program.unconfirmed, program.doubt = number, None, None
+        program.floor = number
 
-    def _store(self, keys: bytes, state: bytes) -> Course[bool]:
+    def _store(self, number: int, keys: bytes, state: bytes) -> Course[bool]:
         program, digest = self.program, digest_of_state(state)
-        last = (
-            program.last_checkpoint if program.last_checkpoint.number == program.next else LastCheckpoint(program.next)
-        )
+        last = program.last_checkpoint if program.last_checkpoint.number == number else LastCheckpoint(number)
         is_repeat = digest in last.sent_states
         program.last_checkpoint = last._replace(sent_states=last.sent_states | {digest})
         while True:  # A second copy of one store changes nothing.
@@ -87,18 +106,17 @@ class Checkpoint(_OnCheckpoint):
             self.program.last_checkpoint = LastCheckpoint(number, serial)
         return is_own
 
-    def _record_unconfirmed(self) -> Course[None]:
+    def _record_unconfirmed(self) -> Course[tuple[dict[str, Unconfirmed], int]]:
+        """Returns the steps' items that had no room, and the number after any other.
+
+        Only a checkpoint makes room, and no run that resumes from it comes to those items. So it passes them.
+        """
         program = self.program
-        try:
-            yield from record_unconfirmed_steps(self)
-            if program.unconfirmed is not None:
-                yield from RecordOfItem(self, program.unconfirmed).work()
-        except RequestFailedError as failed:
-            if getattr(failed.error, "status", None) is not Status.NO_ROOM:
-                raise
-            # Only a checkpoint makes room, and no run that resumes from it comes to those items.
-            program.unconfirmed = None
-            program.unconfirmed_steps.clear()
+        has_room = yield from _has_room_for(record_unconfirmed_steps(self))
+        passed_steps = {} if has_room else dict(program.unconfirmed_steps)
+        if (item := program.unconfirmed) is None or (yield from _has_room_for(RecordOfItem(self, item).work())):
+            return passed_steps, program.next
+        return passed_steps, item.number + 1
 
     def _check_eras(self) -> Course[None]:
         """A rerun skips the earlier calls, so each group that has had one must show that it has not gone back."""

@@ -56,7 +56,9 @@ class _NamedTake(Recorded, Leasing):
     def _take(self) -> Course[Any]:
         self.check_arguments()
         yield from self.enter()
-        result: Result | None = _NO_RECORD if self.cannot_have_record() else (yield from self._confirm(0))
+        # A twin may have taken over unnoticed. A take's confirm finds that out before its caller has the item.
+        is_new = self.cannot_have_record() and self.request.effect != "receive"
+        result: Result | None = _NO_RECORD if is_new else (yield from self._confirm(0))
         while result is not None and result.status is Status.LEASE_LOST:
             result = yield from self._try_lease()
         if result is None:

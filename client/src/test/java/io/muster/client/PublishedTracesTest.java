@@ -193,7 +193,7 @@ class PublishedTracesTest {
         if (part instanceof byte[] bytes) {
             return switch (bytes.length) {
                 case LeaseCalls.KEY_BYTES -> "KEY";
-                case 0, Long.BYTES -> bytes.length / Long.BYTES + "keys";
+                case 0, Long.BYTES, 4 * Long.BYTES -> bytes.length / Long.BYTES + "keys";
                 default -> new String(bytes, UTF_8);
             };
         }

@@ -26,6 +26,10 @@ final class CheckpointCall extends Handler implements Line.Starter {
     private @Nullable Call check;
     private @Nullable Call call;
 
+    // Only a checkpoint makes room, and no run that resumes from it comes to items that had none. So it passes them.
+    private boolean passesItem;
+    private long lastPassedDebt;
+
     CheckpointCall(Request<?> request, Series series, Line line, Steps steps, SeenEras seenEras, OpenRequests open) {
         super(request, open);
         this.series = series;
@@ -52,7 +56,7 @@ final class CheckpointCall extends Handler implements Line.Starter {
 
     /** A rerun skips the calls before a checkpoint, so each group that has had one must show that it has not gone back in time. */
     private void prepareStore(long now) {
-        if (series.unconfirmed != null) {
+        if (series.unconfirmed != null && !passesItem) {
             itemsRecord.record(series.unconfirmed, this::recordedItem, now);
             return;
         }
@@ -102,12 +106,9 @@ final class CheckpointCall extends Handler implements Line.Starter {
         return series.isStoreInDoubt;
     }
 
-    /** Only a checkpoint makes room, and no run that resumes from it comes to that item. */
     private void recordedItem(Result result, long now) {
-        if (result.status() == Status.NO_ROOM) {
-            series.settleUnconfirmed(false);
-        }
-        if (series.unconfirmed == null) {
+        passesItem = result.status() == Status.NO_ROOM;
+        if (passesItem || series.unconfirmed == null) {
             prepareStore(now);
         } else {
             leaveWith(result, now);
@@ -116,7 +117,7 @@ final class CheckpointCall extends Handler implements Line.Starter {
 
     private void failedToRecordStep(Result result, long now) {
         if (result.status() == Status.NO_ROOM) {
-            steps.attempts.forgive(now);
+            lastPassedDebt = steps.attempts.lastDebt();
             prepareStore(now);
         } else {
             leaveWith(result, now);
@@ -125,13 +126,14 @@ final class CheckpointCall extends Handler implements Line.Starter {
 
     private CallBody nextStore() {
         byte[] state = Objects.requireNonNull(request.state);
-        byte[] attempts = steps.attempts.save();
+        byte[] attempts = steps.attempts.save(lastPassedDebt);
         ByteWriter keys = new ByteWriter();
         line.keys.save(keys, (long) Limits.MAX_PAYLOAD_BYTES - OVERHEAD_BYTES - state.length - attempts.length);
+        long number = passesItem ? series.next() + 1 : series.next();
         return operation(
                 TurnCalls.STORE,
-                series.next(),
-                series.serialFor(state),
+                number,
+                series.serialFor(number, state),
                 keys.raw(attempts).toArray(),
                 state);
     }
@@ -148,6 +150,7 @@ final class CheckpointCall extends Handler implements Line.Starter {
             calls.add(call);
         } else if (Boolean.TRUE.equals(result.value())) {
             series.checkpointStored();
+            steps.attempts.pass(lastPassedDebt, now);
             leaveWith(result, now);
         } else if (result.isOk() && series.hasSentSeveralStates()) {
             check = Call.unrecorded(operation(TurnCalls.LOAD), this::foundInTheWay);

@@ -49,7 +49,8 @@ final class NamedTake extends LeaseRequest implements Line.Starter {
 
     @Override
     public void start(long now) {
-        if (place.mayHaveRecord()) {
+        // A twin may have taken over unnoticed. A take's confirm finds that out before its caller has the item.
+        if (place.mayHaveRecord() || terms.isForCaller()) {
             lookForRecord(this::ask, now);
         } else {
             ask(now);

@@ -28,7 +28,10 @@ final class Series {
     private long next = 1;
     private long floor = 1;
 
-    /** That of the last checkpoint at {@link #next} that this run has stored or loaded, or 0. */
+    /** The number of the last checkpoint that this run has sent or loaded. */
+    private long checkpointNumber;
+
+    /** That of the last one at that number which it has stored or loaded, or 0. */
     private long serial;
 
     /** The digests of the states that it has sent under the serial after that. Any one of them may be stored. */
@@ -143,7 +146,6 @@ final class Series {
     void settle(int numbersUsed) {
         next += numbersUsed;
         unseen = Math.max(0, unseen - numbersUsed);
-        moveToSerial(0);
         unconfirmed = null;
         doubt = null;
     }
@@ -173,7 +175,11 @@ final class Series {
         }
     }
 
-    long serialFor(byte[] state) {
+    long serialFor(long number, byte[] state) {
+        if (number != checkpointNumber) {
+            checkpointNumber = number;
+            moveToSerial(0);
+        }
         sentStates.add(TurnCalls.digestOfState(state));
         return serial + 1;
     }
@@ -184,7 +190,9 @@ final class Series {
 
     /** Says whether the stored checkpoint is one that this run has sent. If so, its next may replace that. */
     boolean recognize(long number, long storedSerial, byte[] state) {
-        if (number != next || storedSerial != serial + 1 || !sentStates.contains(TurnCalls.digestOfState(state))) {
+        if (number != checkpointNumber
+                || storedSerial != serial + 1
+                || !sentStates.contains(TurnCalls.digestOfState(state))) {
             return false;
         }
         moveToSerial(storedSerial);
@@ -192,6 +200,9 @@ final class Series {
     }
 
     void checkpointStored() {
+        if (checkpointNumber > next) {
+            settle(1);
+        }
         floor = next;
         isStoreInDoubt = false;
         moveToSerial(serial + 1);
@@ -203,7 +214,7 @@ final class Series {
     }
 
     void resumeAt(long number, long savedSerial) {
-        next = floor = number;
+        next = floor = checkpointNumber = number;
         moveToSerial(savedSerial);
         unconfirmed = null;
         doubt = null;

@@ -33,6 +33,7 @@ final class StepAttempts {
     private final class Debt {
         final long serial = ++lastSerial;
         final String key;
+        final int attempt;
         final Identity identity;
         final UnconfirmedItem item;
         boolean isUnderWay;
@@ -40,6 +41,7 @@ final class StepAttempts {
         Debt(String key, UnconfirmedItem item) {
             this.key = key;
             this.item = item;
+            attempt = spent.getOrDefault(TurnCalls.keyOfStep(key), 0);
             identity = identityOf(key);
         }
     }
@@ -83,18 +85,27 @@ final class StepAttempts {
         }
     }
 
-    void forgive(long now) {
-        debts.clear();
+    /** The debts of this moment, which a checkpoint may pass if they have no room. */
+    long lastDebt() {
+        return lastSerial;
+    }
+
+    /** The debts up to this one count as settled. */
+    void pass(long lastDebt, long now) {
+        countUpTo(lastDebt, spent);
+        debts.removeIf(debt -> debt.serial <= lastDebt);
         wake(now);
     }
 
-    /** A key is written once for each attempt. */
-    byte[] save() {
+    /** As they would be after {@link #pass}. A key is written once for each attempt. */
+    byte[] save(long lastDebt) {
+        Map<Long, Integer> counts = new HashMap<>(spent);
+        countUpTo(lastDebt, counts);
         ByteWriter out = new ByteWriter();
-        if (!spent.isEmpty()) {
+        if (!counts.isEmpty()) {
             out.i64(StepKeys.ATTEMPTS_FOLLOW);
         }
-        spent.forEach((key, count) -> {
+        counts.forEach((key, count) -> {
             for (int i = 0; i < count; i++) {
                 out.i64(key);
             }
@@ -107,7 +118,16 @@ final class StepAttempts {
         while (in.hasMore()) {
             spent.merge(in.i64(), 1, Integer::sum);
         }
-        forgive(now);
+        debts.clear();
+        wake(now);
+    }
+
+    private void countUpTo(long lastDebt, Map<Long, Integer> counts) {
+        for (Debt debt : debts) {
+            if (debt.serial <= lastDebt) {
+                counts.merge(TurnCalls.keyOfStep(debt.key), debt.attempt + 1, Math::max);
+            }
+        }
     }
 
     private void send(Debt debt) {

@@ -102,6 +102,18 @@ class RerunStoriesTest extends TaskStory {
         assertThat(receiveAndRelease(late, hasKey)).isEqualTo("y");
     }
 
+    @Test
+    void aRunWhoseTwinHasTakenOverUnnoticedGetsThatOnesItem() {
+        Stream.of("x", "y")
+                .forEach(item -> valueOf(clientOf(c).muster().queue(ON_A).putAsync(item)));
+        SimulatedClient late = clientNamed("ada", c);
+        SimulatedClient ahead = clientNamed("ada", c);
+        Stream.of(late, ahead).forEach(run -> valueOf(run.muster().counter(ON_B).getAsync()));
+        valueOf(ahead.muster().queue(ON_A).takeAsync());
+
+        assertThat(receiveAndRelease(late, false)).isEqualTo("x");
+    }
+
     private Object receiveAndRelease(SimulatedClient run, boolean hasKey) {
         var item = valueOf(queueOf(run, hasKey).receiveAsync());
         valueOf(run.muster().queue(ON_A).releaseAsync(item.lease()));
