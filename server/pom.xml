@@ -26,4 +26,20 @@
     <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- The storage's fixtures are shared as source. -->
+            <id>default-testCompile</id>
+            <configuration>
+              <compileSourceRoots><root>${project.basedir}/src/test/java</root><root>${project.basedir}/../storage/src/fixtures/java</root></compileSourceRoots>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

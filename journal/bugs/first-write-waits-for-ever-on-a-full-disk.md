@@ -8,4 +8,4 @@
 
 **Fix.** Both try again while they wait.
 
-**Test.** That seed, on that commit with this change. `FolderEdit`'s has none, since the disk must fill between its opening and its first sync.
+**Test.** That seed, on that commit with this change. `FolderEditTest` holds the other wait, which never ends without the retry.

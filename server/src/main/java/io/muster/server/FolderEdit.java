@@ -20,7 +20,10 @@ final class FolderEdit implements AutoCloseable {
 
     /** Returns once all that was written is durable. */
     void sync() throws InterruptedIOException {
-        Store store = folder.store();
+        sync(folder.store(), completions);
+    }
+
+    static void sync(Store store, BlockingQueue<Runnable> completions) throws InterruptedIOException {
         store.flush();
         try {
             while (store.synced() < store.written()) {
