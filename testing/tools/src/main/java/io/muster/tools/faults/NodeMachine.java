@@ -138,16 +138,7 @@ final class NodeMachine {
 
     /** Confines the process to the first core that it may use. */
     void slowDown() throws IOException {
-        Processes.Outcome outcome = Processes.run(List.of(
-                "taskset",
-                "-a",
-                "-p",
-                "-c",
-                "" + firstNumberOf("Cpus_allowed_list"),
-                "" + process().pid()));
-        if (outcome.status() != 0) {
-            throw new IOException("could not confine " + this + ": " + outcome.output());
-        }
+        Processes.confine(process().pid(), firstNumberOf("Cpus_allowed_list"));
     }
 
     @Override

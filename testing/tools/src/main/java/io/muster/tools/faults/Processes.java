@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.cli.common.ThisProgram;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -41,6 +43,20 @@ final class Processes {
 
     static Outcome signal(String name, long pid) throws IOException {
         return run(List.of("sh", "-c", "kill -s " + name + " " + pid));
+    }
+
+    /** All its threads, and whatever it starts from now on. */
+    static void confine(long pid, long core) throws IOException {
+        Outcome outcome = run(List.of("taskset", "-a", "-p", "-c", "" + core, "" + pid));
+        if (outcome.status() != 0) {
+            throw new IOException("could not confine process " + pid + ": " + outcome.output());
+        }
+    }
+
+    /** Other scenarios confine their nodes to the first. */
+    static void confineToLastCore(long pid) throws IOException {
+        String status = Files.readString(Path.of("/proc/" + pid + "/status"));
+        confine(pid, Long.parseLong(status.replaceFirst("(?s).*\\nCpus_allowed_list:[^\\n]*?(\\d+)\\n.*", "$1")));
     }
 
     static Process start(List<String> command) throws IOException {

@@ -20,6 +20,7 @@ enum Scenario {
     REDIS_LIMITS(THREE_NODES.withHeapMib(512), 2, RedisLimits::play),
     DAMAGED_FILES(THREE_NODES, 2, DiskFaults::damagedFiles),
     OWN_TYPE(THREE_NODES, 4, UserTypeFaults::play),
+    STARVED(THREE_NODES.withHeapMib(512), 2, Starvation::play),
     BACKUP(THREE_NODES, 3, BackupFaults::backUp),
     RESTORE(THREE_NODES, 2, BackupFaults::restore),
     WORKER_PROCESSES(THREE_NODES, 3, trial -> WorkerProcesses.play(trial, false)),

@@ -101,7 +101,7 @@ final class UserTypeFaults {
         trial.awaitHealthy();
     }
 
-    private static void deploy(Trial trial, Path jar) throws IOException {
+    static void deploy(Trial trial, Path jar) throws IOException {
         trial.expect(
                 OPERATIONS,
                 "`deploy` succeeds, also through a failover",
