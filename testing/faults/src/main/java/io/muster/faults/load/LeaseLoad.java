@@ -145,7 +145,7 @@ public final class LeaseLoad implements Load, LeaseContest.Host {
                 try {
                     long began = System.nanoTime();
                     muster.close();
-                    boolean wasPrompt = System.nanoTime() - began < LeaseContest.PROMPT_CLOSE.toNanos();
+                    boolean wasPrompt = System.nanoTime() - began < DEADLINE.toNanos();
                     onceAnswered(() -> next.accept(wasPrompt ? Closing.PROMPT : Closing.SLOW));
                 } catch (MusterException _) {
                     onceAnswered(() -> next.accept(Closing.THREW));

@@ -27,9 +27,6 @@ import java.util.stream.LongStream;
  * each user's last life has no deadline and must finish, whatever the dead were holding.
  */
 public final class LeaseContest {
-    /** {@code close} tries for a second to release ordinary leases, so one that takes less than this has done so. */
-    public static final Duration PROMPT_CLOSE = Duration.ofMillis(900);
-
     private static final Duration DAY = Duration.ofDays(1);
     private static final int MOST_LIVES = 3;
     private static final long AUDIT_PAUSE_MILLIS = 500;
@@ -54,6 +51,7 @@ public final class LeaseContest {
     private boolean hasKeeper;
 
     public enum Closing {
+        /** It ended before its client's deadline, and so must have released every ordinary lease. */
         PROMPT,
         SLOW,
         THREW

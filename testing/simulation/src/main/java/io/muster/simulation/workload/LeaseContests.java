@@ -124,7 +124,7 @@ public final class LeaseContests implements Workload, LeaseContest.Host {
                 client.muster().close();
                 Closing[] pace = {Closing.SLOW};
                 world.after(
-                        LeaseContest.PROMPT_CLOSE.toNanos(),
+                        DEADLINE.toNanos() - MILLISECOND,
                         () -> pace[0] = client.hasNothingPlanned() ? Closing.PROMPT : Closing.SLOW);
                 client.process().after(DEADLINE.toNanos() + SECOND / 10, () -> {
                     if (client.awaitsAnswers()) {
