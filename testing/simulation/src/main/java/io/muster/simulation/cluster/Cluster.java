@@ -47,6 +47,7 @@ public final class Cluster {
     private final ReplicaAudit audit;
     private final History history;
     private final Disturbances disturbances;
+    private final WriteOrder writeOrder = new WriteOrder();
     private final Operator operator = new Operator(this);
     private final JoinOptions joinOptions = new JoinOptions(this);
     private final List<Machine> machines = new ArrayList<>();
@@ -88,6 +89,10 @@ public final class Cluster {
 
     public History history() {
         return history;
+    }
+
+    public WriteOrder writeOrder() {
+        return writeOrder;
     }
 
     public Disturbances disturbances() {

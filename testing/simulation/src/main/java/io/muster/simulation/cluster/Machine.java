@@ -123,6 +123,10 @@ public final class Machine {
         return cluster.setup().allreduces;
     }
 
+    WriteOrder writeOrder() {
+        return cluster.writeOrder();
+    }
+
     ReplicaAudit audit() {
         return audit;
     }

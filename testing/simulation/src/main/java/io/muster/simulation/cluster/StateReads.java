@@ -17,18 +17,31 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 
-/** Reads the default namespace in states that no node serves. */
+/** Reads states directly, with no node's help. */
 public final class StateReads {
     private StateReads() {}
 
     /** The states are by their first slots. The result is empty if the read was put off. */
     public static Optional<ModelResult> read(NavigableMap<Integer, GroupState> states, ModelRequest look) {
+        CallView call = callOf(CallHeader.DEFAULT_NAMESPACE, look);
+        return read(requireNonNull(states.floorEntry(Slots.of(call))).getValue(), call);
+    }
+
+    static Optional<ModelResult> readIfHeld(GroupState state, long namespace, ModelRequest look) {
+        int slot = Slots.ofName(look.name());
+        return slot >= state.start() && slot < state.end() ? read(state, callOf(namespace, look)) : Optional.empty();
+    }
+
+    private static CallView callOf(long namespace, ModelRequest look) {
         ByteWriter out = new ByteWriter();
-        CallHeader.unrecorded(out, 0, CallHeader.DEFAULT_NAMESPACE);
+        CallHeader.unrecorded(out, 0, namespace);
         Operation.begin(out, look.type(), look.name(), look.method());
-        CallView call = new CallView().wrap(out.array(), 0, out.size());
+        return new CallView().wrap(out.array(), 0, out.size());
+    }
+
+    private static Optional<ModelResult> read(GroupState state, CallView call) {
         List<ModelResult> results = new ArrayList<>();
-        requireNonNull(states.floorEntry(Slots.of(call))).getValue().read(new Envelope(call, 0, 0), new Replies() {
+        state.read(new Envelope(call, 0, 0), new Replies() {
             @Override
             public void send(int origin, long tag, byte[] result) {
                 results.add(ModelResult.decode(result));

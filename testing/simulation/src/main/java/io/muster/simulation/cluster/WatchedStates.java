@@ -218,6 +218,9 @@ final class WatchedStates implements GroupState.Factory {
         private void reportEnd(Envelope envelope, long waiters) {
             reportShortages(envelope);
             Moment ofTasks = MOMENTS_OF_TASKS.get(envelope.call().method().toString());
+            if (ofTasks == Moment.WRITES_APPLIED) {
+                machine.writeOrder().checkAfterWrites(state, machine);
+            }
             if (ofTasks != null) {
                 machine.reached(ofTasks);
             } else if (state.view().waiterCount() < waiters) {

@@ -8,6 +8,7 @@ import io.muster.client.Task;
 import io.muster.client.Tasks;
 import io.muster.simulation.cluster.Disturbances;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.WriteOrder;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.simulation.kernel.Violation;
@@ -71,6 +72,10 @@ final class TaskLevel {
 
     Tasks tasks(Muster muster) {
         return muster.tasks(name, count);
+    }
+
+    void requireOrder(WriteOrder order, long namespace) {
+        order.require(namespace, name + "/earlier", name + "/later");
     }
 
     void noteWorker(SimulatedProcess worker) {

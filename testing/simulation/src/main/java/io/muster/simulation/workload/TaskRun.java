@@ -61,6 +61,7 @@ public final class TaskRun implements Workload {
                         new TaskLevel("waves-" + level, count, dice.oneOf(70, 100, 100) / 100.0, world, dice.split()));
             }
         }
+        levels.forEach(level -> level.requireOrder(cluster.writeOrder(), namespace.generation()));
         Collections.shuffle(levels, dice);
         taskTime = duration / levels.size() / Math.ceilDiv(count, fleet);
         leaseMillis = dice.oneOf(30, 200, 1500);
