@@ -650,6 +650,16 @@ class HistoryTest {
         isBrokenBy(() -> history.began(RUN, "get"), "went on after");
     }
 
+    @Test
+    void aChainsCallThatBeginsOnceItsNamespaceWasSeenGoneMustNotSucceed() {
+        history.chained(RUN, List.of(List.of("add"), List.of("get")));
+        Exchange add = history.sent("ada", RUN, "add", ADD);
+        history.dropAsked(RUN);
+        history.seenGone(RUN);
+        history.began(RUN, "add");
+        isBrokenBy(() -> answer(add, 1), "answered before");
+    }
+
     private void isBrokenBy(Runnable ending, String complaint) {
         assertThatCode(history::check).doesNotThrowAnyException();
         ending.run();

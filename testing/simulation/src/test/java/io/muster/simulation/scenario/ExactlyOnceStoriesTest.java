@@ -1,12 +1,15 @@
 package io.muster.simulation.scenario;
 
 import static io.muster.simulation.cluster.SimulatedNetwork.around;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Muster;
 import io.muster.protocol.Status;
+import io.muster.protocol.TurnCalls;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
@@ -14,6 +17,7 @@ import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.simulation.model.ModelRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -127,6 +131,34 @@ class ExactlyOnceStoriesTest extends Story {
         client.process().resume();
         assertThat(resultOf(unheard).status()).isEqualTo(Status.EXPIRED);
         assertReturns(client.call(ADD), 2);
+    }
+
+    @Test
+    void aCheckpointWhoseRecordIsGoneIsRepeatedAndSucceeds() {
+        SimulatedClient client = clientNamed("ada", a);
+        byte[] state = {7};
+        List<byte[]> stores = new ArrayList<>();
+        client.afterSending(frame -> {
+            if (new String(frame, ISO_8859_1).contains(TurnCalls.STORE)) {
+                stores.add(frame);
+            }
+        });
+        valueOf(client.muster().resumeAsync());
+        Answer unheard = client.follow(client.muster().checkpointAsync(state));
+        assertThat(world.runUntil(() -> !stores.isEmpty(), MINUTE)).isTrue();
+        client.socket().stallReplies(100 * MILLISECOND);
+        assertNoAnswerFor(50 * MILLISECOND, unheard);
+        client.socket().sever();
+        client.process().pause();
+        assertThat(valueOf(clientNamed("ada", b).muster().resumeAsync())).contains(state);
+        world.runFor(30 * SECOND);
+
+        client.process().resume();
+        assertThat(resultOf(unheard).status()).isEqualTo(Status.OK);
+        assertThat(stores)
+                .as("the first, its copy that expires, and the new one")
+                .hasSize(3);
+        assertThat(valueOf(clientNamed("ada", b).muster().resumeAsync())).contains(state);
     }
 
     @Test

@@ -220,6 +220,27 @@ class StagedRoomStoriesTest extends TaskStory {
         assertThat(run.exceptionNow()).isInstanceOf(DidNotHappenException.class);
     }
 
+    @Test
+    void soIsOneThatHasChangedNodesButSentItsWritesOnce() {
+        limit(a, 6 << 20);
+        SimulatedClient worker = clientOf(c);
+        CompletableFuture<Void> work = new CompletableFuture<>();
+        List<Task> begun = new ArrayList<>();
+        CompletableFuture<Void> run = worker.muster().tasks(SET, 2).runAsync(task -> {
+            begun.add(task);
+            task.value(SUM).set(new byte[3_000_000]);
+            return work;
+        });
+        within(SECOND, () -> !begun.isEmpty());
+        c.crash();
+        valueOf(worker.muster().counter(ON_B).getAsync());
+        assertThat(worker.socket().machine()).isNotEqualTo(c);
+        worker.process().run(() -> work.complete(null));
+
+        assertThat(resultOf(worker.follow(run)).status()).isEqualTo(Status.FULL);
+        assertThat(run.exceptionNow()).isInstanceOf(DidNotHappenException.class);
+    }
+
     /** The filler stands for the staged writes of other nodes' workers, which come and go. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
