@@ -48,7 +48,8 @@ public final class CodeRunner {
         Locale.setDefault(Locale.ROOT); // So that String.format and toUpperCase give the same on every machine.
         CodeRunner runner = new CodeRunner();
         long mainThread = Thread.currentThread().threadId();
-        Thread.ofPlatform().name("watchdog").daemon().start(() -> runner.watch(mainThread));
+        Meter meter = Meter.current();
+        Thread.ofPlatform().name("watchdog").daemon().start(() -> runner.watch(mainThread, meter));
         Pipe pipe = new Pipe(new FileInputStream(FileDescriptor.in), new FileOutputStream(FileDescriptor.out));
         try {
             while (true) {
@@ -114,15 +115,17 @@ public final class CodeRunner {
     }
 
     /** The JDK's own loops are not metered, and a thread cannot be stopped, so the process is. */
-    private void watch(long thread) {
+    private void watch(long thread, Meter meter) {
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
         Work watched = null;
+        long trials = 0;
         long cpuNanosAtStart = 0;
         while (true) {
             LockSupport.parkNanos(WATCH_EVERY.toNanos());
             long cpuNanos = threads.getThreadCpuTime(thread);
             Work current = work;
-            if (current == null || !current.equals(watched)) {
+            if (current == null || !current.equals(watched) || meter.trials() != trials) {
+                trials = meter.trials();
                 watched = current;
                 cpuNanosAtStart = cpuNanos;
             } else if (cpuNanos - cpuNanosAtStart > current.cpuLimit.toNanos()) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The class behind a type. Each call gets an instance of its own, made from the object's stored fields, so a call that
- * throws or waits leaves nothing behind.
+ * throws or waits leaves nothing behind. No state is stored until it has been restored on trial, and has come back the same.
  */
 final class Implementation {
     private static final int MAX_STATE_BYTES = 1 << 20;
@@ -42,8 +42,19 @@ final class Implementation {
         constructor.setAccessible(true);
         contract.methods().values().forEach(signature -> signature.method().setAccessible(true));
         fields = new StoredFields(type, fieldsAddedIn);
+    }
+
+    /** Why the class's initial values cannot be stored, or null if they can. */
+    @Nullable
+    String flawOfInitialValues() throws ReflectiveOperationException {
         Meter.current().reset();
-        fields.restore(construct(), Program.BLANK).save(); // A class whose initial values cannot be stored is refused.
+        StoredFields.Instance blank = fields.restore(construct(), Program.BLANK);
+        try {
+            requireComesBack(blank, blank.save());
+            return null;
+        } catch (IllegalArgumentException e) {
+            return "its initial values cannot be stored: " + e.getMessage();
+        }
     }
 
     /** Lets an Error pass, unless it is a wait. */
@@ -78,7 +89,12 @@ final class Implementation {
     private Outcome call(byte[] state, Contract.Signature signature, @Nullable Object[] arguments)
             throws ReflectiveOperationException {
         Meter meter = Meter.current();
-        StoredFields.Instance instance = fields.restore(construct(), state);
+        StoredFields.Instance instance;
+        try {
+            instance = fields.restore(construct(), state);
+        } catch (StoredFields.Misfit e) {
+            throw new Refusal(Status.FAILED, "the stored object does not fit this version's field " + e.getMessage());
+        }
         meter.begin();
         Object returned = signature.method().invoke(instance.object, arguments);
         meter.end();
@@ -90,7 +106,21 @@ final class Implementation {
         // Initial values are stored like any others, since a later version may have different ones.
         byte[] after = instance.save();
         requireWithin("the object's fields", after, MAX_STATE_BYTES);
+        try {
+            requireComesBack(instance, after);
+        } catch (IllegalArgumentException e) {
+            String why = "would leave fields that cannot be stored: " + e.getMessage();
+            return new Outcome(failure(signature.method().getName(), why), state);
+        }
         return new Outcome(result, Arrays.equals(after, state) ? state : after);
+    }
+
+    private void requireComesBack(StoredFields.Instance live, byte[] state) throws ReflectiveOperationException {
+        Meter meter = Meter.current();
+        if (meter.overrun() == null) { // The call fails anyway if there is one.
+            meter.beginTrial();
+            live.requireLike(fields.restore(construct(), state));
+        }
     }
 
     private static @Nullable Object[] decode(Contract.Signature signature, ByteReader in) {

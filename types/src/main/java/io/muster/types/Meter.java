@@ -2,6 +2,7 @@ package io.muster.types;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds one call of deployed code, which {@link Metering} has made to report here. Each thread has its own. */
@@ -21,6 +22,7 @@ public final class Meter {
     private long cpuNanosAtStart;
     private long allocatedAtStart;
     private @Nullable String overrun;
+    private final AtomicLong trials = new AtomicLong();
 
     private Meter() {}
 
@@ -68,6 +70,17 @@ public final class Meter {
         begin();
     }
 
+    /** A new state is restored on trial with the limits of the next call, which will do the same work. */
+    void beginTrial() {
+        reset();
+        trials.incrementAndGet();
+    }
+
+    /** How many have begun. Any thread may ask. */
+    long trials() {
+        return trials.get();
+    }
+
     /** Before a method or constructor. The JVM counts what is allocated, so library calls and all arrays count too. */
     void begin() {
         allocatedAtStart = THREADS.getCurrentThreadAllocatedBytes();
@@ -78,7 +91,8 @@ public final class Meter {
         if (hasAllocatedTooMuch()) {
             throw stop(TOO_MUCH_MEMORY);
         }
-        begin();
+        // Restoring fields makes up to a hundred times their size in garbage, which must not lock a large object.
+        allocatedAtStart = Long.MAX_VALUE;
     }
 
     /** The limit that was passed. It stays set, so code that catches the error gains nothing. */

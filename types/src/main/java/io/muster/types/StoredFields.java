@@ -1,11 +1,10 @@
 package io.muster.types;
 
+import io.muster.client.types.Boxes;
 import io.muster.client.types.Conversion;
 import io.muster.client.types.Order;
-import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -17,8 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,20 @@ import org.jspecify.annotations.Nullable;
 final class StoredFields implements Conversion.Past {
     private record StoredField(Field field, Conversion conversion) {}
 
+    /** A stored value does not fit the field that the message begins with. */
+    static final class Misfit extends IllegalArgumentException {
+        private static final long serialVersionUID = 1L;
+
+        Misfit(String message, Throwable cause) {
+            super(message, cause);
+        }
+    }
+
     /** After a field's name, it marks that a method has given the field another order than its initial value has. */
     private static final String REORDERED = " reordered";
+
+    /** After a field's name, it holds the {@link Boxes} of the value before it. */
+    private static final String BOXES = " boxes";
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -86,6 +99,11 @@ final class StoredFields implements Conversion.Past {
         ByteReader in = new ByteReader(state);
         while (in.hasMore() && in.bool()) {
             values.put(in.text(), Values.read(in));
+        }
+        for (String name : fields.keySet()) {
+            if (values.remove(name + BOXES) instanceof byte[] boxes) {
+                values.put(name, Boxes.put(values.get(name), new ByteReader(boxes)));
+            }
         }
         knewThrough = in.hasMore() ? in.varint() : 0;
         otherShapesUntil.clear();
@@ -183,84 +201,158 @@ final class StoredFields implements Conversion.Past {
         final Object object;
 
         private final Map<Field, Order> initialOrders = new HashMap<>();
-        private final Set<Field> tied = new HashSet<>();
+
+        /** The containers that stay as they were stored, because their items tie in their field's order. */
+        private final Map<Field, Object> tied = new HashMap<>();
 
         private Instance(Object object, InitialValues initial, Map<String, @Nullable Object> values)
                 throws ReflectiveOperationException {
             this.object = object;
             Map<Field, @Nullable Object> constructed = new HashMap<>();
+            Map<Field, List<?>> unsorted = new HashMap<>();
             for (StoredField stored : fields.values()) {
-                constructed.put(stored.field, stored.field.get(object));
-                if (values.containsKey(stored.field.getName())) {
-                    set(stored, values.get(stored.field.getName()));
-                }
-            }
-            for (Field field : initial.inOrderOfNeed()) {
-                Order order = Order.of(constructed.get(field));
+                Field field = stored.field;
+                constructed.put(field, field.get(object));
+                Order order = Order.of(field.get(object));
                 if (order != null) {
                     initialOrders.put(field, order);
                 }
-                if (values.containsKey(field.getName()) && !values.containsKey(field.getName() + REORDERED)) {
-                    if (order != null) {
-                        sort(field, order);
-                    }
-                    if (initial.isReferredTo(field) && !tied.contains(field)) {
-                        field.set(object, InitialValues.refill(constructed.get(field), field.get(object)));
-                    }
+                Object value = values.get(field.getName());
+                List<?> items = order != null && order.kind() == Order.Kind.SET && hasInitialOrder(field, values)
+                        ? fitting(field, () -> stored.conversion.unsortedItemsOf(value))
+                        : null;
+                if (items != null) {
+                    unsorted.put(field, items); // Only its order may say which of them are the same.
+                    field.set(object, new LinkedHashSet<>(items));
+                } else if (values.containsKey(field.getName())) {
+                    set(stored, value, constructed.get(field));
                 }
             }
+            for (Field field : initial.inOrderOfNeed()) {
+                if (!hasInitialOrder(field, values)) {
+                    continue;
+                }
+                Order order = initialOrders.get(field);
+                List<?> items = unsorted.get(field);
+                if (order != null && items != null && !fill(field, order, items)) {
+                    set(
+                            Objects.requireNonNull(fields.get(field.getName())),
+                            values.get(field.getName()),
+                            constructed.get(field));
+                    items = null;
+                }
+                if (order != null && items == null) {
+                    sort(field, order);
+                }
+                if (initial.isReferredTo(field) && !tied.containsKey(field)) {
+                    field.set(object, InitialValues.refill(constructed.get(field), field.get(object)));
+                }
+            }
+        }
+
+        private static boolean hasInitialOrder(Field field, Map<String, @Nullable Object> values) {
+            return values.containsKey(field.getName()) && !values.containsKey(field.getName() + REORDERED);
         }
 
         /** Items that were stored without this order may tie in it. The field then stays as it was stored, and loses none. */
         private void sort(Field field, Order order) throws IllegalAccessException {
             Object value = field.get(object);
-            if (value == null || (order.comparator() == null && Order.of(value) != null)) {
-                return;
+            if (value != null
+                    && (order.comparator() != null || Order.of(value) == null)
+                    && !fill(field, order, value)) {
+                tied.put(field, value);
             }
-            Object sorted = order.fill(value);
-            if (sizeOf(sorted) == sizeOf(value)) {
-                field.set(object, sorted);
-            } else {
-                tied.add(field);
+        }
+
+        /** Returns false, and leaves the field alone, if the order would not hold all of the contents. */
+        private boolean fill(Field field, Order order, Object contents) throws IllegalAccessException {
+            Object sorted;
+            try {
+                sorted = order.fill(contents);
+            } catch (RuntimeException e) {
+                throw new Misfit(field.getName() + ": sorting it threw " + e, e);
             }
+            if (sizeOf(sorted) < sizeOf(contents)) {
+                return false;
+            }
+            field.set(object, sorted);
+            return true;
         }
 
         private static int sizeOf(Object container) {
             return container instanceof Map<?, ?> map ? map.size() : ((Collection<?>) container).size();
         }
 
-        private void set(StoredField stored, @Nullable Object value) throws IllegalAccessException {
-            try {
-                Object restored = stored.conversion.fromValue(value, stored.field.getName());
-                // Release 0.3.0 did not say that a field declared as a Collection held a set. One with repeats may
-                // have been a list by then, and must lose none.
-                boolean wasSet = value instanceof List
-                        && restored instanceof List<?> items
-                        && stored.field.get(object) instanceof Set
-                        && new HashSet<>(items).size() == items.size();
-                stored.field.set(object, wasSet ? new LinkedHashSet<>((List<?>) restored) : restored);
-            } catch (IllegalArgumentException e) {
-                throw new Refusal(
-                        Status.FAILED, "the stored object does not fit this version's field " + e.getMessage());
-            }
+        private void set(StoredField stored, @Nullable Object value, @Nullable Object initial)
+                throws IllegalAccessException {
+            Object restored = fitting(stored.field, () -> stored.conversion.fromValue(value));
+            // Release 0.3.0 did not say that a field declared as a Collection held a set. One with repeats may
+            // have been a list by then, and must lose none.
+            boolean wasSet = value instanceof List
+                    && restored instanceof List<?> items
+                    && initial instanceof Set
+                    && new HashSet<>(items).size() == items.size();
+            stored.field.set(object, wasSet ? new LinkedHashSet<>((List<?>) restored) : restored);
         }
 
         byte[] save() throws IllegalAccessException {
             ByteWriter out = new ByteWriter();
             for (StoredField stored : fields.values()) {
+                String name = stored.field.getName();
                 try {
-                    Values.write(
-                            out.bool(true).text(stored.field.getName()),
-                            stored.conversion.toValue(toStore(stored.field)));
+                    Object value = stored.conversion.toValue(toStore(stored.field));
+                    Values.write(out.bool(true).text(name), value);
+                    byte[] boxes = Boxes.of(value);
+                    if (boxes.length > 0) {
+                        Values.write(out.bool(true).text(name + BOXES), boxes);
+                    }
                 } catch (IllegalArgumentException e) {
                     throw blame(stored.field, e);
                 }
                 if (isReordered(stored.field)) {
-                    Values.write(out.bool(true).text(stored.field.getName() + REORDERED), true);
+                    Values.write(out.bool(true).text(name + REORDERED), true);
                 }
             }
             out.bool(false);
             return (lastChangedIn == 0 ? out : out.varint(lastChangedIn)).toArray();
+        }
+
+        /** Throws {@link IllegalArgumentException}, naming the field, unless the other instance would act as this one. */
+        void requireLike(Instance restored) throws IllegalAccessException {
+            Likeness likeness = new Likeness(object, restored.object);
+            for (StoredField stored : fields.values()) {
+                Object live = stored.field.get(object);
+                Object other = stored.field.get(restored.object);
+                try {
+                    refuse(
+                            isTied(stored.field)
+                                    ? likeness.differenceOfContents(live, other)
+                                    : likeness.difference(live, other));
+                } catch (IllegalArgumentException e) {
+                    throw blame(stored.field, e);
+                }
+            }
+            for (StoredField stored : fields.values()) {
+                try {
+                    if (!isTied(stored.field)) {
+                        refuse(likeness.differenceOfComparators(
+                                Order.of(stored.field.get(object)), Order.of(stored.field.get(restored.object))));
+                    }
+                } catch (IllegalArgumentException e) {
+                    throw blame(stored.field, e);
+                }
+            }
+        }
+
+        private static void refuse(@Nullable String difference) {
+            if (difference != null) {
+                throw new IllegalArgumentException(difference);
+            }
+        }
+
+        @SuppressWarnings("ReferenceEquality") // A container that a method put there keeps its own order.
+        private boolean isTied(Field field) throws IllegalAccessException {
+            return tied.containsKey(field) && tied.get(field) == field.get(object);
         }
 
         /** The initial order is left out, as the constructor gives it again. */
@@ -276,7 +368,7 @@ final class StoredFields implements Conversion.Past {
         private boolean isReordered(Field field) throws IllegalAccessException {
             Object value = field.get(object);
             Order initial = initialOrders.get(field);
-            return value != null && initial != null && !tied.contains(field) && !initial.equals(Order.of(value));
+            return value != null && initial != null && !isTied(field) && !initial.equals(Order.of(value));
         }
     }
 
@@ -289,6 +381,14 @@ final class StoredFields implements Conversion.Past {
             }
         } catch (IllegalArgumentException e) {
             throw blame(field, e);
+        }
+    }
+
+    private static <T> @Nullable T fitting(Field field, Supplier<@Nullable T> restoring) {
+        try {
+            return restoring.get();
+        } catch (IllegalArgumentException e) {
+            throw new Misfit(field.getName() + ": " + e.getMessage(), e);
         }
     }
 

@@ -104,6 +104,10 @@ public final class TypeJar implements Program {
                     "one class must implement " + contract.face().getName() + ", not " + found.size());
         }
         Implementation type = new Implementation(contract, found.getFirst(), history.of(contract.name()));
+        String flaw = type.flawOfInitialValues();
+        if (flaw != null) {
+            flaws.put(contract.name(), flaw);
+        }
         if (type.fields.transientField() != null) {
             flaws.put(
                     contract.name(),

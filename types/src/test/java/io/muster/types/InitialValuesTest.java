@@ -87,7 +87,8 @@ class InitialValuesTest {
                 "Map<String, Object> m = new HashMap<>(); List<Long> f = List.of();",
                 "m.put(\"a\", List.of(new TreeMap<>(Collections.reverseOrder())));");
 
-        assertThat(new String(result, StandardCharsets.UTF_8)).contains("an order cannot be stored in an Object");
+        assertThat(new String(result, StandardCharsets.UTF_8))
+                .contains("Code.m: a map in reverse order would come back");
     }
 
     @Test

@@ -35,6 +35,8 @@ class NewVersionTest {
     Object f = Map.of("a", Map.of("x", 1)); | record I(long x) {} record R(I a) {} R f; | R[a=I[x=1]]
     record I(Long x) {} Map<String, I> f = Map.of("a", new I(1L)); | record I(Long x) {} record R(I a) {} R f; | R[a=I[x=1]]
     List<Long> f = List.of(2L, 1L); | Set<Long> f; | [2, 1]
+    Object f = 7; | long f; | 7
+    List<Object> f = List.of(7, 0.5f, (short) 1); | List<Double> f; | [7.0, 0.5, 1.0]
     long f = 1L << 60; | double f; | 1.152921504606847E18
     Map<String, Long> f = Map.of("-1", 1L); | Map<Long, Long> f; | {-1=1}
     """)
@@ -162,6 +164,21 @@ class NewVersionTest {
         deployAs050("Set<Long> f;");
         assertThat(call()).contains(MISFIT, "repeated items");
         assertThat(deployAndCall("List<Long> f;")).isEqualTo("[7, 7]");
+    }
+
+    @Test
+    void aSetThatLosesItsOrderDoesNotFoldRecordsThatAreEqual() throws IOException {
+        String record = """
+            record R(long a, List<Long> b) {
+                public boolean equals(Object o) { return o instanceof R; }
+                public int hashCode() { return 0; }
+            }
+            """;
+        String sorted = record + "Set<R> f = new TreeSet<>(Comparator.comparingLong(R::a));"
+                + "{ f.add(new R(1, null)); f.add(new R(2, null)); }";
+        String stored = deployAndCall(sorted);
+        assertThat(deployAndCall(record + "Set<R> f;")).contains(MISFIT, "repeated items");
+        assertThat(deployAndCall(sorted)).isEqualTo(stored);
     }
 
     @ParameterizedTest

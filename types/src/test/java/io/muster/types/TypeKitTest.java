@@ -98,7 +98,6 @@ class TypeKitTest {
             Code(int n) {}                                                   | constructor without parameters
             static final long BROKEN = Long.parseLong("x");                  | does not load
             static class Second extends Code {}                              | one class must implement
-            List<Long> few = new ArrayList<>() { public boolean add(Long x) { return false; } }; | cannot be stored
             """)
     void aJarThatBreaksARuleIsRefused(String member, String message) throws IOException {
         byte[] jar = Jars.probe(scratch, ADDS + member);

@@ -4,26 +4,27 @@ import io.muster.protocol.Limits;
 import io.muster.protocol.NdArray;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
+import io.muster.protocol.Values;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -60,7 +61,19 @@ public final class Conversion {
     private final Function<Object, Object> encode;
     private final Function<Object, Object> decode;
 
+    /** Of a stored collection's items. */
+    private final @Nullable Conversion element;
+
     private Conversion(Class<?> declared, Function<Object, Object> encode, Function<Object, Object> decode) {
+        this(declared, encode, decode, null);
+    }
+
+    private Conversion(
+            Class<?> declared,
+            Function<Object, Object> encode,
+            Function<Object, Object> decode,
+            @Nullable Conversion element) {
+        this.element = element;
         this.declared = declared;
         this.encode = encode;
         this.decode = decode;
@@ -103,8 +116,10 @@ public final class Conversion {
             return past != null && past.isReshaped(path);
         }
 
-        void requireAllKept(Set<?> set, long stored, Type item) {
-            if (set.size() < stored && past != null && (!mayBecomeEqual(item) || past.hasOtherItems(path))) {
+        void requireAllKept(Set<?> set, int items, Object stored, Type item) {
+            if (set.size() < items
+                    && past != null
+                    && (!mayBecomeEqual(item) || past.hasOtherItems(path) || losesRecords(set, stored, item))) {
                 throw new IllegalArgumentException("a Set cannot hold its repeated items");
             }
         }
@@ -120,14 +135,28 @@ public final class Conversion {
     }
 
     public @Nullable Object toValue(@Nullable Object object) {
-        return object == null ? null : encode.apply(object);
+        return object == null ? null : encode.apply(unboxed(object));
     }
 
     public @Nullable Object fromValue(@Nullable Object value) {
         if (value == null && declared.isPrimitive() && declared != void.class) {
             throw new IllegalArgumentException("expected " + declared + ", not null");
         }
-        return value == null ? null : decode.apply(value);
+        return value == null ? null : decode.apply(unboxed(value));
+    }
+
+    /** All of a stored collection's items, or null if the value is none, or names an order of its own. */
+    public @Nullable List<?> unsortedItemsOf(@Nullable Object value) {
+        Object items = value instanceof Map<?, ?> marked && marked.size() == 1
+                ? marked.get(marked.containsKey(LISTED) ? LISTED : DISTINCT)
+                : value;
+        return element == null || items == null
+                ? null
+                : elements(items).map(element::fromValue).toList();
+    }
+
+    private Object unboxed(Object value) {
+        return declared == Object.class ? value : Boxes.plain(value);
     }
 
     private static Conversion of(Type type, Place place) {
@@ -138,10 +167,11 @@ public final class Conversion {
             Class<?> raw = (Class<?>) generic.getRawType();
             Type[] parameters = generic.getActualTypeArguments();
             if (parameters.length == 1) {
-                Conversion collection = ofCollection(raw, of(parameters[0], place.inside("")));
+                Conversion element = of(parameters[0], place.inside(""));
+                Conversion collection = ofCollection(raw, element);
                 return place.isStored()
-                        ? collection.keepingRepeats(place, parameters[0]).keepingKind(place, parameters[0])
-                        : collection.inOrderOfPolling();
+                        ? collection.keepingKind(place, parameters[0], element)
+                        : collection.inOrderOfPolling().refusingEqualItems();
             }
             if (raw.isAssignableFrom(TreeMap.class)) {
                 Conversion map = ofMap(raw, parameters[0], of(parameters[1], place.inside("")));
@@ -149,8 +179,7 @@ public final class Conversion {
             }
         } else if (type instanceof Class<?> plain) {
             if (plain == Object.class && place.isStored()) {
-                return new Conversion(plain, Conversion::requireNaturalOrders, Function.identity())
-                        .refusingMarks(place);
+                return new Conversion(plain, Function.identity(), Conversion::withTreeMaps).refusingMarks(place);
             }
             return plain.isRecord() ? ofRecord(plain, place) : ofSimple(plain);
         }
@@ -190,30 +219,36 @@ public final class Conversion {
         return new Conversion(type, Function.identity(), decode);
     }
 
-    @SuppressWarnings("JdkObsolete") // No other deque takes a null.
     private static Conversion ofCollection(Class<?> type, Conversion element) {
-        Supplier<Collection<@Nullable Object>> empty = Stream.<Supplier<Collection<@Nullable Object>>>of(
-                        ArrayList::new, LinkedHashSet::new, ArrayDeque::new)
-                .filter(maker -> Collection.class.isAssignableFrom(type) && type.isInstance(maker.get()))
-                .findFirst()
-                .orElseThrow(() -> unsupported(type));
+        Supplier<Collection<@Nullable Object>> empty = emptyOf(type);
         return new Conversion(
                 type,
                 items -> Order.valuesOf((Collection<?>) items, element::toValue),
-                value -> elements(value)
-                        .map(element::fromValue)
-                        .collect(Collectors.toCollection(needsLinks(type, value) ? LinkedList::new : empty)));
+                value -> collect(elements(value).map(element::fromValue).toList(), type, empty));
     }
 
-    /** An ArrayDeque could not take back a null that has been stored. */
-    private static boolean needsLinks(Class<?> type, Object value) {
-        return (type == Queue.class || type == Deque.class) && elements(value).anyMatch(Objects::isNull);
+    private static Supplier<Collection<@Nullable Object>> emptyOf(Class<?> type) {
+        return Stream.<Supplier<Collection<@Nullable Object>>>of(ArrayList::new, LinkedHashSet::new, ArrayDeque::new)
+                .filter(maker -> Collection.class.isAssignableFrom(type) && type.isInstance(maker.get()))
+                .findFirst()
+                .orElseThrow(() -> unsupported(type));
+    }
+
+    @SuppressWarnings("JdkObsolete") // No other deque takes a null.
+    private static Collection<?> collect(List<?> items, Class<?> type, Supplier<Collection<@Nullable Object>> empty) {
+        Collection<@Nullable Object> all = isQueue(type) && items.contains(null) ? new LinkedList<>() : empty.get();
+        all.addAll(items);
+        return all;
+    }
+
+    private static boolean isQueue(Class<?> type) {
+        return type == Queue.class || type == Deque.class;
     }
 
     /** An argument or result arrives as a plain queue. */
     private Conversion inOrderOfPolling() {
         Function<Object, Object> polling = items -> encode.apply(
-                items instanceof PriorityQueue<?> queue
+                Backing.unwrap(items) instanceof PriorityQueue<?> queue
                         ? Stream.generate(new PriorityQueue<>(queue)::poll)
                                 .limit(queue.size())
                                 .toList()
@@ -221,7 +256,20 @@ public final class Conversion {
         return declared == Queue.class ? new Conversion(declared, polling, decode) : this;
     }
 
-    /** Whether one version's set can store repeats: an Integer beside a Long, or containers that were changed in it. */
+    /** An argument or result arrives as a plain set, which would keep only one of them. */
+    private Conversion refusingEqualItems() {
+        Function<Object, Object> checking = items -> {
+            Collection<?> all = (Collection<?>) items;
+            if (Order.of(all) != null && new HashSet<>(all).size() < all.size()) {
+                throw new IllegalArgumentException(
+                        "a sorted Set that holds equal items cannot be sent: declare a List");
+            }
+            return encode.apply(items);
+        };
+        return Set.class.isAssignableFrom(declared) ? new Conversion(declared, checking, decode) : this;
+    }
+
+    /** Whether a release could store repeats in a set: an Integer beside a Long, or containers that were changed in it. */
     private static boolean mayBecomeEqual(Type item) {
         return item == Object.class
                 || item instanceof ParameterizedType
@@ -231,58 +279,66 @@ public final class Conversion {
                                 .anyMatch(component -> mayBecomeEqual(component.getGenericType())));
     }
 
-    private Conversion keepingRepeats(Place place, Type item) {
-        return new Conversion(declared, encode, value -> {
-            Object items = decode.apply(value);
-            if (items instanceof Set<?> set) {
-                place.requireAllKept(set, elements(value).count(), item);
-            }
-            return items;
-        });
+    /** A record's own {@code equals} may join items that were stored as different ones. */
+    private static boolean losesRecords(Set<?> set, Object stored, Type item) {
+        return item instanceof Class<?> type
+                && type.isRecord()
+                && elements(stored)
+                                .map(Values::result)
+                                .map(ByteBuffer::wrap)
+                                .distinct()
+                                .count()
+                        > set.size();
     }
 
     /** A collection whose declared type does not tell its kind is stored in a map, under that kind's name. */
-    private Conversion keepingKind(Place place, Type item) {
-        Function<Object, Object> marking = items -> {
-            if (Order.LIFO_QUEUE.isInstance(items)) {
-                return Map.of(STACKED, encode.apply(items));
-            }
-            Order order = Order.of(requireStandard(items));
-            if (order != null && order.kind() == Order.Kind.SET) {
-                List<?> unsorted =
-                        new ArrayList<>((Collection<?>) items); // An item may have been changed in its place.
-                requireNoTies((Set<?>) order.fill(unsorted), unsorted);
-            }
-            if (order == null
-                    && !(declared.isAssignableFrom(ArrayList.class)
-                            && declared.isAssignableFrom(LinkedHashSet.class))) {
-                return encode.apply(items);
-            }
-            return Map.of(order != null ? order.name() : items instanceof Set ? DISTINCT : LISTED, encode.apply(items));
+    @SuppressWarnings("JdkObsolete") // A LinkedList comes back as one.
+    private Conversion keepingKind(Place place, Type item, Conversion element) {
+        Supplier<Collection<@Nullable Object>> empty = emptyOf(declared);
+        Function<Object, Object> marking = wrapped -> {
+            Object items = Backing.unwrap(wrapped);
+            String kind = kindOf(items);
+            return kind == null ? encode.apply(items) : Map.of(kind, encode.apply(items));
         };
-        return new Conversion(declared, marking, value -> {
-            if (!(value instanceof Map<?, ?> marked) || marked.size() != 1) {
-                return decode.apply(value);
+        Function<Object, Object> restoring = value -> {
+            Map.Entry<?, ?> mark = value instanceof Map<?, ?> map && map.size() == 1
+                    ? map.entrySet().iterator().next()
+                    : null;
+            Object stored = mark == null ? value : mark.getValue();
+            List<?> items = elements(stored).map(element::fromValue).toList();
+            Object marked = mark == null
+                    ? null
+                    : switch ((String) mark.getKey()) {
+                        case LISTED -> isQueue(declared) ? new LinkedList<>(items) : null;
+                        case DISTINCT -> new LinkedHashSet<>(items);
+                        case STACKED -> Collections.asLifoQueue(new LinkedList<>(items));
+                        default -> Order.named((String) mark.getKey()).fill(items);
+                    };
+            // A later version may declare another kind.
+            Object all = marked != null && declared.isInstance(marked) ? marked : collect(items, declared, empty);
+            if (all instanceof Set<?> set) {
+                requireNoTies(set, items);
+                place.requireAllKept(set, items.size(), stored, item);
             }
-            String kind = (String) marked.keySet().iterator().next();
-            Collection<?> plain =
-                    (Collection<?>) decode.apply(marked.values().iterator().next());
-            Object items = switch (kind) {
-                case LISTED -> plain;
-                case DISTINCT -> new LinkedHashSet<>(plain);
-                case STACKED -> Collections.asLifoQueue(new ArrayDeque<>(plain));
-                default -> Order.named(kind).fill(plain);
-            };
-            if (items instanceof Set<?> set && declared.isInstance(set)) {
-                requireNoTies(set, plain);
-                place.requireAllKept(set, plain.size(), item);
-            }
-            return declared.isInstance(items) ? items : plain; // A later version may declare another kind.
-        });
+            return all;
+        };
+        return new Conversion(declared, marking, restoring, element);
+    }
+
+    private @Nullable String kindOf(Object items) {
+        Order order = Order.of(items);
+        if (order != null) {
+            return order.name();
+        } else if (Order.isStack(items)) {
+            return STACKED;
+        } else if (declared.isAssignableFrom(ArrayList.class) && declared.isAssignableFrom(LinkedHashSet.class)) {
+            return items instanceof Set ? DISTINCT : LISTED;
+        }
+        return isQueue(declared) && items instanceof List ? LISTED : null; // An ArrayDeque would refuse a later null.
     }
 
     private static void requireNoTies(Set<?> set, Collection<?> items) {
-        if (set.size() < items.size() && set.size() < new LinkedHashSet<>(items).size()) {
+        if (set.size() < items.size() && set.size() < new HashSet<>(items).size()) {
             throw new IllegalArgumentException("a sorted Set cannot hold items that tie in its order");
         }
     }
@@ -290,7 +346,7 @@ public final class Conversion {
     /** A map in another order than the natural one is stored in a list, after that order's name. */
     private Conversion keepingOrder() {
         Function<Object, Object> marking = map -> {
-            Order order = Order.of(requireStandard(map));
+            Order order = Order.of(map);
             return order == null || order.comparator() == null
                     ? encode.apply(map)
                     : List.of(order.name(), encode.apply(map));
@@ -344,28 +400,14 @@ public final class Conversion {
         return declared == Map.class ? this : new Conversion(declared, checking, decode);
     }
 
-    /** What is declared as an Object is stored as a plain value, which has no place for an order. */
-    private static Object requireNaturalOrders(Object value) {
-        Order order = Order.of(value);
-        if (order != null && order.comparator() != null) {
-            throw new IllegalArgumentException("an order cannot be stored in an Object: declare the map's own type");
+    private static Object withTreeMaps(Object value) {
+        Function<Object, @Nullable Object> inner = item -> item == null ? null : withTreeMaps(item);
+        if (value instanceof List<?> items) {
+            List<@Nullable Object> copy = new ArrayList<>(items);
+            copy.replaceAll(inner::apply);
+            return copy;
         }
-        if ((value instanceof Map<?, ?> map ? map.values() : value) instanceof Collection<?> items) {
-            items.stream().filter(Objects::nonNull).forEach(Conversion::requireNaturalOrders);
-        }
-        return value;
-    }
-
-    /** A container comes back as one of the JDK's, without whatever its own class added. */
-    private static Object requireStandard(Object container) {
-        for (Class<?> own = container.getClass(); own.getClassLoader() != null; own = own.getSuperclass()) {
-            if (Stream.<Member>concat(Arrays.stream(own.getDeclaredMethods()), Arrays.stream(own.getDeclaredFields()))
-                    .anyMatch(member -> !member.isSynthetic())) {
-                throw new IllegalArgumentException(
-                        own.getName() + " cannot be stored: use one of the JDK's collections");
-            }
-        }
-        return container;
+        return value instanceof Map<?, ?> map ? convert(map, Function.identity(), inner) : value;
     }
 
     /** The command line and Python send a list of numbers as a vector. */

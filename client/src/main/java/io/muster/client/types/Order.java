@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -34,14 +35,15 @@ public record Order(Kind kind, @Nullable Comparator<Object> comparator) {
         MAP
     }
 
-    static final Class<?> LIFO_QUEUE =
+    private static final Class<?> LIFO_QUEUE =
             Collections.asLifoQueue(new ArrayDeque<>()).getClass();
 
     private static final String REVERSED = "-reversed";
 
     /** Null unless it sorts itself. */
     @SuppressWarnings("unchecked") // It is used only on the container's own elements.
-    public static @Nullable Order of(@Nullable Object container) {
+    public static @Nullable Order of(@Nullable Object wrapped) {
+        Object container = wrapped == null ? null : Backing.unwrap(wrapped);
         if (container instanceof SortedSet<?> set) {
             return of(Kind.SET, (Comparator<Object>) set.comparator());
         } else if (container instanceof PriorityQueue<?> queue) {
@@ -49,13 +51,20 @@ public record Order(Kind kind, @Nullable Comparator<Object> comparator) {
         } else if (container instanceof SortedMap<?, ?> map) {
             return of(Kind.MAP, (Comparator<Object>) map.comparator());
         }
-        // A wrapper, as from Collections.synchronizedSet, shows its order only here.
+        // A view, or a wrapper that cannot be opened, shows its order only here.
         if ((container instanceof Map<?, ?> map ? map.keySet() : container) instanceof Set<?> keys
                 && keys.spliterator().hasCharacteristics(Spliterator.SORTED)) {
             return of(container instanceof Map ? Kind.MAP : Kind.SET, (Comparator<Object>)
                     keys.spliterator().getComparator());
         }
-        return container instanceof EnumSet ? of(Kind.SET, null) : null;
+        boolean ofEnums =
+                container instanceof EnumSet || (container instanceof Set && Backing.of(container) instanceof EnumMap);
+        return ofEnums ? of(Kind.SET, null) : null;
+    }
+
+    /** Whether it is a queue that gives its newest item first. */
+    public static boolean isStack(@Nullable Object container) {
+        return container != null && LIFO_QUEUE.isInstance(Backing.unwrap(container));
     }
 
     private static Order of(Kind kind, @Nullable Comparator<Object> comparator) {
@@ -65,7 +74,7 @@ public record Order(Kind kind, @Nullable Comparator<Object> comparator) {
     /** Whether copying a stored container's contents into another keeps their order. Any map is stored in natural order. */
     public static boolean areAlike(@Nullable Object container, @Nullable Object stored) {
         Order order = of(container);
-        return !LIFO_QUEUE.isInstance(stored)
+        return !isStack(stored)
                 && (Objects.equals(order, of(stored))
                         || (order == null && new Order(Kind.MAP, null).equals(of(stored))));
     }
@@ -112,7 +121,8 @@ public record Order(Kind kind, @Nullable Comparator<Object> comparator) {
         }
         return items.stream()
                 .map(toValue)
-                .sorted(Comparator.comparing(Values::result, Arrays::compareUnsigned))
+                .sorted(Comparator.comparing(Values::result, Arrays::compareUnsigned)
+                        .thenComparing(Boxes::of, Arrays::compare))
                 .toList();
     }
 

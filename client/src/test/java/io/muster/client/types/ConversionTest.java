@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** Arguments and results. */
@@ -25,6 +27,29 @@ class ConversionTest {
         assertThat(arrived.queue()).containsExactly(1L, 5L, 9L);
         assertThat(arrived.map().keySet()).containsExactly(9L, 10L);
         assertThat(sent.queue()).hasSize(3);
+    }
+
+    record Due(long at) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Due;
+        }
+
+        @Override
+        public int hashCode() {
+            return 0;
+        }
+    }
+
+    record Timetable(Set<Due> all) {}
+
+    @Test
+    void aSortedSetThatWouldArriveWithFewerItemsIsRefused() {
+        Set<Due> all = new TreeSet<>(Comparator.comparingLong(Due::at));
+        all.addAll(List.of(new Due(1), new Due(2)));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Conversion.of(Timetable.class).toValue(new Timetable(all)))
+                .withMessageContaining("declare a List");
     }
 
     @Test

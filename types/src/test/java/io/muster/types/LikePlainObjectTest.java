@@ -1,0 +1,190 @@
+package io.muster.types;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.ext.deployed.Program;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Values;
+import java.io.IOException;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A deployed object answers as the same class does as a plain object, or else refuses the call and changes nothing. */
+class LikePlainObjectTest {
+    private static final int BATCHES = Integer.getInteger("types.batches", 2);
+    private static final int CLASSES_PER_BATCH = 60;
+    private static final int CALLS = 30;
+    private static final String REFUSED = "cannot be stored";
+
+    @TempDir
+    Path scratch;
+
+    @Test
+    void generatedFieldsAndCalls() throws Exception {
+        int refused = 0;
+        for (int first = 0; first < BATCHES * CLASSES_PER_BATCH; first += CLASSES_PER_BATCH) {
+            List<GeneratedClass> classes = IntStream.range(first, first + CLASSES_PER_BATCH)
+                    .mapToObj(GeneratedClass::new)
+                    .toList();
+            String source = classes.stream().map(type -> type.source).collect(Collectors.joining());
+            try (Twins twins = new Twins(GeneratedClass.SHARED + source)) {
+                for (GeneratedClass type : classes) {
+                    long[] seeds = new Random(type.name.hashCode()).longs(CALLS).toArray();
+                    List<String> refusals = twins.refusals(type.name, seeds, type.source);
+                    if (type.isLawful) {
+                        assertThat(refusals).as(type.source).isEmpty();
+                    }
+                    refused += refusals.size();
+                }
+            }
+        }
+        assertThat(refused).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    record J(long id, long due, List<String> tags) { public boolean equals(Object o) { return o instanceof J; } public int hashCode() { return 0; } } Set<J> f = new TreeSet<>(Comparator.comparingLong(J::due)); | f.add(new J(1, n, List.of())); return "" + f;
+    record J(long due) { public boolean equals(Object o) { return o instanceof J; } public int hashCode() { return 0; } } Set<J> f = new TreeSet<>(Comparator.comparingLong(J::due)); | f.add(new J(n)); return "" + f;
+    Set<Object> f = new HashSet<>(); | return f.add(7) + " " + f.add(7L) + f.add(0.1f) + f.size();
+    record K(Object id) {} Set<K> f = new HashSet<>(); | return "" + f.add(new K(7));
+    Object f = io.muster.protocol.NdArray.of(new long[2], 2); | return "" + ((io.muster.protocol.NdArray) f).shape()[0];
+    io.muster.protocol.NdArray f = io.muster.protocol.NdArray.of(new long[2], 2), g = io.muster.protocol.NdArray.of(new long[1]), h = io.muster.protocol.NdArray.unsigned(new short[600], 2, 300).inBlocksOf(256); | return f + " " + g + h;
+    Queue<Long> f = Collections.checkedQueue(new PriorityQueue<>(), Long.class); | f.add(9 - n); return "" + f.peek();
+    Collection<Long> f = Collections.synchronizedCollection(new HashSet<>()); | return "" + f.add(1L);
+    enum T { A, B, C, D, E } Set<T> f = Collections.newSetFromMap(new EnumMap<>(T.class)); | f.add(T.values()[4 - (int) n]); return "" + f;
+    List<Long> rank = List.of(3L, 1L, 4L, 0L, 2L); Set<Long> f = new TreeSet<>(Comparator.comparing(rank::indexOf)); | f.add(n); return "" + f;
+    record R(List<Long> a, Set<Long> b, Map<Long, Long> c) { R { a = List.copyOf(a); b = Set.copyOf(b); c = Map.copyOf(c); } } List<R> f = new ArrayList<>(); | f.add(new R(List.of(n), Set.of(n, 9L, 8L), Map.of(n, n))); return "" + f.size();
+    List<Long> f = new ArrayList<>(List.of(1L, 2L)); | f.add(n); f = f.subList(1, f.size()).reversed(); return "" + f;
+    """)
+    void whatTheManualAllowsIsKept(String fields, String body) throws Exception {
+        assertThat(refusalsOf(fields, body)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    Map<Long, Long> m = new TreeMap<>(); Set<Long> f = new TreeSet<>(Comparator.comparing(m::get)); | if (n == 2) m.put(1L, 0L); else { m.put(n, -n); f.add(n); } return "" + f; | f: a set with a comparator would come back as a linked set
+    Map<Long, Long> m = new TreeMap<>(); Set<Long> f = new TreeSet<>(Comparator.comparing(m::get)); | if (n == 2) m.put(1L, 7L); else { m.put(n, -n); f.add(n); } return "" + f; | another order
+    Map<Long, Long> m = new TreeMap<>(); Queue<Long> f = new PriorityQueue<>(Comparator.comparing(m::get)); | if (n == 2) m.remove(1L); else { m.put(n, -n); f.add(n); } return "" + f; | f: sorting it threw
+    Map<Long, Long> m = new TreeMap<>(); Set<Long> f = new TreeSet<>(Comparator.comparing(m::get)); | if (n == 2) m = new TreeMap<>(m); else { m.put(n, -n); f.add(n); } return "" + f; | its comparator reads
+    record R(List<Long> a) { R { if (a.isEmpty()) throw new IllegalStateException("empty"); } } R f = new R(new ArrayList<>(List.of(1L))); | if (n == 2) f.a().clear(); return "" + f; | empty
+    record R(long cents) { R { cents *= 100; } } R f; | if (n == 2) f = new R(1); return "" + f; | in cents, the Long 100 would come back as the Long 10000
+    Set<List<Long>> f = new HashSet<>(List.of(new ArrayList<>(), new ArrayList<>(List.of(1L)))); | if (n == 2) f.forEach(List::clear); return "" + f.size(); | 2 items would come back as 1
+    Object f = 1L; | if (n == 2) f = new ArrayList<Long>() { public int size() { return 0; } }; return ""; | use one of the JDK's collections
+    """)
+    void aCallWhoseStateWouldNotComeBackIsRefused(String fields, String body, String why) throws Exception {
+        assertThat(refusalsOf(fields, body)).singleElement().asString().contains(why);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    List<Long> few = new ArrayList<>() { public boolean add(Long x) { return false; } };
+    Set<Long> few = Collections.newSetFromMap(new LinkedHashMap<>() { protected boolean removeEldestEntry(Map.Entry<Long, Boolean> e) { return size() > 2; } });
+    """)
+    void aDeployIsRefusedIfItsInitialValuesWouldNotComeBack(String field) throws IOException {
+        TypeJar jar = new TypeJar(Jars.probe(scratch, field + "public long poke(long n) { return n; }"));
+        assertThat(jar.flaws().get("probe")).contains("Code.few", REFUSED);
+    }
+
+    @Test
+    void whatRestoringAllocatesIsNotChargedToTheCall() {
+        Meter meter = Meter.current();
+        meter.reset();
+        meter.end();
+        assertThat(new byte[65 << 20]).isNotEmpty();
+        Meter.allocate(1 << 20);
+        assertThat(meter.overrun()).isNull();
+    }
+
+    private List<String> refusalsOf(String fields, String body) throws Exception {
+        String source = """
+            @SharedType("one") interface Ione { String go(long n); }
+            class Cone implements Ione { %s public String go(long n) { %s } }
+            """.formatted(fields, body);
+        try (Twins twins = new Twins(source)) {
+            return twins.refusals("one", LongStream.range(0, 5).toArray(), source);
+        }
+    }
+
+    /** One jar, deployed and plain. */
+    private final class Twins implements AutoCloseable {
+        private final TypeJar deployed;
+        private final URLClassLoader plain;
+
+        Twins(String source) throws IOException {
+            byte[] jar = Jars.of(scratch, source);
+            deployed = new TypeJar(jar);
+            Path file = Files.write(Files.createTempFile(scratch, "plain", ".jar"), jar);
+            plain = new URLClassLoader(
+                    new URL[] {file.toUri().toURL()}, getClass().getClassLoader());
+        }
+
+        /** Makes the calls. The plain object is given only those that the deployed one accepted. */
+        List<String> refusals(String type, long[] arguments, String source) throws ReflectiveOperationException {
+            List<String> refusals = new ArrayList<>();
+            List<Long> accepted = new ArrayList<>();
+            byte[] state = Program.BLANK;
+            for (long argument : arguments) {
+                ByteWriter out = new ByteWriter();
+                Values.write(out, argument);
+                Program.Run run = deployed.run(type, state, "go", new ByteReader(out.toArray()));
+                Object answer = Values.in(run.result());
+                String text = new String(run.result(), UTF_8);
+                accepted.add(argument);
+                if (answer == null && text.contains(REFUSED)) {
+                    refusals.add(text);
+                } else {
+                    assertThat(answer)
+                            .as("%s after %s of %s", text, accepted, source)
+                            .isEqualTo(plainAnswer(type, accepted));
+                }
+                if (answer == null) {
+                    assertThat(run.state()).isSameAs(state);
+                    accepted.removeLast();
+                }
+                state = run.state();
+            }
+            return refusals;
+        }
+
+        /** Null if the last call throws. */
+        private @Nullable Object plainAnswer(String type, List<Long> arguments) throws ReflectiveOperationException {
+            Constructor<?> constructor = plain.loadClass("C" + type).getDeclaredConstructor();
+            Method go = constructor.getDeclaringClass().getMethod("go", long.class);
+            constructor.setAccessible(true);
+            go.setAccessible(true);
+            Object object = constructor.newInstance();
+            Object answer = null;
+            try {
+                for (long argument : arguments) {
+                    answer = go.invoke(object, argument);
+                }
+                return answer;
+            } catch (InvocationTargetException _) {
+                return null;
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            plain.close();
+        }
+    }
+}
