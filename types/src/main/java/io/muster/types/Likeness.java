@@ -26,7 +26,7 @@ final class Likeness {
             "java\\.util\\.(ImmutableCollections\\$|Collections\\$(Unmodifiable|Singleton|Empty|Copies)).*");
 
     /** For each restored container, the live one for which it stands. */
-    private final Map<Object, Object> originals = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Object> originals = new IdentityHashMap<>();
 
     private boolean isInComparator;
     private Set<Object> stored = Set.of();
