@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.node.env.Inflow;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapMemoryTest {
     private static final long MIB = 1 << 20;
@@ -13,6 +14,7 @@ class HeapMemoryTest {
     private long garbage;
     private long now;
     private int collections;
+    private long collectingMillis = 40;
     private HeapMemory heap = heapOf(256 * MIB);
 
     @Test
@@ -48,6 +50,22 @@ class HeapMemoryTest {
         assertThat(admitted(Inflow.CLIENTS_CALL, 16 * MIB)).isEqualTo(1);
     }
 
+    /** The sizes are those of a full node, and the collections as long as a starved core makes them. */
+    @Test
+    @ExpectedToFail("garbage counts as used, and is collected for only a tenth of the time")
+    void fortyEightMergesEnterAFullHeapWithinTheirDeadline() {
+        used = 126 * MIB;
+        collectingMillis = 500;
+        int admitted = 0;
+        for (; now < 25_000; now += 10) {
+            if (heap.tryAdmit(Inflow.CLIENTS_CALL, 2 * MIB)) {
+                admitted++;
+                garbage += 12 * MIB;
+            }
+        }
+        assertThat(admitted).isGreaterThanOrEqualTo(48);
+    }
+
     @Test
     void aLargeHeapIsNeitherHeldBackNorCollected() {
         heap = heapOf(512 * MIB);
@@ -67,6 +85,6 @@ class HeapMemoryTest {
     private void collect() {
         garbage = 0;
         collections++;
-        now += 40;
+        now += collectingMillis;
     }
 }

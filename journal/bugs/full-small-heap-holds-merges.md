@@ -1,0 +1,28 @@
+# Large merges into a full small heap miss their deadlines (C10, open)
+
+**Found by** the [check of the store](../checking-the-store.md), whose two runs never finished.
+
+**How it shows.** 48 workers keep merging 2 MiB each, with a deadline of 25 s, into heaps of 256 MiB that are 99% full. The machine's 32 cores had a load of 100 to 145. Each figure is one run of 20 or 30 s.
+
+| Nodes | Merges | 0.5.0: calls, longest | This release |
+|---|---|---|---|
+| Three | Integers into a new key that all share | 136, 18.6 s | 215, 11.8 s |
+| Three | Floats into old keys | 149, 18.2 s | 210, 12.4 s |
+| Three, at most a third full | The same | | 1,199, 3.7 s |
+| One | Integers into a new key | 183, 19.8 s | 218, 18.0 s |
+| One, confined to one busy core | The same | 195, 18.7 s | 194, 20.6 s |
+| One, confined to one busy core | Floats into old keys | 142, of which 8 got `NO_ANSWER` at 25 s | 177, 23.8 s |
+
+All other calls in the full heaps got `FULL`. Every run ended, and no node died. So it repeats on 0.5.0, and nothing has fixed it: this release came within 1.2 s of the deadline.
+
+**Cause.** It is `HeapMemory`, and not the division of room, as we had guessed. A full node holds 126 MiB after a collection, and the total is 160 MiB. A few calls' garbage fills that gap, and then
+calls trickle in until the next full collection, for which a tenth of the time is allowed. The longer a collection takes, the fewer calls a second come in, and 48 writers queue for them.
+
+| Weighed, and not built | Why |
+|---|---|
+| Refuse by size at the door of a full node | Merges into keys that exist add nothing, and must succeed. 553 did in one run. |
+| A shorter gap after a shorter call | It lets the heap rise by about 24 MiB, where [the margin is thin](buffers-together-kill-node.md), and only moves the number of writers at which deadlines pass. |
+
+A fix must make a long call leave less garbage, so that the total is seldom passed.
+
+**Test.** `HeapMemoryTest.fortyEightMergesEnterAFullHeapWithinTheirDeadline` is expected to fail. It is a model, in which only full collections free garbage.
