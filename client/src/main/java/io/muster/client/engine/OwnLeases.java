@@ -138,7 +138,7 @@ final class OwnLeases {
             OwnLease lease = renewed.iterator().next();
             renewed.remove(lease);
             renewLater(lease, now);
-            renew(lease, now);
+            renew(lease, false, now);
             lease.atRenewal.accept(now);
         }
     }
@@ -162,7 +162,7 @@ final class OwnLeases {
     }
 
     /** A renewal that begins before the grant may overtake the request, so its failure shows nothing. */
-    private void renew(OwnLease lease, long now) {
+    private void renew(OwnLease lease, boolean isRepeat, long now) {
         ClockReading began = readClocks(now);
         boolean wasGranted = lease.number != 0;
         if (wasGranted && lease.isRenewalUnanswered) { // It may be behind large calls.
@@ -175,6 +175,8 @@ final class OwnLeases {
                 lease.renewedAt(began);
             } else if (wasGranted && result.showsEndOfLease()) {
                 stopRenewing(lease);
+            } else if (result.status() == Status.EXPIRED && !isRepeat && renewed.contains(lease)) {
+                renew(lease, true, then); // An idle client's next renewal would have as old a stamp.
             }
         };
         calls.expireAt(call(lease, listener, "renew", lease.key), now + TERM);
