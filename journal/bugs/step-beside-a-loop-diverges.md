@@ -19,6 +19,8 @@ They now go with the checkpoint's state. Among its other keys, whose length orde
 
 **Cost.** One more step for each numbered call that follows both a loop and a step. It keeps eight bytes for each key, and needs two groups, as any step does.
 A checkpoint before that call has eight bytes for each of the loops' keys. Past 2^19 steps inside loops, a faithful run can still be refused, so
-`test_a_step_may_fall_inside_a_loop_that_has_had_very_many` is expected to fail.
+`test_a_step_may_fall_inside_a_loop_that_has_had_very_many` is expected to fail. It is a refusal, and never a wrong answer.
+To count a full set as holding every key would turn it into one, and a higher cap only moves the limit while every checkpoint grows. What looks sound, but has not been built, is to
+record each full set under a step of its own, keep only that step's name, and fetch it when a key is missing.
 
 **Tests.** `RerunStoriesTest.aStepMayComeBesideALoopInOneRunAndOutsideItInAnother` and the one after it, and five in `python/tests/test_places.py`.

@@ -120,7 +120,10 @@ class Checkpoint(_OnCheckpoint):
 
     def _check_eras(self) -> Course[None]:
         """A rerun skips the earlier calls, so each group that has had one must show that it has not gone back."""
-        if slots := self.program.seen_eras.used_slots():
+        seen = self.program.seen_eras
+        self.program.fork_results.hand_news_to(seen.of_forks)
+        seen.note_forks()
+        if slots := seen.used_slots():
             operation = frames.operation(frames.target("$turns", self.program.name), "check-eras", tuple(slots))
             call = Call(operation, frames.LOGGED)
             if (result := (yield from self.make(call))).status and self.program.left_in_doubt:

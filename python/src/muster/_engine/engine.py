@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import os
+
 from .._errors import FIRST_SEND_AGAIN, DidNotHappenError, MusterError, Status
 from .._typing import Any
 from .._wire import frames
@@ -89,6 +91,9 @@ class Engine:
         if engine.tracker.program is not None and self.tracker.program is not None:
             engine.tracker.program.inherited = True
             engine.tracker.program.left_in_doubt = self.tracker.program.left_in_doubt
+            if (inherited := self.tracker.program.fork_results).pid != os.getpid():
+                results = engine.tracker.program.fork_results = inherited.in_fork()
+                engine.seen_eras.on_result = results.add
         return engine
 
     def known_namespace(self) -> int:

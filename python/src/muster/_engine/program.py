@@ -12,6 +12,7 @@ from .._wire import primitives
 from .._wire.frames import Result
 from . import outcomes
 from .eras import SeenEras
+from .fork_results import ForkResults
 from .items import AttemptsSoFar, Received, Unconfirmed
 from .keys import Keys, key_of
 from .procedures import Course, Procedure, Procedures, RequestFailedError, misuse
@@ -35,6 +36,7 @@ class Program:
     def __init__(self, name: str, seen_eras: SeenEras, release_notes: ReleaseNotes, so_far: AttemptsSoFar) -> None:
         self.name = name
         self.seen_eras = seen_eras
+        self.fork_results = ForkResults()
         self.release_notes = release_notes
         self.encoded_name = primitives.name("a client's name", name)
         #: In a forked child or a pickled copy, whose calls would take the numbers of the original's.
