@@ -121,7 +121,9 @@ public final class Server implements PeerNetwork.Receiver {
         folder = new Bootstrap(settings, listener).admitted(folder, nodeThread);
         NodeIdentity identity = Objects.requireNonNull(folder.identity());
         ByteBuffer startNote = folder.store().startNote();
-        FailedStarts.noteEnding(startNote, LastRun.replace(settings.data().resolve(FileNames.LAST_RUN)));
+        if (!folder.trial().isOn()) { // An earlier release's folder is left as it is, and keeps no note.
+            FailedStarts.noteEnding(startNote, LastRun.replace(settings.data().resolve(FileNames.LAST_RUN)));
+        }
         Thread onSignal = new Thread(() -> FailedStarts.noteStop(startNote));
         Runtime.getRuntime().addShutdownHook(onSignal);
         Server server;
