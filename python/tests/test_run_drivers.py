@@ -532,19 +532,12 @@ with muster.Run(NAME, workers=1) as run:
     assert program(text).split() == ["ImportError", "0", "20", "300"]
 
 
-@pytest.mark.parametrize(
-    ("source", "function"),
-    [
-        ("def price(): return 1", "price"),
-        ("class Shop:\n    @staticmethod\n    def price(): return 1\nprice = lambda: Shop.price()", "Shop.price"),
-    ],
-    ids=["function", "method"],
-)
-def test_no_worker_answers_for_a_module_that_was_patched_from_its_edited_file(program, tmp_path, source, function):
-    """That is how IPython's `%autoreload` follows an edit."""
+@pytest.mark.parametrize("patch", ["pricing.price.__code__ = (lambda: 20).__code__", "pricing.RATE = 20"])
+def test_no_worker_answers_for_a_module_that_autoreload_has_patched(program, tmp_path, patch):
+    source = "RATE = 1\ndef price(): return RATE"
     (tmp_path / "pricing.py").write_text(source)
     text = f"""
-import importlib, pathlib, pricing
+import importlib, pathlib, pricing, types
 
 def show():
     future = run.executor.submit(lambda: pricing.price())
@@ -554,12 +547,46 @@ with muster.Run(NAME, workers=1) as run:
     show()
     pathlib.Path(pricing.__file__).write_text({source.replace("1", "20")!r})
     show()
-    pricing.{function}.__code__ = (lambda: 20).__code__
+    sys.modules["IPython.extensions.autoreload"] = types.ModuleType("autoreload")
+    {patch}
     show()
     importlib.reload(pricing)
     show()
 """
     assert program(text).split() == ["1", "1", "ImportError", "20"]
+
+
+def test_a_run_loads_no_lazy_module(program, tmp_path):
+    (tmp_path / "plots.py").write_text("import a_library_that_is_missing")
+    text = """
+import importlib.util
+spec = importlib.util.find_spec("plots")
+spec.loader = importlib.util.LazyLoader(spec.loader)
+sys.modules["plots"] = importlib.util.module_from_spec(spec)
+spec.loader.exec_module(sys.modules["plots"])
+with muster.Run(NAME, workers=1) as run:
+    print(run.executor.submit(pow, 3, 2).result())
+"""
+    assert program(text) == "9"
+
+
+@pytest.mark.parametrize(
+    ("later", "outcome"), [("pass", "1"), ("path.write_text('price = lambda: 20')", "ImportError")]
+)
+def test_the_version_of_a_module_that_was_loaded_by_its_path_is_known(program, tmp_path, later, outcome):
+    text = f"""
+import importlib.util, pathlib
+path = pathlib.Path({str(tmp_path / "pricing.py")!r})
+path.write_text("def price(): return 1")
+spec = importlib.util.spec_from_file_location("pricing", path)
+pricing = sys.modules["pricing"] = importlib.util.module_from_spec(spec)
+spec.loader.exec_module(pricing)
+{later}
+with muster.Run(NAME, workers=1) as run:
+    future = run.executor.submit(pricing.price)
+    print(type(future.exception()).__name__ if future.exception() else future.result())
+"""
+    assert program(text) == outcome
 
 
 def test_a_call_that_meets_another_version_is_not_made(program, tmp_path):

@@ -11,6 +11,7 @@ import sys
 from _thread import get_ident
 from contextlib import suppress
 from contextvars import ContextVar
+from importlib.machinery import SourceFileLoader
 
 from ._typing import TYPE_CHECKING, Any, Callable
 
@@ -64,6 +65,17 @@ def _note(spec: ModuleSpec | None) -> None:
             witnessed[spec.name] = spec, digest_on_disk(spec)
 
 
+def _create_module(loader: Any, spec: Any) -> Any:
+    """A module that is loaded by its path passes no finder. Its name may be another's, so its spec keeps the note."""
+    if witnessed.get(spec.name, (None,))[0] is not spec and not is_standard(spec) and not installation_of(spec):
+        spec._muster_digest = digest_on_disk(spec)
+    return _create_plain_module(loader, spec)
+
+
+def digest_when_loaded(spec: ModuleSpec) -> str | None:
+    return getattr(spec, "_muster_digest", None)
+
+
 def digest_on_disk(spec: Any) -> str | None:
     """By the hash in Python's own bytecode files, which needs no import."""
     with suppress(Exception):
@@ -83,6 +95,8 @@ def is_standard(spec: ModuleSpec) -> bool:
 
 _witness = _Witness()
 sys.meta_path.insert(0, _witness)
+_create_plain_module = SourceFileLoader.create_module
+SourceFileLoader.create_module = _create_module  # type: ignore[method-assign, assignment]
 os.register_at_fork(after_in_child=_witness._searches.clear)
 for _name in "muster", "muster._typing", __name__:  # They have only just been read.
     _note(sys.modules[_name].__spec__)

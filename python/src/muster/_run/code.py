@@ -14,9 +14,8 @@ from functools import cached_property
 from importlib.machinery import EXTENSION_SUFFIXES, ExtensionFileLoader, ModuleSpec, PathFinder
 from typing import NamedTuple
 
-from .._import_witness import digest_on_disk, installation_of, is_standard, witnessed
+from .._import_witness import digest_on_disk, digest_when_loaded, installation_of, is_standard, witnessed
 from .import_times import earliest_import_of
-from .patches import is_patched
 from .pickling import digest_of
 
 #: For an installed file that changed about when it was imported.
@@ -97,13 +96,14 @@ class Imports:
         self.look()
 
     def look(self, imported_since: float = math.inf) -> Code:
+        """IPython's `%autoreload` may patch a driver's module from its edited file, and leaves no sign that it has."""
         code = self._look_at_imports(imported_since)
-        if self._with_installed:  # Only drivers are edited as they run.
+        if "IPython.extensions.autoreload" not in sys.modules or self._with_installed:
             return code
         patched = {
             spec.name: module._replace(digest=_DOUBTFUL + _PROCESS)
             for spec in self._latest[2]
-            if (module := code.modules.get(spec.name)) and is_patched(spec, module.digest)
+            if (module := code.modules.get(spec.name)) and digest_on_disk(spec) != module.digest
         }
         return Code({**code.modules, **patched}) if patched else code
 
@@ -177,6 +177,8 @@ def _as_imported(spec: ModuleSpec, imported_since: float = math.inf) -> str | No
         seen, digest = known.get(spec.name, (None, None))
         if seen is spec:
             return digest
+    if loaded := digest_when_loaded(spec):
+        return loaded
     digest = digest_on_disk(spec)
     with suppress(OSError):  # It may be in an archive.
         changed_at = os.stat(str(spec.origin)).st_ctime
