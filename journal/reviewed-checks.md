@@ -140,29 +140,40 @@ Commit d823a8b0 was read by someone other than its author. With `CI` set it leav
 
 ## The nineteen checks that had become weaker by 0.5.0
 
-These mends have yet to be read by someone other than their author.
+The first mends have had [a second reading](second-readings.md). The later work on 1, 4, 8, 9, 10, 13, 14, 15 and 18 has not.
 
 | | Check | Outcome | Shown by |
 |---|---|---|---|
-| 1 | `SimulatedWorker` | Mended earlier, in 4e8278a71. Two tries at a story never made the checkpoint expire, so none was kept. | The published trace fails if the client does not repeat it. |
+| 1 | `SimulatedWorker` | The excuse went in 4e8278a71. `aCheckpointWhoseRecordIsGoneIsRepeatedAndSucceeds` holds a checkpoint's answer for six times as long as records are kept. | The story gets `EXPIRED` if the client does not repeat it. |
 | 2 | `OpenSeedsTest` | Mended earlier. Three seeds' cause is fixed, and `ManyTwinsTest` holds the fourth's. | Reading |
 | 3 | Failures asserted as right | The long delete was mended in a22c1fbe6 and 06f559216, and unnumbered Redis takes are refused. The rest have no fix. | Reading |
-| 4 | `BulkRounds` | It gets no extra time, and has fewer workers on the narrowest logs. The bytes logged are not bounded. | No bug was planted. |
+| 4 | `BulkRounds` | It gets no extra time, and has fewer workers on the narrowest logs. `BulkRoundsCostTest` bounds its logged bytes and its time, with no faults. | Combining nothing fails the first bound, and a window of a quarter the second. `WindowStoriesTest` had missed that window. |
 | 5 | Homes' turns | At 1 MiB/s, neither of two busy homes may lead by over three calls of a hundred. | A line that keeps its turn fails. |
 | 6 | `SimulatedClient` | A client is led to a member for one connection, and only if it was sent no member's address. One client in eight has a DNS name. | Ignoring the addresses in `MOVE_ON` fails the sleeper's story. |
-| 7 | `ReplicaAudit` | A copy loses its credit for an entry that it logs again. It keeps entries that the original had not synced, which its own disk has durably. | `ReplicaAuditTest` |
-| 8 | `DiskLosses` | A second disk is harmed beside an unproven copy, which is no excuse if the cluster was healthy. Every copy must be proven in the end. Only one of 200 aimed seeds reached the second fault. | A flag that sticks fails 9 seeds of 24. |
-| 9 | `UserTypesIT` on two cores | Not mended. | |
-| 10 | `StagedRoomStoriesTest` | An unsure worker must also have sent one `finish` over two connections. | Not shown. The one planted bug passed. |
+| 7 | `ReplicaAudit` | A copy loses its credit for an entry that it logs again. It rightly keeps entries that the original had not synced, as is said below. | `ReplicaAuditTest` |
+| 8 | `DiskLosses` | A second disk is harmed beside an unproven copy, which is no excuse if the cluster was healthy. Every copy must be proven in the end. Seeds seldom get there, so `DiskLossesTest` wipes a second disk both before and after the cluster is healthy. | A flag that sticks fails that story, and 9 seeds of 24. |
+| 9 | `UserTypesIT` on two cores | The full suite's scenario `starved` runs its load on one core beside four spinners, and requires an answer every two minutes. It is not in CI, since it takes minutes and would starve other tests. | STARVED |
+| 10 | `StagedRoomStoriesTest` | An unsure worker must also have sent one `finish` over two connections. A new story moves a worker before its only `finish`. | Marking every call after a lost connection as a retry fails both stories. Two plants that leave every refused `finish` unsure fail the old one. |
 | 11 | `FullHeapsIT` | The first refused call is repeated after the checkpoint, and must give its vector. | No bug was planted. |
 | 12 | `RefillBesideReadsTest` | The refill must end within 500 simulated ms of its last chunk. It takes 280. | No bug was planted. |
-| 13 | `LeaseContest` | A prompt close must have ended every ordinary lease, which [found a bug](bugs/expired-release-is-dropped.md). Some simulated holders keep a lease for three terms after the faults. A put in doubt calls nothing off. | Releasing nothing, and renewing nothing, each fail at least 3 seeds of 24. |
-| 14 | `TaskLevel` | Levels with waves are added to the ordered ones. | Not shown. Letting all staged pieces go side by side passed 24 seeds. |
-| 15 | `TaskRun` | A lapse needs a fault since the worker joined the level, and a last task takes three leases with no faults. A fault at any node still counts for every worker. | Renewing nothing fails 1 seed of 74. |
+| 13 | `LeaseContest` | A close that ends before its client's deadline must have ended every ordinary lease, which [found a bug](bugs/expired-release-is-dropped.md). Some simulated holders keep a lease for three terms after the faults. A put in doubt calls nothing off. | Releasing nothing, and renewing nothing, each fail at least 3 seeds of 24. Giving up after a second fails 1 of 40. |
+| 14 | `TaskLevel` | Levels with waves are added to the ordered ones. The onlooker was nearly blind, since its two reads are a round trip apart. `WriteOrder` now looks at each replica whenever it has applied staged writes. | Letting all staged pieces go side by side had passed 24 seeds. It now fails seeds 4, 11, 18 and 19 of the first 24. |
+| 15 | `TaskRun` | A lapse needs a fault since the worker joined the level. A last task takes three leases with no faults, beside a second worker, without which a lapse seldom showed. `SparedWorkerStoriesTest` allows no lapse when a bystander is harmed. | Renewing nothing fails all five stories, and NORENEW. |
 | 16 | `RedisStopIT` | It requires `WITHDRAWN` again, which the port already gave. | No bug was planted. |
 | 17 | `Takes` | An item may return only if its `put` was on the wire. Python's test checks the order of the other items. | `HistoryTest`, `ConfirmsTest` |
-| 18 | `RandomChains` | It repeats the chain in doubt under its first identities. Beginnings are still not recorded once the namespace has gone. | No bug was planted. |
+| 18 | `RandomChains` | It repeats the chain in doubt under its first identities. A call that begins once its namespace was seen gone must not succeed. | `HistoryTest` |
 | 19 | `RerunsTest` | It runs 40 programs again. | |
+
+Five things stay as they are, because a stricter check would fail sound runs.
+
+- **A seed does not bound the bytes that are logged (4).** Merges are combined only if they come together, and each failover logs retries again. A sound run may log every merge singly, and more than once.
+- **A copy keeps its credit for entries that the original had not synced (7).** Copying reads the page cache, and the copy's files are durable, so it really has them. It counts only while a recovered replica there holds the entry.
+  One that had not reached the files is not in its log, and loses the credit when it is logged.
+- **A close that runs to its client's deadline is exempt (13).** The manual promises no more than that wait, and the leases' group may be down for all of it.
+- **In a seed, a fault at any node excuses every worker's lapse (15).** Renewals may pass through a junction, which any node can be, and two drawn setups of three use junctions in small clusters. A silent junction can take 1.5 s to be given up, which is the whole lease.
+  The stories use no junctions.
+- **Beginnings are not recorded once a namespace was seen gone (18).** Refused calls use no numbers, so later calls carry the same ones, and a beginning could be put down to the wrong call.
+  Nothing is lost by that: such a call counts as never begun, so the history fails if it succeeds, or if a read shows its effect.
 
 `OldPipelinesTest` does check that a refused trial leaves no snapshot, and fails if a trial may save.
 

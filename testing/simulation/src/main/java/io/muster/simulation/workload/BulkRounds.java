@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
  */
 public final class BulkRounds implements Workload {
     private static final int ROUNDS = 4;
+    public static final long BYTES_PER_WORKER = (long) ROUNDS * Frames.BULK_BYTES;
     private static final int RARE_KEYS = 3;
     private static final int FEWEST_WORKERS = 4;
     private static final long MOST_LOGGING_NANOS = 80 * SECOND;
@@ -36,10 +37,14 @@ public final class BulkRounds implements Workload {
     private int finished;
 
     public BulkRounds(Cluster cluster, Setup setup, Dice dice) {
+        long workersThatFit = MOST_LOGGING_NANOS / setup.nanosToLog(BYTES_PER_WORKER);
+        this(cluster, Math.clamp(workersThatFit, FEWEST_WORKERS, dice.between(FEWEST_WORKERS, 12)), dice);
+    }
+
+    public BulkRounds(Cluster cluster, int workers, Dice dice) {
         this.cluster = cluster;
         this.dice = dice;
-        long workersThatFit = MOST_LOGGING_NANOS / setup.nanosToLog((long) ROUNDS * Frames.BULK_BYTES);
-        workers = Math.clamp(workersThatFit, FEWEST_WORKERS, dice.between(FEWEST_WORKERS, 12));
+        this.workers = workers;
         mostPause = dice.spread(1, 300 * MILLISECOND);
         Arrays.fill(vector, ELEMENT);
         IntStream.range(0, workers).forEach(this::launch);

@@ -269,6 +269,7 @@ public final class TaskRun implements Workload {
         longLevel = new TaskLevel("long", 1, 0, world, dice.split());
         levels.add(longLevel);
         work(newWorker(), levels.size() - 1);
+        work(newWorker(), levels.size() - 1); // A lapse shows only if somebody else wants the task.
         watch(driver, levels.size() - 1, true);
     }
 

@@ -39,13 +39,21 @@ class SparedWorkerStoriesTest extends TaskStory {
         Answer run = worker.follow(tasksOf(worker, 1)
                 .withLease(Duration.ofSeconds(1))
                 .withMaxAttempts(1)
+                .withoutDuplicates()
                 .runAsync(task -> {
                     task.counter(ON_B).add(1);
                     CompletableFuture<Void> end = new CompletableFuture<>();
                     worker.process().after(6 * SECOND, () -> end.complete(null));
                     return end;
                 }));
-        world.runFor(SECOND / 2);
+        world.runFor(SECOND / 4);
+        // A lapse shows only if somebody else wants the task.
+        SimulatedClient rival = clientOnlyOf(a);
+        Answer rivalsRun = work(
+                rival,
+                tasksOf(rival, 1).withMaxAttempts(1).withoutDuplicates(),
+                task -> task.counter(ON_B).add(100));
+        world.runFor(SECOND / 4);
         assertThat(cluster.newestMap().groupOwning(Slots.ofName(SET)).nodes()).doesNotContain(bystander.id());
 
         switch (harm) {
@@ -56,7 +64,7 @@ class SparedWorkerStoriesTest extends TaskStory {
             case STALLED_DISK -> bystander.drive().stall(10 * SECOND);
         }
 
-        assertAllSucceed(List.of(run));
+        assertAllSucceed(List.of(run, rivalsRun));
         assertThat(valueOf(worker.muster().counter(ON_B).getAsync())).isEqualTo(1);
     }
 }
