@@ -152,13 +152,13 @@ The first mends have had [a second reading](second-readings.md). The later work 
 | 6 | `SimulatedClient` | A client is led to a member for one connection, and only if it was sent no member's address. One client in eight has a DNS name. | Ignoring the addresses in `MOVE_ON` fails the sleeper's story. |
 | 7 | `ReplicaAudit` | A copy loses its credit for an entry that it logs again. It rightly keeps entries that the original had not synced, as is said below. | `ReplicaAuditTest` |
 | 8 | `DiskLosses` | A second disk is harmed beside an unproven copy, which is no excuse if the cluster was healthy. Every copy must be proven in the end. Seeds seldom get there, so `DiskLossesTest` wipes a second disk both before and after the cluster is healthy. | A flag that sticks fails that story, and 9 seeds of 24. |
-| 9 | `UserTypesIT` on two cores | The full suite's scenario `starved` runs its load on one core beside four spinners, and requires an answer every two minutes. It is not in CI, since it takes minutes and would starve other tests. | STARVED |
+| 9 | `UserTypesIT` on two cores | The full suite's scenario `starved` runs its load on one core beside four spinners, and requires an answer every two minutes. It is not in CI, since it takes minutes and would starve other tests. | It passed twice, at a load of about 100 on 32 cores. Answers stopped for at most 5 s, but single calls took up to 41 s. So starvation alone can make that test slow, and no hang was found. |
 | 10 | `StagedRoomStoriesTest` | An unsure worker must also have sent one `finish` over two connections. A new story moves a worker before its only `finish`. | Marking every call after a lost connection as a retry fails both stories. Two plants that leave every refused `finish` unsure fail the old one. |
 | 11 | `FullHeapsIT` | The first refused call is repeated after the checkpoint, and must give its vector. | No bug was planted. |
 | 12 | `RefillBesideReadsTest` | The refill must end within 500 simulated ms of its last chunk. It takes 280. | No bug was planted. |
 | 13 | `LeaseContest` | A close that ends before its client's deadline must have ended every ordinary lease, which [found a bug](bugs/expired-release-is-dropped.md). Some simulated holders keep a lease for three terms after the faults. A put in doubt calls nothing off. | Releasing nothing, and renewing nothing, each fail at least 3 seeds of 24. Giving up after a second fails 1 of 40. |
 | 14 | `TaskLevel` | Levels with waves are added to the ordered ones. The onlooker was nearly blind, since its two reads are a round trip apart. `WriteOrder` now looks at each replica whenever it has applied staged writes. | Letting all staged pieces go side by side had passed 24 seeds. It now fails seeds 4, 11, 18 and 19 of the first 24. |
-| 15 | `TaskRun` | A lapse needs a fault since the worker joined the level. A last task takes three leases with no faults, beside a second worker, without which a lapse seldom showed. `SparedWorkerStoriesTest` allows no lapse when a bystander is harmed. | Renewing nothing fails all five stories, and NORENEW. |
+| 15 | `TaskRun` | A lapse needs a fault since the worker joined the level. A last task takes three leases with no faults, beside a second worker, without which a lapse seldom showed. `SparedWorkerStoriesTest` allows no lapse when a bystander is harmed. | Renewing nothing fails all five stories, and 7 seeds of 74. With one worker it had failed 1 of another 74. |
 | 16 | `RedisStopIT` | It requires `WITHDRAWN` again, which the port already gave. | No bug was planted. |
 | 17 | `Takes` | An item may return only if its `put` was on the wire. Python's test checks the order of the other items. | `HistoryTest`, `ConfirmsTest` |
 | 18 | `RandomChains` | It repeats the chain in doubt under its first identities. A call that begins once its namespace was seen gone must not succeed. | `HistoryTest` |
