@@ -1,6 +1,7 @@
 package io.muster.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.objects.BuiltInTypes;
 import io.muster.objects.compat.LogRules;
@@ -114,13 +115,22 @@ public final class Replica {
     }
 
     public Replica restored() {
-        return new Replica(states, restore(states, drain(state.freeze()))).under(rules);
+        return new Replica(states, loaded()).under(rules);
     }
 
     /** Replaces the state by what a snapshot of it gives. */
     public void reload() {
-        state = restore(states, drain(state.freeze()));
+        state = loaded();
         under(rules);
+    }
+
+    /** What fitted a node must fit it after a restart. */
+    private GroupState loaded() {
+        GroupState loaded = restore(states, drain(state.freeze()));
+        assertThat(loaded.view().bytes())
+                .as("its weight once loaded")
+                .isLessThanOrEqualTo(state.view().bytes());
+        return loaded;
     }
 
     public long digest() {

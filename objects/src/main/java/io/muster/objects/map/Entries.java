@@ -264,15 +264,10 @@ abstract class Entries implements LiveObject {
     public final long bytesMoreIfMerged() {
         long[] more = {0};
         scan((key, value) -> {
-            more[0] += Math.max(0, OldAccumulator.heapBytesIfMerged(value) - heapBytesOf(value));
+            more[0] += Math.max(0, OldAccumulator.heapBytesIfMerged(value) - StoredValues.mergeableHeapBytes(value));
             return true;
         });
         return more[0];
-    }
-
-    /** Narrow longs that are not in blocks count in full, since a merge widens them without reserving room. */
-    private static long heapBytesOf(Object value) {
-        return Math.max(StoredValues.heapBytes(value), value instanceof Accumulator ? 0 : StoredValues.weight(value));
     }
 
     private void noteReadWork(Object value) {
@@ -284,7 +279,7 @@ abstract class Entries implements LiveObject {
     private void count(Key key, Object value, int sign) {
         noteReadWork(value);
         size += sign;
-        heapBytes += sign * (HEAP_BYTES_PER_ENTRY + key.length() + heapBytesOf(value));
+        heapBytes += sign * (HEAP_BYTES_PER_ENTRY + key.length() + StoredValues.mergeableHeapBytes(value));
         weight += sign * (key.length() + StoredValues.weight(value));
         leastEncodedBytes += sign * (1 + key.length() + StoredValues.leastEncodedBytes(value));
     }

@@ -66,7 +66,7 @@ final class MapSnapshot implements LiveObject.Saved {
                         null,
                         SavedSums.begins(piece)
                                 ? StoredValues.of(SavedSums.readFirstPiece(piece))
-                                : StoredValues.restore(piece));
+                                : StoredValues.restoreMergeable(piece));
             } else if (kind == LATER_PIECE && map.get(key) instanceof Accumulator accumulator) {
                 map.change(key, accumulator, () -> accumulator.readLaterPiece(piece));
             } else if (kind == LATER_PIECE && map.get(key) instanceof ChunkedResult chunked && chunked.takes(piece)) {

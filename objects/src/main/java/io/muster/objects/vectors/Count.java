@@ -10,6 +10,10 @@ public final class Count {
 
     Count() {}
 
+    Count(long value) {
+        this.value = value;
+    }
+
     public byte[] result() {
         return Values.result(value);
     }

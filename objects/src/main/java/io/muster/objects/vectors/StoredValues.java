@@ -144,6 +144,19 @@ public final class StoredValues {
         return of(CommonResults.begin(piece.remaining()).raw(piece).array());
     }
 
+    /** The same for a map. A snapshot does not say whether a long had been merged into, so it takes the smaller form. */
+    public static Object restoreMergeable(ByteReader piece) {
+        if (piece.peek() == Values.LONG) {
+            ByteReader in = piece.duplicate();
+            in.skip(1);
+            Count count = new Count(in.signed());
+            if (count.resultLength() == 1 + piece.remaining()) {
+                return count;
+            }
+        }
+        return restore(piece);
+    }
+
     /** The tag of a value that has no layout. */
     public static int tagOf(Object value) {
         return head(value).peek();
@@ -189,6 +202,21 @@ public final class StoredValues {
             return Count.HEAP_BYTES;
         }
         return value instanceof Accumulator accumulator ? accumulator.bytes() : ((ChunkedResult) value).heapBytes();
+    }
+
+    /**
+     * The heap to count for a map's value, which is no more once it is loaded. Narrow longs that are not in blocks count in
+     * full, since a merge widens them without reserving room. A vector of longs never counts for more than as a long[],
+     * though its result can take eight bytes more. It cannot be loaded as one, since {@code DroppedMerges} goes by the form.
+     */
+    public static long mergeableHeapBytes(Object value) {
+        if (value instanceof Accumulator) {
+            return heapBytes(value);
+        }
+        long weight = weight(value);
+        long bytes = Math.max(heapBytes(value), weight);
+        boolean isLongs = value instanceof byte[] result && result[1] == Values.LONGS;
+        return isLongs ? Math.min(bytes, Footprint.ofArray(weight)) : bytes;
     }
 
     /** The length of the result that holds a value, unless that is an array which has been merged into. */

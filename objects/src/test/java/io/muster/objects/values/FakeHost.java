@@ -132,10 +132,11 @@ public final class FakeHost implements Context {
         return partsOf(object.save(), () -> {});
     }
 
-    /** Replaces the object with one restored from its own parts. */
+    /** Replaces the object with one restored from its own parts, which must weigh no more. */
     public void reload() {
         LiveObject restored = object.type().create();
         parts().forEach(part -> restored.restore(new ByteReader(part)));
+        assertThat(restored.bytes()).as("its weight once loaded").isLessThanOrEqualTo(object.bytes());
         object = restored;
     }
 

@@ -200,7 +200,9 @@ sealed class NumberedClient extends Client permits NamedWorker {
             end -= dropped;
             dropped = 0;
         } else if (end < PAGE_CELLS) {
-            newest = Arrays.copyOf(newest, Math.min(2 * end, PAGE_CELLS));
+            // No more than its records count for, so that a client weighs no more once it is loaded.
+            int records = Math.max(end / CELLS + 1, end / CELLS * BYTES_PER_RECORD / (Long.BYTES * CELLS));
+            newest = Arrays.copyOf(newest, Math.min(records * CELLS, PAGE_CELLS));
         } else {
             olderPages().add(newest);
             newest = new long[PAGE_CELLS];
