@@ -34,6 +34,11 @@ record Copy(
         return group <= slot && slot < end;
     }
 
+    /** Whether it is a child as its parent's log splits it off. What the folder has of that child since is in another copy, or lost. */
+    boolean isNewborn() {
+        return recency.group() != group;
+    }
+
     /** Where its log begins. */
     long firstIndex() {
         return loadThrough(0).last().index();

@@ -20,7 +20,7 @@ final class Disputes {
     void findAmong(List<Copy> copies) {
         List<Copy> distinct = new ArrayList<>();
         List<Copy> sound = copies.stream()
-                .filter(copy -> copy.folder().hasAllOf(copy.group()))
+                .filter(copy -> !copy.isNewborn() && copy.folder().hasAllOf(copy.group()))
                 .sorted(Comparator.comparing(Copy::recency).reversed())
                 .toList();
         for (Copy copy : sound) {

@@ -77,7 +77,11 @@ final class SurveyedFolder {
         if (logDamage != null) {
             damage.add(logDamage);
         } else {
-            copies.stream().map(Copy::group).filter(latest::wasSound).forEach(soundGroups::add);
+            copies.stream()
+                    .filter(copy -> !copy.isNewborn())
+                    .map(Copy::group)
+                    .filter(latest::wasSound)
+                    .forEach(soundGroups::add);
             if (soundGroups.removeIf(group -> remains.mayHaveLostTheEndOf(latest.trustedLineageOf(group)))) {
                 damage.add("its node dropped a broken last write, which may have been acknowledged");
             }
