@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** What fitted a node must fit it after a restart or a restore. {@link FakeHost#reload} checks that nothing weighs more. */
 class LoadedWeightTest {
+    private static final List<ElementType> TYPES = List.of(ElementType.values());
     private static final int[] LENGTHS = {1, 2, 3, 8, 63, 64, 65, 1030, 9000, 70_000};
 
     private final Random random = new Random(1);
@@ -102,7 +103,7 @@ class LoadedWeightTest {
 
     private Supplier<Object> valuesOfOneShape() {
         int length = LENGTHS[random.nextInt(LENGTHS.length)];
-        ElementType type = ElementType.values()[random.nextInt(ElementType.values().length)];
+        ElementType type = TYPES.get(random.nextInt(TYPES.size()));
         return switch (random.nextInt(10)) {
             case 0 -> () -> integer(1 + random.nextInt(62));
             case 1 -> () -> floating(random.nextInt(100));
@@ -117,7 +118,7 @@ class LoadedWeightTest {
 
     private Object array(ElementType type, int length) {
         int bits = type == ElementType.BOOL ? 1 : 1 + random.nextInt(Byte.SIZE * type.width() - 3);
-        int oneIn = 1 << random.nextInt(3) * 3;
+        int oneIn = 1 << (3 * random.nextInt(3));
         boolean isWhole = random.nextBoolean();
         Number[] elements = new Number[length];
         Arrays.setAll(elements, i -> {
