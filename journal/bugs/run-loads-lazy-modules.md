@@ -6,6 +6,6 @@
 
 **Cause.** [The first fix for `%autoreload`](autoreload-leaves-workers-old-code.md) looked into every module, and compared its values' types with `==`.
 
-**Fix.** Nothing looks into modules now.
+**Fix.** Nothing looks into modules now. That also ends a `stat` of every module at each `submit`, which took 14 ms with 1,500 of them (`v-runs-submit-stats-every-module`).
 
 **Test.** `test_a_run_loads_no_lazy_module` fails without it.

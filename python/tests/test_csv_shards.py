@@ -53,7 +53,7 @@ def test_a_compressed_shard_is_read_whole_or_refused(tmp_path, suffix, compress)
         path.write_bytes(content)
         return forests.RandomForestClassifier(1).fit([str(path)], "label").classes_.tolist()
 
-    assert classes_in(first + second) == ["ash", "elm", "oak"]
+    assert classes_in(first + second) == classes_in(first + compress(b"") + second) == ["ash", "elm", "oak"]
     for spoiled in (second[: len(second) // 2], second[:-1], b"?" + second[1:]):
         with pytest.raises(ValueError, match=path.name):
             classes_in(first + spoiled)

@@ -207,6 +207,23 @@ print(child.exitcode, os.waitstatus_to_exitcode(os.waitpid(own, 0)[1]))
     assert output_of(python("-c", program, run)) == "0 7\n"
 
 
+def test_importing_muster_is_enough_for_that(run):
+    job = f"import muster, os; muster.Client(namespace={run!r}).tasks('t', 1).run(id); os._exit(0)"
+    program = f"""
+import contextlib, ctypes, os, signal, subprocess, sys, time
+ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)
+import muster
+signal.alarm(90)
+subprocess.run([sys.executable, "-c", {job!r}], check=True)
+with contextlib.suppress(ChildProcessError):
+    while True:
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        time.sleep(0.01)
+print("no child is left")
+"""
+    assert output_of(python("-c", program)) == "no child is left\n"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its parent can reap a process")
 def test_nor_do_they_to_one_that_never_imports_muster(run):
     job = f"import muster, os; muster.Client(namespace={run!r}).tasks('t', 1).run(id); os._exit(0)"

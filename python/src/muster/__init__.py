@@ -7,6 +7,7 @@ with muster.Client("10.0.0.1:7400,10.0.0.2:7400") as client:
 """
 
 from . import _import_witness  # noqa: F401  # First, so that it sees the others.
+from . import _reaping as _reaping  # A process may adopt standbys though it holds no lease itself.
 from ._chain import Chain
 from ._client import AsyncClient, Client
 from ._errors import ChainBrokenError, DidNotHappenError, MusterError, OutcomeUnknownError, Status

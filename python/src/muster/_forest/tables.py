@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+import bz2
 import io
 import lzma
 import re
 import zipfile
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from typing import Any
+from typing import Any, Callable
 from urllib.parse import unquote, urlsplit
 
 import fsspec
@@ -23,6 +24,11 @@ from .labels import number_in
 UNDECLARED = {b"muster": b"undeclared"}
 #: pandas writes its index under such a name, or none. It would give away the labels of sorted rows.
 _INDEX = re.compile(r"(__index_level_[0-9]+__)?")
+_DECOMPRESSORS: dict[str | None, Callable[[], Any]] = {
+    "bz2": bz2.BZ2Decompressor,
+    "xz": lzma.LZMADecompressor,
+    "lzma": lzma.LZMADecompressor,
+}
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -88,10 +94,10 @@ def _opened(url: str, compression: str | None) -> Iterator[Any]:
         if compression == "zip":
             with zipfile.ZipFile(file) as archive, archive.open(_sole_file_of(archive)) as member:
                 yield member
-        elif compression in ("bz2", "zstd"):  # fsspec's readers end quietly at a cut, or at a spoiled later stream.
+        elif compression == "zstd":  # fsspec's reader ends quietly at a cut.
             yield pyarrow.CompressedInputStream(file, compression)
-        elif compression in ("xz", "lzma"):
-            yield io.BytesIO(b"".join(_xz_streams_in(file.read())))
+        elif compression in _DECOMPRESSORS:
+            yield io.BytesIO(b"".join(_streams_in(file.read(), _DECOMPRESSORS[compression])))
         else:
             yield fsspec.compression.compr[compression](file, mode="rb")
 
@@ -104,10 +110,10 @@ def _sole_file_of(archive: zipfile.ZipFile) -> str:
     return names[0]
 
 
-def _xz_streams_in(packed: bytes) -> Iterator[bytes]:
-    """`lzma.open` takes a spoiled later stream for the file's end, and PyArrow does not read this format."""
+def _streams_in(packed: bytes, decompressor: Callable[[], Any]) -> Iterator[bytes]:
+    """Python's own readers take a spoiled later stream for the file's end. PyArrow's refuses an empty one."""
     while packed:
-        stream = lzma.LZMADecompressor()
+        stream = decompressor()
         yield stream.decompress(packed)
         if not stream.eof:
             raise ValueError("it has been cut short")
