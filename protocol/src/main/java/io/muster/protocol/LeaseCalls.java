@@ -61,6 +61,12 @@ public final class LeaseCalls {
         return isAmong(OF_HOLDERS, call) || isNamedConfirm(call);
     }
 
+    /** Whether it renews a lease, be it one on tasks. */
+    public static boolean isRenewal(CallView call) {
+        return (isOfLeasingType(call) || call.type().toString().equals(TaskCalls.TYPE))
+                && call.method().toString().equals("renew");
+    }
+
     /** Whether no chosen number can make this method of a user's run once. {@link #NAMED_ACQUIRE} is a case apart. */
     public static boolean isNeverReplayed(String type, String method) {
         return (type.equals(QUEUE) || type.equals(SEMAPHORE))

@@ -12,6 +12,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.LeaseCalls;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
+import io.muster.state.apply.Gate;
 import io.muster.state.apply.LowFloor;
 import io.muster.state.apply.WholeReads;
 import io.muster.state.core.Slots;
@@ -199,11 +200,19 @@ final class CallRunner {
         } else if (LowFloor.isAnswer(reply.bytes, reply.offset, reply.length)
                 && !call.session().isTrusted()) {
             end(call, reply);
+        } else if (Gate.isAnswerOfPause(reply.bytes, reply.offset, reply.length) && isRenewal(call)) {
+            sender.deferRenewal(call);
         } else if (status.outcome() == Status.Outcome.SEND_AGAIN) {
             onNoResult(call, status);
         } else {
             onResult(call, status, reply);
         }
+    }
+
+    private boolean isRenewal(PendingCall call) {
+        return call.isSmall()
+                && !call.isMember()
+                && LeaseCalls.isRenewal(view.wrap(call.bytes, call.offset, call.length));
     }
 
     /** The node has not kept such a call, so it is the client that must send it again. */

@@ -76,6 +76,11 @@ final class CallSender {
         pause(call, (home.nowMillis() - call.receivedAt) / 2);
     }
 
+    /** A lease runs again as soon as a backup's pause ends, so its renewal must not be long in finding that out. */
+    void deferRenewal(PendingCall call) {
+        pause(call, (home.nowMillis() - call.receivedAt) / 32);
+    }
+
     /** A pipeline locks the object again within milliseconds, so a call must try often to find it free. */
     void onLocked(PendingCall call) {
         long waited = home.nowMillis() - call.receivedAt;

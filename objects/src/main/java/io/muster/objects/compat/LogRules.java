@@ -409,6 +409,11 @@ public enum LogRules {
         return isSince(6);
     }
 
+    /** Before, a group's clock ran during a backup's pause, which keeps renewals out. */
+    public boolean stopsClockInPauses() {
+        return isSince(6);
+    }
+
     /** Before, a semaphore's leases took no room, and so passed any quota. */
     public boolean chargesPermitLeases() {
         return isSince(6);

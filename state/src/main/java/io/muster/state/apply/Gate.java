@@ -57,6 +57,10 @@ public final class Gate {
     /** The start of a batch that is too large for one call. */
     private byte[] fragments = {};
 
+    public static boolean isAnswerOfPause(byte[] bytes, int offset, int length) {
+        return Arrays.equals(PAUSED, 0, PAUSED.length, bytes, offset, offset + length);
+    }
+
     boolean isClosed() {
         return pausedUntil != 0 || isRestoring();
     }
@@ -80,6 +84,22 @@ public final class Gate {
 
     long millisUntilDue(long now) {
         return pausedUntil == 0 ? Long.MAX_VALUE : Math.max(0, pausedUntil - now);
+    }
+
+    /**
+     * No lease can be renewed while the gate is closed, so that time must not reach the group's clock. Takes what it can of the
+     * elapsed time off the pause, and returns the rest.
+     */
+    long absorb(long elapsedMillis, long now, LogRules rules) {
+        if (isRestoring() && rules.guardsRestores()) {
+            return 0;
+        }
+        if (pausedUntil == 0 || !rules.stopsClockInPauses()) {
+            return elapsedMillis;
+        }
+        long pausedMillis = Math.clamp(elapsedMillis, 0, millisUntilDue(now));
+        pausedUntil -= pausedMillis;
+        return elapsedMillis - pausedMillis;
     }
 
     /** Ends a pause whose backup has gone away, and returns whether the gate is open. */

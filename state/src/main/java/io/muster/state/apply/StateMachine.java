@@ -277,8 +277,7 @@ public final class StateMachine implements GroupState {
             Format4Lessor.upgradeAll(namespaces, host);
         }
         host.budget.renew();
-        // What a restore has loaded keeps the time that it had left until the group opens.
-        clocks.advance(gate.isRestoring() && host.rules().guardsRestores() ? 0 : elapsedMillis, clusterTime);
+        clocks.advance(gate.absorb(elapsedMillis, clocks.now, host.rules()), clusterTime);
         if (gate.opensBy(clocks.now)) {
             doWhatIsDue(replies);
         }

@@ -218,8 +218,10 @@ class StagingTest extends StagingStory {
         assertThat(((double[]) replica.call(write("map", "get", "k")))[0]).isEqualTo(0.1);
     }
 
+    /** The clock ran during a pause in version 5. */
     @Test
     void aBatchThatBecameOverdueDuringABackupIsFoundThoughACallResetsItsTimer() {
+        replica.state.allow(Room.UNLIMITED.under(LogRules.VERSION_5));
         callSet(replica, 1, "grant", 1, 7, true, 3, "ada", 60_000, 1, false, null);
         callSet(replica, 2, "decide", 1, BATCH, new long[] {0}, new long[] {0, 1, 1}, 0);
         assertThat(replica.state.view().abandonedBatches()).isEmpty();
