@@ -19,3 +19,4 @@ and 0.5.0 answered `FULL` after 22 s. Each figure is one run. The worker seems t
 
 **Test.** `PieceShapesTest.theIndexOfShapesIsCounted`. It used to ask that two shapes weigh more than one, which no deterministic rule gives cheaply. It now asks for 24 bytes a key.
 `KeyCountsTest` compares the table with a list, and `PiledWritesTest.twoShapesInDifferentKeysTakeFewMorePassesThanOne` guards the home's passes.
+The time for two shapes is still open, as `PieceShapesTest.twoShapesCostLittleMoreThanOneBesideAnotherBatch`, which counts allocated bytes in its place. No fix was tried, since the index is what keeps a counted task's merge from being refused.

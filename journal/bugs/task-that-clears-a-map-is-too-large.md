@@ -10,7 +10,8 @@
 always come again in smaller ones.
 
 **Later.** A merge into keys that its batch had set carried a bit for each of its keys, so one of over half a million keys within 2% of 64 MiB passed the limit of a call. It now carries the gaps between
-the places of those keys, which a task's 65,536 writes bound, and a node's `stage` may exceed the limit by that bound. `PiledWritesTest.aMergeIntoAKeyThatItsBatchHasSetGrowsByLessThanACallHasToSpare` shows the first.
+the places of those keys, which a task's 65,536 writes bound, and a node's `stage` may exceed the limit by that bound. `PiledWritesTest.aMergeIntoAKeyThatItsBatchHasSetGrowsByLessThanACallHasToSpare` shows the first, and
+`AdmissionTest.onlyANodesStagingCallMayPassTheLimitAndOnlyByWhatItsHomeAdds` the second.
 On real nodes, a task that set 60,000 keys and merged 64 MiB and 40 KB into 600,000 was done.
 
 **Tests.** `PiledWritesTest.theCheckOfMergesAfterADeleteKeepsAndSendsNoKeys`, `ManyPiecesTest.aPieceThatIsTooLargeAbortsTheSetBeforeItsWorkerIsTold`.

@@ -17,3 +17,7 @@ Now each set may always have one under way: `ManyPiecesTest.writesThatWaitForGoo
 
 Three waits remain, none of them measured. Its own set is not done. A batch that would give one of its keys another shape must wait, or the committed merge could be refused.
 And if it was first in the queue of batches that are short of room, it keeps that place for up to 30 s, once.
+
+**Why the last two stay.** `WriteThatCannotFitTest` shows both, as expected failures, and that a batch with neither cause goes on. Letting the clashing batch pass would have a counted task's merge refused.
+The place in the queue is what proves a later `FULL` true: a batch that goes while the last one's pieces are staged finds their room taken, and its worker is refused after two such tries. A home sees no difference between
+a write that cannot fit and a slow one, nor does a group know whether the room is only held by staged writes. A lead of 5 s makes the test pass, but would bring [false refusals](tasks-get-full-on-empty-cluster.md) back wherever a batch takes longer.

@@ -6,13 +6,18 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallNumber;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Limits;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Position;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.apply.CheckedKeys;
+import io.muster.state.apply.Staging;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -137,6 +142,26 @@ class AdmissionTest {
             }
         }
         assertThat(answers).containsExactly(Status.OK, Status.NO_ROOM);
+    }
+
+    @Test
+    void onlyANodesStagingCallMayPassTheLimitAndOnlyByWhatItsHomeAdds() {
+        byte[] bytes = new byte[Limits.MAX_PAYLOAD_BYTES + 2 * CheckedKeys.MOST_BYTES];
+        assertThat(refusalOf(bytes, Staging.STAGE, Role.NODE, CheckedKeys.MOST_BYTES))
+                .isNull();
+        assertThat(refusalOf(bytes, Staging.STAGE, Role.NODE, CheckedKeys.MOST_BYTES + 1))
+                .isEqualTo(Status.TOO_LARGE);
+        assertThat(refusalOf(bytes, Staging.APPLY, Role.NODE, 1)).isEqualTo(Status.TOO_LARGE);
+        assertThat(refusalOf(bytes, Staging.STAGE, Role.CLIENT, 1)).isEqualTo(Status.TOO_LARGE);
+    }
+
+    private @Nullable Status refusalOf(byte[] bytes, String method, Role role, int excessBytes) {
+        byte[] head =
+                Operation.begin(unnamed(), Operation.RANGE_TYPE, "0", method).toArray();
+        System.arraycopy(head, 0, bytes, 0, head.length);
+        CallView call = new CallView().wrap(bytes, 0, head.length + Limits.MAX_PAYLOAD_BYTES + excessBytes);
+        byte[] refusal = home.relay.admission.refusal(call, role, false);
+        return refusal == null ? null : Status.of(refusal[0]);
     }
 
     private Role runIn(long namespace) {

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PieceShapesTest extends StagingStory {
     private record Staged(long batch, Object ticket) {}
@@ -100,6 +101,18 @@ class PieceShapesTest extends StagingStory {
                 .isLessThan(2 * oneShape);
         batch++;
         assertThat(stage(write("map", "merge", "d7", 1))).isEqualTo(Status.LATER);
+    }
+
+    /** A worker that moves while its home adds up a large task has it staged twice. */
+    @Test
+    @ExpectedToFail(
+            value = "two batches' keys are all indexed if their shapes differ",
+            withExceptions = AssertionError.class)
+    void twoShapesCostLittleMoreThanOneBesideAnotherBatch() {
+        stagesAfterDelete = true;
+        stage(write("map", "merge", "k", 1));
+        batch++;
+        assertTwoShapesCostLittleMore(Long.class);
     }
 
     @Test
