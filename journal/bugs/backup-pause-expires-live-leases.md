@@ -1,6 +1,6 @@
 # A live worker lost its lease during a backup's pause
 
-**Found by** the simulator, in seed 1200009863 at dcd2b53f9. It has no case.
+**Found by** the simulator, in seed 1200009863 at dcd2b53f9, and again in 1200017125 at 90067f16d, which passes there with the clock stopped. It has no case.
 
 **How it showed.** With no fault for two seconds, a worker lost a lease of 1.5 s, and its set was aborted. The one group was splitting into 32, and the worker's home had just joined.
 

@@ -31,7 +31,7 @@ class PausedLeasesTest extends TaskStory {
         world.runFor(SECOND);
         SimulatedClient idle = clientOf(a);
         Answer rival = work(idle, onlyAttemptOf(idle, leaseMillis), _ -> {});
-        for (int i = 0; i < 60; i++) {
+        for (long i = 0; i < 60; i++) {
             world.runFor(SECOND + i * 30 * MILLISECOND);
             changeEveryGroup("pause", ++backups);
             world.runFor((2100 - i * 25) * MILLISECOND);
