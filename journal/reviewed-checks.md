@@ -181,3 +181,6 @@ A flag now tells `Takes` that a record has no frames. Two stories in `HistoryTes
 
 `Takes` became **weaker** in one way. A take whose one request was sent twice, and that ended `DELETED`, may have held an item meanwhile. The check
 had not allowed that, which failed seeds 1100006323 and 1100008425 at ace5b33df.
+
+The check of a slow close gave one false alarm, in seed 1200014478 at 4a477bcc2. That close ran to its deadline, but the simulator took the end of
+its spare connection for the client's own. `SimulatedClient` now tells the two apart, and the seed passes there with that change.

@@ -282,8 +282,25 @@ public final class SimulatedClient {
     }
 
     private final class Surroundings implements Environment {
-        private final List<String> firstAddresses = cluster.memberAddresses();
-        private final KnownAddresses known = new KnownAddresses(cluster);
+        private final List<String> firstAddresses;
+        private final KnownAddresses known;
+        private final boolean isSpare;
+
+        Surroundings() {
+            this(cluster.memberAddresses(), new KnownAddresses(cluster), false);
+        }
+
+        private Surroundings(List<String> firstAddresses, KnownAddresses known, boolean isSpare) {
+            this.firstAddresses = firstAddresses;
+            this.known = known;
+            this.isSpare = isSpare;
+        }
+
+        /** A spare connection that has nothing planned says nothing of whether its client has closed. */
+        @Override
+        public Environment another() {
+            return new Surroundings(firstAddresses, known, true);
+        }
 
         @Override
         public long nanoTime() {
@@ -346,7 +363,9 @@ public final class SimulatedClient {
 
         @Override
         public void wakeAt(long nanos, Runnable tick) {
-            wakesAt = nanos;
+            if (!isSpare) {
+                wakesAt = nanos;
+            }
             process.after(nanos - process.nanoTime(), tick);
         }
     }
