@@ -22,6 +22,7 @@ final class OwnScore {
     private final LastingLateness lasting = new LastingLateness();
     private double badPeriods;
     private int lagMillis;
+    private long formerBytes;
 
     /** About the most that it has lately moved in a second without being late. */
     private long promptBytes;
@@ -60,7 +61,9 @@ final class OwnScore {
         long load = isHeard && isDelayedAtItsUsualLoad(heard, stalledPercent, bytes) ? 0 : bytes;
         boolean isExcused = Testimony.mostSay(heard, each -> couldDoNoBetter(each, load, uploadPace));
         boolean hasLasted = lasting.goesOn(isHeard ? bare(heard) : Score.PROMPT, stalledPercent, isExcused);
-        boolean lags = hasLasted || (isHeard && (isLate(heard, stalledPercent) || isThin(heard, sent, bytes)));
+        long bulk = Math.max(bytes, formerBytes); // A testimony may be about the period before.
+        formerBytes = bytes;
+        boolean lags = hasLasted || (isHeard && (isLate(heard, stalledPercent) || isThin(heard, sent, bulk)));
         boolean isBad = lags && !isExcused;
         promptBytes = lags ? promptBytes : Math.max(bytes, promptBytes - promptBytes / 64);
         lagMillis = isBad ? worstLagMillis(heard, sent) : 0;
@@ -117,12 +120,12 @@ final class OwnScore {
 
     /**
      * A link that is shared fairly among connections passes bare pulses however thin it is. Padded ones also wait behind the
-     * node's own bulk, so they count only if it moves far less than its neighbours can.
+     * node's own bulk, so they count only if it moves under half of what its neighbours can each way. Their peaks count both ways.
      */
     private static boolean isThin(Collection<Testimony> heard, Collection<Score> sent, long bytes) {
         Score padded = padded(heard, sent);
         return padded.ofYou().veryLate() >= 60 + 3 * padded.ofOthers().veryLate()
-                && Testimony.mostSay(heard, each -> bytes < each.peakBytes() / 2);
+                && Testimony.mostSay(heard, each -> bytes < each.peakBytes() / 4);
     }
 
     private static int worstLagMillis(Collection<Testimony> heard, Collection<Score> sent) {
