@@ -423,7 +423,7 @@ from muster._run.serving import Worker
 
 def seconds_left(worker, real=Worker.seconds_left):
     if not worker._calls_made:
-        worker._end = time.monotonic() + 7.5
+        worker._end = time.monotonic() + vars(worker).setdefault("allowed", real(worker))
     return real(worker)
 
 def count():
