@@ -170,6 +170,24 @@ class RerunStoriesTest extends TaskStory {
 
     @ParameterizedTest
     @ValueSource(strings = {"steps", "loops", "receives"})
+    void norCanOneThatHadSavedBeforeItWasOvertaken(String work) {
+        SimulatedClient ahead = clientNamed("ada", c);
+        SimulatedClient behind = clientNamed("ada", c);
+        for (int tree = 0; tree < 3; tree++) {
+            grow(behind, work, tree);
+            assertThat(save(behind, tree)).isEqualTo(Status.OK);
+        }
+        assertThat(valueOf(ahead.muster().resumeAsync())).contains(new byte[] {2});
+        IntStream.range(3, 8).forEach(tree -> grow(ahead, work, tree));
+        assertThat(save(ahead, 8)).isEqualTo(Status.OK);
+        grow(behind, work, 3);
+
+        assertThat(List.of(save(behind, 3), save(behind, 3), save(behind, 3))).containsOnly(Status.SUPERSEDED);
+        assertThat(valueOf(behind.muster().resumeAsync())).contains(new byte[] {8});
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"steps", "loops", "receives"})
     void norCanOneWhoseOtherThreadIsFurtherOn(String work) {
         SimulatedClient ahead = clientNamed("ada", c);
         SimulatedClient late = clientNamed("ada", c);
