@@ -48,7 +48,7 @@ public final class Machine {
     private @Nullable SimulatedProcess process;
     private @Nullable RunningNode running;
     private @Nullable RunningNode unmourned;
-    private FailedStarts.Ending ending = FailedStarts.Ending.KILLED;
+    private FailedStarts.Ending ending = FailedStarts.Ending.FAILED;
     private boolean hasPower = true;
     private boolean wanted;
     private boolean retired;
@@ -289,7 +289,7 @@ public final class Machine {
         try {
             Store store = new LogStore(openFolder(), cluster.setup().store, threads, dice.split());
             FailedStarts.noteEnding(store.startNote(), ending);
-            ending = FailedStarts.Ending.KILLED;
+            ending = FailedStarts.Ending.FAILED;
             boot(life, new WatchedStore(store, this, audit, life));
         } catch (UncheckedIOException e) {
             diskFailed(e.getCause());
@@ -385,6 +385,12 @@ public final class Machine {
     public void crash() {
         world.note(this, "is killed");
         exit();
+    }
+
+    /** Unlike after {@link #crash}, its next start knows that it was killed. A real node cannot always tell. */
+    public void killRecognisably() {
+        ending = FailedStarts.Ending.KILLED;
+        crash();
     }
 
     /** As the JVM when its heap runs out. */

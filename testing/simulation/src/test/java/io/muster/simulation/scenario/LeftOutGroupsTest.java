@@ -72,6 +72,14 @@ class LeftOutGroupsTest extends Story {
         assertReturns(clientOnlyOf(c).call(GET), 3L);
     }
 
+    @Test
+    void soDoesOneWhoseDeathsHaveNoKnownCause() {
+        int group = groupOfObjects();
+        logFatalEntry();
+        assertThat(deathsUntilStart(c::crash)).isEqualTo(2);
+        assertThat(c.running().status().absences()).containsExactly(new Absence(group, Absence.Cause.FATAL_STEP));
+    }
+
     /** The error only stands for the instant at which the process is killed. */
     @Test
     void twoKillsAtOneEntryLeaveNothingOutForGood() {
@@ -83,7 +91,7 @@ class LeftOutGroupsTest extends Story {
                 c.start();
                 world.runFor(5 * SECOND);
             } catch (Killed _) {
-                c.crash();
+                c.killRecognisably();
             }
         }
         isKilled = false;
@@ -124,8 +132,9 @@ class LeftOutGroupsTest extends Story {
     }
 
     /** Seed 110005910. */
-    @Test
-    void anEntryThatOnlyWaitedForTheOtherThreadIsNotBlamedForTwoKills() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEntryThatOnlyWaitedForTheOtherThreadIsNotBlamedForTwoKills(boolean losesPower) {
         world.runFor(SECOND);
         long before = c.replica(groupOfObjects()).orElseThrow().appliedIndex();
         writer.call(ModelRequest.of("value", TAG, "set", new byte[140_000]));
@@ -144,7 +153,11 @@ class LeftOutGroupsTest extends Story {
             assertThat(replica.appliedIndex()).isLessThanOrEqualTo(before);
             assertThat(world.runUntil(() -> replica.appliedIndex() > before, 5 * SECOND))
                     .isTrue();
-            c.cutPower();
+            if (losesPower) {
+                c.cutPower();
+            } else {
+                c.crash();
+            }
         }
         c.start();
 
@@ -325,6 +338,10 @@ class LeftOutGroupsTest extends Story {
     }
 
     private int deathsUntilStart() {
+        return deathsUntilStart(c::dieOfMemory);
+    }
+
+    private int deathsUntilStart(Runnable death) {
         world.runFor(c.running() == null ? 0 : SECOND);
         for (int deaths = 0; deaths < 5; deaths++) {
             c.crash();
@@ -334,7 +351,7 @@ class LeftOutGroupsTest extends Story {
                 world.runFor(3 * SECOND);
                 return deaths;
             } catch (OutOfMemoryError _) {
-                c.dieOfMemory();
+                death.run();
             } finally {
                 exhaustsHeap = false;
             }
