@@ -8,7 +8,7 @@ If it saved a checkpoint, every rerun from there got `DIVERGED`. It took no faul
 **Cause.** Only a record with the run's own lease settled a released item. For any other the client kept its number, as if the caller had been told to receive again. But a caller whose `release` has returned goes on.
 
 **Fix.** A twin's record of an equal item, with the same answer, settles it too. If the twin got anything else there, the item stays owed, so every recorded call and checkpoint gets `SUPERSEDED` until the run resumes.
-A caller whose `confirm` got `LEASE_LOST` has been told to receive again, and still gets the twin's record then. So does one that releases an item which an earlier run confirmed, which would otherwise be lost.
+A caller whose `confirm` got `LEASE_LOST` was at first left out, which was [wrong](twin-that-lost-an-item-counts-one-twice.md). One that releases an item which an earlier run confirmed gets it again, since it would otherwise be lost.
 
 With that mended, the case showed a second cause. A run that still trusted its turn did not look for a `receive`'s record, and got a fresh item where its twin had confirmed another. A `receive` now always looks.
 

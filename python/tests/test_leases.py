@@ -175,7 +175,9 @@ def test_an_item_goes_back_if_a_twin_found_none_at_that_call(run, client):
     with muster.Client(namespace=run, name="ada") as one, muster.Client(namespace=run, name="ada") as twin:
         with lease_is_lost(), one.queue("jobs").receive(limit=0):
             assert twin.queue("jobs").receive(limit=0).value is None
-        assert one.queue("jobs").receive(limit=0).value is None
+        with fails_with(muster.OutcomeUnknownError, Status.SUPERSEDED):
+            one.queue("jobs").receive(limit=0)
+        assert (one.resume(), one.queue("jobs").receive(limit=0).value) == (None, None)
     assert client.queue("jobs").poll() == "a"
 
 

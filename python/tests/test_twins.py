@@ -56,6 +56,34 @@ def test_one_that_released_another_item_than_its_twin_got_must_resume(run, clien
         assert (late.resume(), receive_and_release(late, way)) == (None, "y")
 
 
+@EVERY_WAY
+@pytest.mark.parametrize("twins_end", ["confirm", "release"])
+@pytest.mark.parametrize("twin_is_first", [False, True])
+def test_one_that_lost_its_item_where_its_twin_got_another_must_resume(run, client, way, twins_end, twin_is_first):
+    """Its next receive may be the next round's, which must not get the twin's item of this round."""
+    for item in "xy":
+        client.queue("jobs").put(item)
+    with worker(run) as late, worker(run) as ahead:
+        holder = pickle.loads(pickle.dumps(late)) if way == "in a copy" else late
+        lost, twins = receive(holder, way), receive(ahead, way)
+
+        def lose():
+            client.queue("jobs").release(lost.lease)
+            with fails_with(muster.DidNotHappenError, Status.LEASE_LOST):
+                holder.queue("jobs").confirm(lost.lease)
+
+        def get_ahead():
+            getattr(ahead.queue("jobs"), twins_end)(twins.lease)
+            ahead.step("next").counter("c").add()
+
+        for act in (get_ahead, lose) if twin_is_first else (lose, get_ahead):
+            act()
+        for call in lambda: receive(late, way), lambda: late.checkpoint(b""), late.step("next").counter("c").add:
+            with fails_with(OutcomeUnknownError, Status.SUPERSEDED):
+                call()
+        assert (late.resume(), receive(late, way).value) == (None, "y")
+
+
 def test_a_run_whose_twin_has_taken_over_unnoticed_gets_that_ones_item(run, client):
     for item in "xy":
         client.queue("jobs").put(item)

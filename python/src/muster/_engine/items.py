@@ -10,9 +10,9 @@ from .keys import Keys
 from .procedures import Course, Procedure, RequestFailedError
 from .request import Options, Request
 
-_ANOTHER_ITEM = "another run of this client got something else where this run released an item: stop, or resume"
+_ANOTHER_ITEM = "another run of this client got something else where this run released or lost an item: stop, or resume"
 
-ItemFields = tuple[int, int, bytes, bool]
+ItemFields = tuple[int, int, bytes]
 
 
 class Unconfirmed:
@@ -24,8 +24,6 @@ class Unconfirmed:
     #: The caller's, whose answer is recorded too.
     release: Request[Any] | None = None
     was_lost = False
-    #: Whether its confirm has told the caller to receive again.
-    is_received_again = False
     #: The name of the release note that tells the client's forks and copies of it.
     note: str | None = None
 
@@ -59,15 +57,12 @@ class Unconfirmed:
 
     def fields(self, was_lost: bool = False) -> ItemFields:
         """For a fork or a copy."""
-        operation = self.operation_if(was_lost or self.is_known_lost())
-        return self.number, self.lease, operation, self.is_received_again
+        return self.number, self.lease, self.operation_if(was_lost or self.is_known_lost())
 
     @staticmethod
     def from_fields(fields: ItemFields) -> Unconfirmed:
-        attempt, lease, operation, is_received_again = fields
-        item = Unconfirmed(attempt, None, lease, operation)
-        item.is_received_again = is_received_again
-        return item
+        attempt, lease, operation = fields
+        return Unconfirmed(attempt, None, lease, operation)
 
     def is_settled_by(self, recorded: Result) -> bool:
         """Fails the request if another run got something else there, which the caller would take for its next item."""
@@ -78,8 +73,6 @@ class Unconfirmed:
             return self.is_record(record)  # A confirmed item has left its queue, so to pass it would be to lose it.
         if self.is_record(record) and self._is_like(record):
             return True
-        if self.is_received_again:
-            return False
         raise RequestFailedError(OutcomeUnknownError(Status.SUPERSEDED, _ANOTHER_ITEM))
 
     def _is_like(self, twins_record: list[Any]) -> bool:

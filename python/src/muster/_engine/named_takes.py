@@ -29,7 +29,7 @@ _WITHOUT_ITEM: dict[Status, tuple[object, ...]] = {
 _NOT_CONFIRMED_BEFORE = Result(Status.LEASE_LOST, "an earlier run of this client released or lost the item")
 _TWINS_ITEM = Result(
     Status.LEASE_LOST,
-    "another run of this client has received something else here, so the item goes back to its queue: receive again",
+    "another run of this client has received something else here, so the item goes back to its queue",
 )
 
 
@@ -211,6 +211,8 @@ class _NamedConfirm(Recorded, Debtor):
     """The caller's confirm of an item that it has received. Until it has been admitted, the caller keeps the item."""
 
     _is_lost = False
+    #: Whether its lease may remain.
+    _is_lent = True
 
     def __init__(
         self, request: Request[Any], procedures: Procedures, program: Program, held: HeldLeases, received: Received
@@ -227,21 +229,17 @@ class _NamedConfirm(Recorded, Debtor):
         target, number = self._lease
         result = yield from self.record(frames.operation(target, "confirm-take", (number,)))
         if result.status is Status.DELETED or (not result.status and (result.value or [0])[0] != number):
-            raise self._loss(_TWINS_ITEM)
+            self._is_lost = True
+            raise RequestFailedError(DidNotHappenError(*_TWINS_ITEM))
         if not result.status and Unconfirmed.is_record(result.value):
             result = _NOT_CONFIRMED_BEFORE
         if result.status is Status.LEASE_LOST:
-            self._is_lost = True
+            self._is_lost, self._is_lent = True, False
             if isinstance(self, Numbered):
                 self.program.doubt = None
-            raise self._loss(result)
+            raise RequestFailedError(DidNotHappenError(*result))
         self.settle(result)
         return True
-
-    def _loss(self, why: Result) -> RequestFailedError:
-        if self._received.if_unconfirmed is not None:
-            self._received.if_unconfirmed.is_received_again = True
-        return RequestFailedError(DidNotHappenError(*why))
 
     def wind_up(self) -> Course[None]:
         if isinstance(self.request.error, MisuseError):
@@ -255,7 +253,7 @@ class _NamedConfirm(Recorded, Debtor):
         if not self.is_in_doubt():
             del program.unanswered_confirms[name]
         self.drop_all()
-        if not (self.is_settled or self._is_lost or received.is_recorded):
+        if self._is_lent and not (self.is_settled or received.is_recorded):
             release = Call(frames.operation(name.target, "release", (name.number,)))
             yield from self.insist(release, name if name in self._held.long_terms else None, f"lease {name.number}")
         self._held.forget(name)

@@ -228,7 +228,7 @@ class RequestTracker:
         if releases and received is not None:
             request.procedure = procedure
             if received.if_unconfirmed is not None:
-                received.if_unconfirmed.release, received.if_unconfirmed.is_received_again = request, False
+                received.if_unconfirmed.release = request
             program.go_on_without(received)
             program.items.pop(name, None)
             program.unanswered_confirms.pop(name, None)

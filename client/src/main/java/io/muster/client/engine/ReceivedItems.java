@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class ReceivedItems {
     private static final Result NOT_CONFIRMED_BEFORE =
             new Result(Status.LEASE_LOST, "an earlier run of this client released or lost the item");
+    private static final Result TWINS_ITEM = new Result(
+            Status.LEASE_LOST,
+            "another run of this client has received something else here, so the item goes back to its queue");
 
     private final NamedClient client;
     private final OwnLeases leases;
@@ -95,9 +98,6 @@ final class ReceivedItems {
             return null;
         }
         letGo(item);
-        if (item.record != null) {
-            item.record.markReleased();
-        }
         item.oweRecord.run();
         return item.record;
     }
@@ -177,28 +177,25 @@ final class ReceivedItems {
                     ? recorded
                     : null;
             if (own == null && (result.isOk() || result.status() == Status.DELETED)) {
-                yieldToTwin(now);
+                leases.release(lease, now);
+                lose(TWINS_ITEM, now);
                 return;
             }
 
             endLease(own == null && !result.showsEndOfLease(), now);
             if (result.status() == Status.LEASE_LOST || (own != null && UnconfirmedItem.isRecord(own))) {
-                if (item.record != null) {
-                    item.record.markLost();
-                }
-                item.oweRecord.run();
-                super.answered(result.isOk() ? NOT_CONFIRMED_BEFORE : result, now);
+                lose(result.isOk() ? NOT_CONFIRMED_BEFORE : result, now);
             } else {
                 super.answered(result.isOk() ? Result.of(true, 0) : result, now);
             }
         }
 
-        private void yieldToTwin(long now) {
-            leases.release(lease, now);
-            String message =
-                    "another run of this client has received something else here, so the item goes back to its queue: receive again";
-            end(new Result(Status.LEASE_LOST, message));
-            place.leave(Place.Use.IN_DOUBT, now);
+        private void lose(Result why, long now) {
+            if (item.record != null) {
+                item.record.markLost();
+            }
+            item.oweRecord.run();
+            super.answered(why, now);
         }
 
         /** A short one is left to expire, so that a repeat may still confirm it. */

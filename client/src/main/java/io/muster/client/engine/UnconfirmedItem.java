@@ -13,16 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class UnconfirmedItem {
     private static final Result ANOTHER_ITEM = new Result(
             Status.SUPERSEDED,
-            "another run of this client got something else where this run released an item: stop, or resume");
+            "another run of this client got something else where this run released or lost an item: stop, or resume");
 
     private final LeaseTerms terms;
     private final long lease;
     private CallBody record;
     private boolean isBeingReleased;
-
-    /** If not, its confirm has told the caller to receive again. */
-    private boolean wasReleased;
-
     private @Nullable LongConsumer afterRelease;
 
     /** That of its receive, if that was numbered. */
@@ -51,10 +47,6 @@ final class UnconfirmedItem {
     /** Its caller has been told {@code LEASE_LOST}, and so will a rerun's be. */
     void markLost() {
         record = terms.namedConfirm(List.of(lease, ownRecord().get(1), true));
-    }
-
-    void markReleased() {
-        wasReleased = true;
     }
 
     private List<?> ownRecord() {
@@ -92,14 +84,14 @@ final class UnconfirmedItem {
     }
 
     /**
-     * The answer to its record, or a refusal if another run got something else there. A caller that has released its item would
-     * take that for the next one, and stay behind for good.
+     * The answer to its record, or a refusal if another run got something else there. A caller that has gone on without its item
+     * would take that for the next one, and stay behind for good.
      */
     Result judge(Result result) {
         boolean isAnothers = result.value() instanceof List<?> recorded
                 ? !recorded.get(0).equals(lease)
                 : result.isOk() || result.status() == Status.DELETED;
-        return wasReleased && isAnothers && !isSettledBy(result) ? ANOTHER_ITEM : result;
+        return isAnothers && !isSettledBy(result) ? ANOTHER_ITEM : result;
     }
 
     /**

@@ -49,6 +49,8 @@ public final class ProgramRun {
     private final double checkpointChance;
     private PlaceInProgram place = PlaceInProgram.START;
     private Ending ending = Ending.NONE;
+    /** The request whose confirm got {@code LEASE_LOST}, until a later call has shown that its item is recorded. */
+    private Journal.@Nullable Request lostItem;
 
     public enum Temper {
         /** It has no deadlines. */
@@ -103,6 +105,7 @@ public final class ProgramRun {
                         .thenApply(state -> state.map(worker::placeIn).orElse(PlaceInProgram.START)),
                 result -> {
                     place = (PlaceInProgram) requireNonNull(result.value());
+                    lostItem = null;
                     require(place.number() >= saved, "a run resumed from before a saved checkpoint", this, saved);
                     execute();
                 });
@@ -133,12 +136,13 @@ public final class ProgramRun {
         Journal.Request request = journal.sent(
                 client.toString(), numbered.stream().flatMap(List::stream).toList());
         Map<Call, CompletableFuture<?>> futures = new HashMap<>();
-        client.follow(send(numbered, futures)).then(result -> {
+        client.follow(send(request, numbered, futures)).then(result -> {
             Status status = result.status();
             journal.ended(request, status);
             int used = hear(numbered, futures, result);
             if (OBJECTS_ANSWERS.contains(status)) {
                 place = place.afterCalls(used);
+                lostItem = null;
                 if (result.isOk() && atOnce < stages.size()) {
                     call(stages.subList(atOnce, stages.size()), dice.between(1, stages.size() - atOnce), false);
                 } else {
@@ -147,7 +151,9 @@ public final class ProgramRun {
             } else if (status == Status.DIVERGED) {
                 end(Ending.DIVERGED);
             } else if (status == Status.SUPERSEDED) {
-                journal.superseded(place.number());
+                if (!hasLostItemToTwin()) {
+                    journal.superseded(place.number());
+                }
                 resume();
             } else if (isAtStart) {
                 afterFailure(result, this::recover);
@@ -155,6 +161,11 @@ public final class ProgramRun {
                 afterFailure(result, () -> call(stages, atOnce, false));
             }
         });
+    }
+
+    /** Such a run gets {@code SUPERSEDED} without any checkpoint. */
+    private boolean hasLostItemToTwin() {
+        return lostItem != null && journal.hasTwin(lostItem);
     }
 
     private void recover() {
@@ -184,11 +195,12 @@ public final class ProgramRun {
         return numbered;
     }
 
-    private CompletableFuture<?> send(List<List<Call>> stages, Map<Call, CompletableFuture<?>> futures) {
+    private CompletableFuture<?> send(
+            Journal.Request sent, List<List<Call>> stages, Map<Call, CompletableFuture<?>> futures) {
         Call first = stages.getFirst().getFirst();
         Call last = stages.getLast().getLast();
         if (first.equals(last)) {
-            return futures.computeIfAbsent(first, _ -> sendAlone(first.request()));
+            return futures.computeIfAbsent(first, _ -> sendAlone(sent, first.request()));
         }
         return limitedView().chainAsync(chain -> {
             for (List<Call> stage : stages) {
@@ -205,17 +217,23 @@ public final class ProgramRun {
     }
 
     /** A receive and its confirm stand for a take. All runs choose alike, since a receive also records a lost lease. */
-    private CompletableFuture<@Nullable Object> sendAlone(ModelRequest request) {
+    private CompletableFuture<@Nullable Object> sendAlone(Journal.Request sent, ModelRequest request) {
         if (!request.method().equals("take") || request.name().hashCode() % 3 != 0) {
             return SimulatedClient.submit(request, limitedView(), true);
         }
         SharedQueue queue = limitedView().queue(request.name());
         return queue.receiveAsync()
-                .thenCompose(item -> queue.confirmAsync(item.lease()).<@Nullable Object>thenApply(_ -> item.value()))
-                .exceptionallyCompose(
-                        failure -> Exchange.resultOf(null, failure, false).status() == Status.LEASE_LOST
-                                ? sendAlone(request)
-                                : CompletableFuture.failedFuture(failure));
+                .thenCompose(item -> {
+                    lostItem = null;
+                    return queue.confirmAsync(item.lease()).<@Nullable Object>thenApply(_ -> item.value());
+                })
+                .exceptionallyCompose(failure -> {
+                    if (Exchange.resultOf(null, failure, false).status() != Status.LEASE_LOST) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    lostItem = sent;
+                    return sendAlone(sent, request);
+                });
     }
 
     /** Passes what the calls were told to the journal, and returns how many numbers they used if the request is settled. */
@@ -347,7 +365,9 @@ public final class ProgramRun {
         }
         Journal.Checkpoint checkpoint = journal.checkpointSent(place.number());
         client.follow(view().checkpointAsync(worker.stateOf(place))).then(result -> {
-            journal.ended(checkpoint, result.status());
+            if (result.status() != Status.SUPERSEDED || !hasLostItemToTwin()) {
+                journal.ended(checkpoint, result.status());
+            }
             if (result.isOk()) {
                 next.run();
             } else if (result.status() == Status.SUPERSEDED) {
@@ -362,6 +382,8 @@ public final class ProgramRun {
         client.follow(call.get()).then(result -> {
             if (result.isOk() || result.status() == Status.WAIT_LIMIT) {
                 next.accept(result);
+            } else if (result.status() == Status.SUPERSEDED && temper == Temper.FICKLE && hasLostItemToTwin()) {
+                end(Ending.DIVERGED); // It has gone on without that outcome, and cannot resume amid steps.
             } else {
                 afterFailure(result, () -> insist(call, next));
             }

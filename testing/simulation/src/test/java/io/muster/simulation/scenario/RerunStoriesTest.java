@@ -114,6 +114,32 @@ class RerunStoriesTest extends TaskStory {
         assertThat(receiveAndRelease(late, false)).isEqualTo("x");
     }
 
+    /** Its next receive may be the next round's, which must not get the twin's item of this round. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void soMustOneThatLostItsItem(boolean hasKey, boolean twinIsFirst) {
+        SharedQueue jobs = clientOf(c).muster().queue(ON_A);
+        Stream.of("x", "y").forEach(item -> valueOf(jobs.putAsync(item)));
+        SimulatedClient late = clientNamed("ada", c);
+        SimulatedClient ahead = clientNamed("ada", c);
+        long lost = valueOf(queueOf(late, hasKey).receiveAsync()).lease();
+        long twins = valueOf(queueOf(ahead, hasKey).receiveAsync()).lease();
+        valueOf(jobs.releaseAsync(lost));
+        Runnable lose =
+                () -> assertThat(resultOf(late.follow(late.muster().queue(ON_A).confirmAsync(lost)))
+                                .status())
+                        .isEqualTo(Status.LEASE_LOST);
+        Runnable getAhead = () -> valueOf(ahead.muster().queue(ON_A).confirmAsync(twins));
+        (twinIsFirst ? List.of(getAhead, lose) : List.of(lose, getAhead)).forEach(Runnable::run);
+
+        assertThat(resultOf(late.follow(queueOf(late, hasKey).receiveAsync())).status())
+                .isEqualTo(Status.SUPERSEDED);
+        assertThat(save(late, 1)).isEqualTo(Status.SUPERSEDED);
+
+        assertThat(valueOf(late.muster().resumeAsync())).isEmpty();
+        assertThat(valueOf(queueOf(late, hasKey).receiveAsync()).value()).isEqualTo("y");
+    }
+
     private Object receiveAndRelease(SimulatedClient run, boolean hasKey) {
         var item = valueOf(queueOf(run, hasKey).receiveAsync());
         valueOf(run.muster().queue(ON_A).releaseAsync(item.lease()));
