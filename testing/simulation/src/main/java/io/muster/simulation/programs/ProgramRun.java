@@ -231,7 +231,8 @@ public final class ProgramRun {
                     if (Exchange.resultOf(null, failure, false).status() != Status.LEASE_LOST) {
                         return CompletableFuture.failedFuture(failure);
                     }
-                    lostItem = sent;
+                    boolean isReplayed = String.valueOf(failure.getMessage()).contains("an earlier run");
+                    lostItem = isReplayed ? null : sent;
                     return sendAlone(sent, request);
                 });
     }
