@@ -13,7 +13,7 @@ The same holds for a step key, which may be used again in a later round. So that
 **Fix.** A lost item is now treated as a released one is. It is owed, also when the confirm itself has found the twin's record, and any record that does not settle it gives `SUPERSEDED` until the run resumes.
 The flag that told the two cases apart is gone from both clients.
 
-**Cost.** A run that loses a race for a `receive` to its twin must stop or resume, where it could receive again before. So must the original of a pickled copy that loses one, and a run whose own
+**Cost.** A run that loses a race for a `receive` to its twin must stop or resume, where it could receive again before. So must the original of a pickled copy that loses one to a twin, and a run whose own
 given-up confirm arrives after it has received another item at that place. The run whose record was stored is never refused for it.
 
 **Tests.** `RerunStoriesTest.soMustOneThatLostItsItem`, and `test_one_that_lost_its_item_where_its_twin_got_another_must_resume` in `python/tests/test_twins.py`.

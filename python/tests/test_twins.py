@@ -1,6 +1,8 @@
 """Overlapping runs of one worker get the same items, or are told to resume."""
 
+import contextlib
 import itertools
+import multiprocessing
 import pickle
 import random
 
@@ -82,6 +84,38 @@ def test_one_that_lost_its_item_where_its_twin_got_another_must_resume(run, clie
             with fails_with(OutcomeUnknownError, Status.SUPERSEDED):
                 call()
         assert (late.resume(), receive(late, way).value) == (None, "y")
+
+
+@pytest.mark.parametrize("slow_end", ["confirm", "release"])
+@pytest.mark.parametrize("quick_end", ["confirm", "release", "find none"])
+def test_a_job_that_is_tried_twice_is_no_twin_of_its_worker(run, client, slow_end, quick_end):
+    for item in "x" if quick_end == "find none" else "xy":
+        client.queue("jobs").put(item)
+    with worker(run) as me:
+        job = pickle.dumps(me)
+        slow = pickle.loads(job)
+        held = receive(slow, "keyed")
+        quick = multiprocessing.get_context("spawn").Process(target=try_job, args=(job, quick_end))
+        quick.start()
+        quick.join()
+        assert quick.exitcode == 0
+        with contextlib.suppress(muster.DidNotHappenError):
+            getattr(slow.queue("jobs"), slow_end)(held.lease)
+
+        with fails_with(OutcomeUnknownError, Status.SUPERSEDED):
+            receive(slow, "keyed")
+        assert me.counter("ends").add() == 1
+        me.checkpoint(b"")
+        expected = {"confirm": "y", "release": "x", "find none": None}[quick_end]
+        assert me.step("job").queue("jobs").receive(limit=0).value == expected
+
+
+def try_job(job, end):
+    me = pickle.loads(job)
+    item = me.step("job").queue("jobs").receive(limit=0)
+    if end != "find none":
+        getattr(me.queue("jobs"), end)(item.lease)
+    me.step("after").counter("c").add()
 
 
 def test_a_run_whose_twin_has_taken_over_unnoticed_gets_that_ones_item(run, client):

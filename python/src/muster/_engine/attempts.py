@@ -73,14 +73,29 @@ def _record(follower: InLine, step: str, item: Unconfirmed, is_own: bool = True)
     """Returns whether that has spent the attempt. A resume forgives a client's own item meanwhile."""
     program = follower.program
     operation = yield from item.operation(follower)
+    yield from own_up(follower, step, item.number, item.lease)
     result = yield from follower.make(call_of_step(operation, program, step, item.number))
     if result.status > LAST_RECORDED and result.status is not Status.CONFLICT:
         raise RequestFailedError(outcomes.unknown(result))
-    if (is_own and program.unconfirmed_steps.get(step) is not item) or not item.is_settled_by(result):
+    if is_own and program.unconfirmed_steps.get(step) is not item:
         return False
-    key = key_of(STEP, step)
-    program.spent_attempts[key] = max(program.spent_attempts[key], item.number + 1)
-    return True
+    rival = None if is_own else item.rival_in(result)
+    lease = rival[0] if rival else None
+    if rival is not None and (yield from program.release_notes.is_own_record(follower, step, item.number, lease)):
+        is_spent = Unconfirmed.is_record(rival)  # A job was tried twice, and only the try that lost is out of step.
+    else:
+        is_spent = item.is_settled_by(result)
+    if is_spent:
+        key = key_of(STEP, step)
+        program.spent_attempts[key] = max(program.spent_attempts[key], item.number + 1)
+    return is_spent
+
+
+def own_up(writer: InLine, step: str | None, attempt: int, lease: int | None) -> Course[None]:
+    """Lets the run's forks and copies tell the record of this receive from a twin's."""
+    program = writer.program
+    if step is not None and (program.inherited or program.release_notes.may_have_readers()):
+        yield from program.release_notes.own_up(writer, step, attempt, lease)
 
 
 def tell_copies(

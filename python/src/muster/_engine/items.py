@@ -66,14 +66,19 @@ class Unconfirmed:
 
     def is_settled_by(self, recorded: Result) -> bool:
         """Fails the request if another run got something else there, which the caller would take for its next item."""
-        if recorded.status and recorded.status is not Status.DELETED:
+        if self.rival_in(recorded) is not None:
+            raise RequestFailedError(OutcomeUnknownError(Status.SUPERSEDED, _ANOTHER_ITEM))
+        if recorded.status:
             return recorded.status is Status.WRONG_TYPE  # The queue is gone, and its name has another use.
-        record = [] if recorded.status else recorded.value or []
-        if record[:1] == [self.lease]:
-            return self.is_record(record)  # A confirmed item has left its queue, so to pass it would be to lose it.
-        if self.is_record(record) and self._is_like(record):
-            return True
-        raise RequestFailedError(OutcomeUnknownError(Status.SUPERSEDED, _ANOTHER_ITEM))
+        return self.is_record(recorded.value)  # A confirmed item has left its queue, so to pass it would be to lose it.
+
+    def rival_in(self, recorded: Result) -> list[Any] | None:
+        """The record, if it holds another item or answer. It is empty if there was no item."""
+        if recorded.status:
+            return [] if recorded.status is Status.DELETED else None
+        record = recorded.value or []
+        is_same = record[:1] == [self.lease] or (self.is_record(record) and self._is_like(record))
+        return None if is_same else record
 
     def _is_like(self, twins_record: list[Any]) -> bool:
         # The operation ends with its one argument, which is then compared under the same lease.

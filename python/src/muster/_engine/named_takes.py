@@ -6,6 +6,7 @@ from .._errors import FIRST_UNKNOWN, DidNotHappenError, MisuseError, MusterError
 from .._typing import Any
 from .._wire import frames
 from .._wire.frames import Result
+from .attempts import own_up
 from .calls import CUT_OFF, Call
 from .debts import Debtor
 from .items import Received, Unconfirmed
@@ -155,6 +156,8 @@ class _NamedTake(Recorded, Leasing):
             raise RequestFailedError(OutcomeUnknownError(Status.NO_ROOM, message))
         if status not in _WITHOUT_ITEM:
             self.value_of(self.lease.request)
+        if receives and isinstance(self, Step):
+            yield from own_up(self, self.request.options.step, self.attempt or 0, None)
         self._removal = self._operation(grant[0]) if grant else None
         result = yield from self.record(self._removal or self._operation(*_WITHOUT_ITEM[status]))
         if result.status is Status.LEASE_LOST:
@@ -227,6 +230,8 @@ class _NamedConfirm(Recorded, Debtor):
         self._take_from_caller()
         yield from self.enter()
         target, number = self._lease
+        if isinstance(self, Step) and not self._received.is_recorded:
+            yield from own_up(self, self.request.options.step, self.attempt or 0, number)
         result = yield from self.record(frames.operation(target, "confirm-take", (number,)))
         if result.status is Status.DELETED or (not result.status and (result.value or [0])[0] != number):
             self._is_lost = True

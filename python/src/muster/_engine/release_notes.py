@@ -94,6 +94,21 @@ class ReleaseNotes:
                 found.append((step, item))
         return found
 
+    def own_up(self, writer: Procedure, step: str, attempt: int, lease: int | None) -> Course[None]:
+        """Before a receive's record is made. If this finds no room, that record merely passes for another run's."""
+        yield from writer.make(Call(self._on_own_records("put", step, attempt, lease, True)))
+
+    def is_own_record(self, reader: Procedure, step: str, attempt: int, lease: int | None) -> Course[bool]:
+        result = yield from reader.make(Call(self._on_own_records("get", step, attempt, lease), frames.UNRECORDED))
+        if result.status:
+            raise RequestFailedError(outcomes.unknown(result))
+        return result.value is not None
+
+    def _on_own_records(self, method: str, step: str, attempt: int, lease: int | None, *value: object) -> bytes:
+        """They have a map of their own, since the notes are listed before every call."""
+        key = f"{key_of(STEP, step):x}/{attempt}/{lease}"
+        return frames.operation(frames.target("map", f"{self._map_name}/own"), method, (key, *value))
+
     def _put(self, writer: Procedure, key: str, value: object) -> Course[None]:
         self._is_in_use[0] = True
         yield from self._call(writer, "put", key, value)
