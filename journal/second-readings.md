@@ -99,7 +99,7 @@ A verdict rests on reading alone, unless it names a run or a planted bug.
 
 | Check | What the change lost | Now |
 |---|---|---|
-| `Machine`, `LeftOutGroupsTest` (f6040b978) | Every simulated death but a planted want of memory told the next start that it was a kill, which is never blamed on an entry. A real node cannot always tell. So no seed could find a sound group left out, and the stories of two such seeds passed with both their bugs planted. | A death has no known cause again, unless a story says otherwise. Both stories fail with those plants. The one about a waiting entry now also runs with crashes, since a power cut erases the note that it is about. `soDoesOneWhoseDeathsHaveNoKnownCause` is new, and fails if such deaths are not counted. |
+| `Machine`, `LeftOutGroupsTest` (f6040b978) | Every simulated death but a planted want of memory told the next start that it was a kill, which is never blamed on an entry. A real node cannot always tell. So no seed could find a sound group left out, and the stories of two such seeds passed with both their bugs planted. | A death has no known cause again, unless a story says otherwise. Both stories fail with those plants. The one about a waiting entry now also runs with crashes, since a power cut erases the note that it is about. `soDoesOneWhoseDeathsHaveNoKnownCause` is new, and fails if such deaths are not counted. The first seeds of `SeedsTest`, and those that once failed, pass. |
 | `RerunStoriesTest.aSlowRunCannotReplaceALaterCheckpointHoweverOftenItSaves` (ce199b4af) | The old one was wrong to let a run replace a checkpoint that it had never seen. But in the new one the slow run has never saved, where it had saved three times. | `norCanOneThatHadSavedBeforeItWasOvertaken` has the old history, with a `resume`. It passes, and no bug was planted. |
 | `test_a_worker_whose_cluster_has_gone_leaves_at_its_time_limit` in `test_run_drivers.py` (ef60abc76) | The old one raced the worker's start against its limit. The new one wrote 7.5 s into the worker, so the event's `seconds` no longer mattered. | It keeps the time that the worker itself worked out, and passes. It still counts its 12 s in the worker's own sleeps, which is looser on a busy machine. |
 
@@ -111,6 +111,8 @@ A verdict rests on reading alone, unless it names a run or a planted bug.
 | `a_new_standby_is_told_of_earlier_leases` in `test_standby.py` | It waits up to 60 s for the new standby, where it slept for 7 s. No time is promised, and the lease must still outlast 15 s with the GIL held. It kills the shell too, or that would take over. |
 | `test_joined_children_leave_no_standbys_to_a_parent_that_adopts_orphans` | It was expected to fail. It waits up to 60 s, where it slept for 2 s. The bug is a zombie that stays for good, which either catches. It also requires that other children are left alone. |
 | `test_an_asynchronous_worker_goes_on_renewing` in `test_copies.py` | Its lease is 10 s, where it was 3 s. But it now requires four accepted renewals by the worker itself, which outlast that lease. The standby could hide their failure from the old one. |
+| `ProgramRun`, `Journal` (216af4884, 637fab4ef) | A run that has lost an item where its twin got another now gets `SUPERSEDED` with no checkpoint, so the old check would fail sound runs. The excuse holds only from a confirm's own `LEASE_LOST` until the next item or answer, and only if another request made that call. It does not require that the other request really got something else, so a needless refusal there would pass the seeds. |
+| `StagingTest.aBatchThatBecameOverdueDuringABackupIsFoundThoughACallResetsItsTimer` (b4af08d5d) | It now runs under version 5's rules, with the same assertions. Under the new ones a pause stops the clock, so no timer falls due in it. |
 
 ### Replaced, and as strict
 
@@ -121,6 +123,7 @@ A verdict rests on reading alone, unless it names a run or a planted bug.
 | `LeaseContest`, `LeaseContests`, `LeaseLoad` | Stricter. A close must have released everything if it ends before its deadline of 2 s or 5 s, where the bound was 900 ms. |
 | `TaskRun`, `TaskLevel`, `WatchedStates`, `StateReads`, `Cluster` | Stricter, by `WriteOrder` and a rival for the long task. The rival changes what a seed draws after its faults. |
 | `BulkRounds` | As strict. It has a second constructor, and draws the same numbers. |
+| `SimulatedClient` (c1c7d51f5) | The old one was wrong: it took the end of a spare connection for the end of a close. The check of closes still applies: in seeds 1 to 30, 520 closes of 523 counted as prompt. |
 | `ShapeStoriesTest.ofTwoBatchesThatRaceForNewKeysOnlyOneWrites` | The old one proved its race by a second without an answer, which was the deadlock. The new one proves it by a repeated `finish`. Its workload and other assertions are the same. |
 | `PieceShapesTest.twoBatchesDoNotWaitForEachOther` | It was expected to fail, and asked for one particular cure. It now sets up the cycle, and requires that one batch waits and the other gives way. `twoBatchesThatEachHoldAKeyOfTheOtherDoNotWaitForEachOther` requires that both then succeed. |
 | `PieceShapesTest.theIndexOfShapesIsCounted` | It was expected to fail. It now asks for 24 bytes a key, and fails with a plant that counts none. |
@@ -128,6 +131,7 @@ A verdict rests on reading alone, unless it names a run or a planted bug.
 | `test_a_slow_runs_checkpoint_does_not_replace_a_later_one` in `test_places.py` | The old one's last step replaced a checkpoint that its run had never seen, which was the bug. That step must now be refused, and succeed after a `resume`. The file's other old tests only share their setup, or lost their mark. |
 | `test_a_run_cannot_pass_an_item_that_its_twin_confirmed_where_it_released_another` in `test_reruns.py` | The old one required the next `receive` to get the twin's item, which counted it twice. Both calls must now be refused with no effect, and the item comes after a `resume`. |
 | `test_every_run_gets_an_item_whose_release_a_copy_gave_up` | It is still expected to fail, with the same assertions. It now closes its copy. |
+| `test_an_item_goes_back_if_a_twin_found_none_at_that_call` in `test_leases.py` | The old one required the next `receive` to get the twin's answer, which is wrong for a program that has gone on. It must now be refused, and get that answer after a `resume`. The item must still go back. |
 | The trace "a checkpoint needs no room for a lost item's record" in `docs/protocol-traces.txt` | The old one stored the item's own number, where a checkpoint must pass it. A cancelled checkpoint's repeat must still carry the same serial. Three traces are new. `PublishedTracesTest` and `test_traces.py` only learn to spell four keys. |
 | `test_a_worker_is_not_replaced_by_one_that_would_fail_alike` | Stricter, by one import fewer. |
 | `test_a_lease_outlasts_a_standby_that_is_killed_while_the_gil_is_held` | It was expected to fail. It now waits for the standby to be ready, and the README lists a kill before that. It is otherwise stricter: the holder cannot renew at all, and there are three orders of kills. |
@@ -136,8 +140,8 @@ A verdict rests on reading alone, unless it names a run or a planted bug.
 | `HeldRoundStoriesTest`, `SlowNodeStoriesTest`, `PiledWritesTest` | They lost marks of expected failure, and kept or added to those tests' assertions. |
 | `FakeHost`, `Replica` | Stricter. A state may weigh no more once it is loaded. |
 
-These only gained tests or assertions: `NamedClientTest`, `ConversionTest`, `HomePilesTest`, `ManyPiecesTest`, `HousekeeperTest`, `HeapMemoryTest`, `StagingTest`, `TurnsTest`, `SpoiledBlocksTest`, `TrialTest`, `LogStoreTest`,
-`NewVersionTest`, `ConfirmsTest`, `HistoryTest`, `DiskLossesTest`, `DifferingReplicasTest`, `ExactlyOnceStoriesTest`, `StagedRoomStoriesTest`, `test_csv_shards.py`, `test_eras.py`, `test_forests.py` and `test_shard_files.py`.
+These only gained tests or assertions: `NamedClientTest`, `ConversionTest`, `HomePilesTest`, `ManyPiecesTest`, `HousekeeperTest`, `HeapMemoryTest`, `AdmissionTest`, `TurnsTest`, `SpoiledBlocksTest`, `TrialTest`, `LogStoreTest`,
+`NewVersionTest`, `ConfirmsTest`, `HistoryTest`, `DiskLossesTest`, `DifferingReplicasTest`, `ExactlyOnceStoriesTest`, `StagedRoomStoriesTest`, `test_csv_shards.py`, `test_eras.py`, `test_forests.py`, `test_shard_files.py` and `test_twins.py`.
 
 These follow a signature or share code, and some gained tests too: `OffersAheadTest`, `OffersWithoutRoomTest`, `OversizeTotalsTest`, `LazyStateTest`, `OwnScoreTest`, `FakeGroup`, `FakeNode`, `Replay`, and the fault suite's
 `NodeMachine`, `Processes`, `Scenario` and `UserTypeFaults`.
