@@ -1,4 +1,4 @@
-# Nodes that only just take an allreduce's first round refuse later ones (D5, open)
+# Nodes that only just take an allreduce's first round refuse later ones (D5, narrowed)
 
 **Found by** the project's own [check of rounds](../checking-rounds.md).
 
@@ -18,7 +18,28 @@ A first round of L bytes needs a limit of about 6.3 L, and a later one about 9.3
 **Tried.** We took the home's and the object's checks off for allreduces, and had the primary ask for 1.75 L instead of 4 L. On heaps that only just take a first round, every round then ended
 and no node died: five rounds of 64 MiB on 880 MiB with four parties and with nine, and six of 18 MiB on 290 MiB with nine. Each is one run, with no other load and no faults.
 
-That build is not safe, since it also lets such a call into a node that is full of other data. The allowance must be only what the rounds have really left, and at most 3 L. So each group must count its allreduces' finished totals,
-a node must publish their sum to its relays, and the object's check needs a switch in `LogRules`. That has not been built.
+That build is not safe, since it also lets such a call into a node that is full of other data.
 
-**Test.** `KeptTotalsTest.ifANodeTookTheFirstRound` is expected to fail.
+**Fix.** Each group counts the totals that its large allreduces keep (`KeptTotals`). For a contribution of L bytes, the home and the primary overlook twice the node's count, since a first round
+leaves a total and its record, but never more than three arrays of L (`RoundLeftovers`). Followers report that figure with their acknowledgements, and it never exceeds what their disks offer.
+The object asks for no room to send a total if it keeps one about as long (`LogRules.trustsKeptTotals`). The room for data is checked as before, so no node holds more than it could.
+Other data needs a larger heap, so the tightest case is the smallest heap that takes a first round.
+
+Each row is one run on three real nodes, without faults. No node died. Once they had been filled further, the nodes of the first four rows refused rounds with `FULL`.
+
+| Heap | Other data, MiB | Parties and MiB | Rounds that ended |
+|---|---|---|---|
+| 256 MiB | 0 | 3 of 16, and 6 of 16 | 5 of 5, twice |
+| 512 MiB | 0 | 3 of 35 | 5 of 5 |
+| 512 MiB | 92, then 117 | 4 of 20 | 7 of 7 |
+| 1 GiB | 65 | 2 of 64 | 5 of 5 |
+| 512 MiB | 0 | 2 of 19, gathered | 5 of 5 |
+| 256 MiB | 15, added after five rounds | 3 of 16 | 1 of 2 |
+| 256 MiB | 0 | 1 of 18 | 3 of 5 |
+
+**What is left.** The last two rows. A later round counts about five times its size as data: two totals, a record, the open sum and the arriving pieces. A first round needs less if it has one party or
+at most 16 MiB. Only holding more than the limit, or fewer totals than are promised, would close that gap. Tasks' contributions take another path, which was neither changed nor tried.
+
+**Cost.** An acknowledgement is about five bytes longer.
+
+**Tests.** `KeptTotalsTest.ifANodeTookTheFirstRound` failed before. `butOtherDataInTheirPlaceStillKeepsALongCallOut` guards the other side, and `evenOnANearlyFullNode` is expected to fail.

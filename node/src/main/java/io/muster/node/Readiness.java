@@ -109,6 +109,10 @@ final class Readiness {
         return condition.largestCallBytes();
     }
 
+    boolean takesContributionOf(long length) {
+        return condition.takesContributionOf(length);
+    }
+
     boolean takesClients() {
         return serving && !sheddingClients;
     }

@@ -71,6 +71,11 @@ record RelayGateway(
     }
 
     @Override
+    public boolean takesContributionOf(long length) {
+        return readiness.takesContributionOf(length);
+    }
+
+    @Override
     public long largestAttemptBytes() {
         return readiness.largestAttemptBytes();
     }

@@ -57,12 +57,19 @@ public final class LazyState {
 
     private record Owed(Consumer<CallRuns> work, long bytes, boolean wakesNode) {}
 
-    public record Size(long bytes, long objects, long waiters, StateView.Charges charges, boolean restoring) {
-        public static final Size NONE = new Size(0, 0, 0, new StateView.Charges(0, 0), false);
+    public record Size(
+            long bytes,
+            long keptTotalsBytes,
+            long objects,
+            long waiters,
+            StateView.Charges charges,
+            boolean restoring) {
+        public static final Size NONE = new Size(0, 0, 0, 0, new StateView.Charges(0, 0), false);
 
         private static Size of(GroupState state) {
             return new Size(
                     state.view().bytes(),
+                    state.view().keptTotalsBytes(),
                     state.view().objectCount(),
                     state.view().waiterCount(),
                     state.view().charges(),

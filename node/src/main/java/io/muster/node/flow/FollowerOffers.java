@@ -15,7 +15,7 @@ public final class FollowerOffers {
 
     private static final long NOWHERE = -1;
 
-    private record Heard(int node, Room room, long forDeletes, long index, long at) {
+    private record Heard(int node, Room room, long forDeletes, long forRounds, long index, long at) {
         boolean isIn(Log log) {
             return index >= log.base().index() && index <= log.lastIndex();
         }
@@ -24,7 +24,13 @@ public final class FollowerOffers {
     private final List<Heard> latest = new ArrayList<>();
 
     public void onAck(int node, RaftMessage.Ack ack, RoomReport report, long now) {
-        Heard heard = new Heard(node, report.room(), report.forDeletes(), ack.accepted() ? ack.index() : NOWHERE, now);
+        Heard heard = new Heard(
+                node,
+                report.room(),
+                report.forDeletes(),
+                report.forRounds(),
+                ack.accepted() ? ack.index() : NOWHERE,
+                now);
         for (int i = 0; i < latest.size(); i++) {
             if (latest.get(i).node == node) {
                 latest.set(i, heard);
@@ -46,6 +52,14 @@ public final class FollowerOffers {
             }
         }
         return least;
+    }
+
+    /** The same for the copies of an allreduce's contribution. */
+    public long leastForRounds(long own, Replica replica, long since) {
+        return latest.stream()
+                .filter(heard -> heard.at > since && replica.log().membership().isVoter(heard.node))
+                .mapToLong(Heard::forRounds)
+                .reduce(own, Math::min);
     }
 
     /** The same for long deletes. It is 0 while a member answers, but is not taking the log. */

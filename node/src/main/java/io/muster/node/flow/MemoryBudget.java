@@ -82,6 +82,11 @@ public final class MemoryBudget {
         return settings.stateBytes() + settings.stateBytes() / RESERVES_PER_LIMIT - stateBytes;
     }
 
+    /** How much of so much free room one call may have. */
+    public static long grantableOf(long freeBytes) {
+        return freeBytes - Math.max(0, freeBytes) / SHARED_OUT_ONE_IN;
+    }
+
     /** The offers are in order of group. Every node grants in that order, so the first gets room on all its replicas. */
     public void divide(long totalStateBytes, NodeCondition condition, List<RoomOffer> offers, long now) {
         stateBytes = totalStateBytes;
@@ -90,8 +95,10 @@ public final class MemoryBudget {
         long savable = Math.max(-diskForRecords, condition.savableBytes());
         long free = Math.min(freeBytes(), savable);
         long forData = Math.min(settings.stateBytes() - stateBytes, savable - diskForRecords);
-        long sharedOut = Math.max(0, free) / SHARED_OUT_ONE_IN;
-        long grantable = free - sharedOut;
+        long grantable = grantableOf(free);
+        long sharedOut = free - grantable;
+        // Rounds' leftovers are overlooked on the heap alone, never on the disk or in a heap that is past its reserve.
+        long forRounds = free <= 0 ? grantable : grantableOf(Math.min(freeBytes() + condition.leftByRounds(), savable));
         Room limits = new Room(0, Math.min(forData, grantable), grantable, condition.isDiskLow())
                 .withCapacity(freeBytes() + stateBytes)
                 .withExcess(Math.max(0, -freeBytes()));
@@ -106,7 +113,7 @@ public final class MemoryBudget {
             long grant = Math.min(claim, held + Math.max(0, unheld));
             unclaimed -= claim;
             unheld -= Math.max(0, grant - held);
-            offer.set(limits, sharedOut / offers.size(), grant, now);
+            offer.set(limits, forRounds, sharedOut / offers.size(), grant, now);
         }
     }
 }

@@ -23,7 +23,8 @@ public final class NodeCondition {
     private boolean catchingUp;
     private boolean diskLow;
     private boolean full;
-    private long stateBytes;
+    private volatile long stateBytes;
+    private volatile long leftByRounds;
     private long freeDiskBytes = Long.MAX_VALUE;
     private long unsavedBytes;
     private long largestSnapshot;
@@ -55,6 +56,16 @@ public final class NodeCondition {
     /** Any thread may ask. */
     public long largestCallBytes() {
         return largestCallBytes;
+    }
+
+    /** Whether an allreduce's contribution fits, though it may be longer than another call could be. Any thread may ask. */
+    public boolean takesContributionOf(long length) {
+        long overlooked = Math.min(leftByRounds, RoundLeftovers.mostFor(length));
+        return length <= settings.largestCallBeside(Math.max(0, stateBytes - overlooked));
+    }
+
+    long leftByRounds() {
+        return leftByRounds;
     }
 
     public long largestAttemptBytes() {
@@ -146,9 +157,11 @@ public final class NodeCondition {
                         || lasting + incoming <= bearableDiskBytes());
     }
 
-    public void update(long now, long totalStateBytes, long totalUnsavedBytes, long largestSnapshotBytes) {
+    public void update(
+            long now, long totalStateBytes, long keptTotalsBytes, long totalUnsavedBytes, long largestSnapshotBytes) {
         stalled = syncs.look(now) > settings.timing().electionMillis();
         stateBytes = totalStateBytes;
+        leftByRounds = RoundLeftovers.beside(keptTotalsBytes);
         largestCallBytes = settings.largestCallBeside(stateBytes);
         largestAttemptBytes = settings.largestAttemptBeside(stateBytes);
         long forLog = Math.max(0, settings.diskReserveBytes() / 2 - store.logBytes());

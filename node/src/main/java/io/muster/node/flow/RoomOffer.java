@@ -19,6 +19,7 @@ public final class RoomOffer {
     private Room room = Room.UNLIMITED.withCeiling(0);
     private long pace = Backlog.ANY_PACE;
     private long forDeletes;
+    private long forRounds = room.forRecords();
     private long charged;
     private long putOff;
     private long arrivingBytes;
@@ -44,8 +45,13 @@ public final class RoomOffer {
         return Math.max(highestCeiling, highestCeilingBefore);
     }
 
+    /** As in a {@link RoomReport}. */
+    public long forRounds() {
+        return forRounds;
+    }
+
     public RoomReport report() {
-        return new RoomReport(room, wantsSnapshot, pace, forDeletes);
+        return new RoomReport(room, wantsSnapshot, pace, forDeletes, forRounds);
     }
 
     /** Sets what the node offers to each of its groups alike. */
@@ -80,7 +86,8 @@ public final class RoomOffer {
         return now < heldUntil ? Math.max(0, heldCeiling - charged) : 0;
     }
 
-    void set(Room limits, long share, long grant, long now) {
+    void set(Room limits, long bytesForRounds, long share, long grant, long now) {
+        forRounds = bytesForRounds;
         if (grant >= heldBytes(now)) {
             heldCeiling = charged + grant;
             heldUntil = now + HELD_MILLIS;

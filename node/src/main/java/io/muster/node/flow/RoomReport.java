@@ -12,16 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param wantsSnapshot whether the entries that it lacks are too much for its heap
  * @param pace how fast its node can take the group's entries
  * @param forDeletes how many bytes of long deletes its disk could take from the primary's node
+ * @param forRounds what its room for records would be without the {@link RoundLeftovers}
  */
-public record RoomReport(Room room, boolean wantsSnapshot, long pace, long forDeletes) {
+public record RoomReport(Room room, boolean wantsSnapshot, long pace, long forDeletes, long forRounds) {
     /** Null unless the message that has just been read is an acknowledgement. */
     public static @Nullable RoomReport readAfter(RaftMessage message, ByteReader in) {
         return message instanceof RaftMessage.Ack
-                ? new RoomReport(Room.read(in), in.bool(), in.i64(), in.varint())
+                ? new RoomReport(Room.read(in), in.bool(), in.i64(), in.varint(), in.signed())
                 : null;
     }
 
     public void write(ByteWriter out) {
-        room.write(out).bool(wantsSnapshot).i64(pace).varint(forDeletes);
+        room.write(out).bool(wantsSnapshot).i64(pace).varint(forDeletes).signed(forRounds);
     }
 }

@@ -128,7 +128,8 @@ final class Admission {
                 && !call.isSystem()
                 && !call.isRead()
                 && !mayHaveRun
-                && !WorkerCalls.takes(call)) {
+                && !WorkerCalls.takes(call)
+                && !(RefusedParty.isContribution(call) && home.takesContributionOf(call.argumentsLength()))) {
             return refusalForSize(call, call.argumentsLength());
         }
         return call.kind() == CallHeader.GENERATED && needsAnotherStamp(call) ? STALE : null;

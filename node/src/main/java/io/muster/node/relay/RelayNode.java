@@ -36,7 +36,12 @@ public interface RelayNode {
     /** The largest call whose copies on their way through the node fit beside its state. */
     long largestCallBytes();
 
-    /** The same for all the writes of one task. */
+    /** Whether an allreduce's contribution that is longer than that fits all the same. */
+    default boolean takesContributionOf(long length) {
+        return false;
+    }
+
+    /** As {@link #largestCallBytes}, for all the writes of one task. */
     default long largestAttemptBytes() {
         return largestCallBytes();
     }

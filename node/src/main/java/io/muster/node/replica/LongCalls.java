@@ -3,6 +3,7 @@ package io.muster.node.replica;
 import io.muster.node.entry.Commands;
 import io.muster.node.entry.EntryBatch;
 import io.muster.node.wire.CallSection;
+import io.muster.objects.rendezvous.RefusedParty;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Payload;
 import io.muster.protocol.Status;
@@ -60,7 +61,7 @@ final class LongCalls {
         // Even a call that will be refused is logged. It may be a checkpoint, which may use the reserve twice.
         boolean strainsADisk =
                 !offer.kind().isRead() && room.diskLow() && 2 * room.forRecords() - room.forData() < copies;
-        if ((isModest && !strainsADisk) || room.forRecords() - unreported >= copies) {
+        if ((isModest && !strainsADisk) || roomFor(offer, primary) - unreported >= copies) {
             lately.largeAt = now;
             lately.largeBytes = length;
             return true;
@@ -83,6 +84,13 @@ final class LongCalls {
             start.answer(isOverdue && Staging.stages(start.call()) ? NO_ROOM_TO_STAGE : PUT_OFF, outbox.replies());
         }
         return false;
+    }
+
+    private static long roomFor(CallSection offer, Primary primary) {
+        Envelope start = offer.first().parseInto(new Envelope());
+        return RefusedParty.isContribution(start.call())
+                ? primary.roomForContribution(offer.wholeLength())
+                : primary.room().forRecords();
     }
 
     /** The call keeps its identity and fingerprint, so a refusal is recorded as usual, and a copy gets its old result. */

@@ -3,6 +3,8 @@ package io.muster.node.replica;
 import io.muster.node.entry.Commands;
 import io.muster.node.entry.EntryBatch;
 import io.muster.node.flow.FollowerOffers;
+import io.muster.node.flow.MemoryBudget;
+import io.muster.node.flow.RoundLeftovers;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
@@ -320,7 +322,17 @@ final class Primary {
 
     /** The least that the group's replicas offer. */
     Room room() {
-        long heardSince = view.now() - view.settings().timing().electionMillis();
-        return offers.least(group.offer.room(), group.replica, heardSince);
+        return offers.least(group.offer.room(), group.replica, heardSince());
+    }
+
+    /** The least that they offer the copies of an allreduce's contribution of this length. */
+    long roomForContribution(int length) {
+        return Math.min(
+                offers.leastForRounds(group.offer.forRounds(), group.replica, heardSince()),
+                room().forRecords() + MemoryBudget.grantableOf(RoundLeftovers.mostFor(length)));
+    }
+
+    private long heardSince() {
+        return view.now() - view.settings().timing().electionMillis();
     }
 }

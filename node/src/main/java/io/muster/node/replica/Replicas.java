@@ -283,6 +283,7 @@ public final class Replicas implements ReplicaKeeper {
         long largestSnapshot = 0;
         long unsavedBytes = 0;
         long pieceBytes = 0;
+        long keptTotalsBytes = 0;
         IntSet leaders = new IntOpenHashSet();
         for (GroupReplica group : all()) {
             group.tick();
@@ -293,6 +294,7 @@ public final class Replicas implements ReplicaKeeper {
             activate(group);
             LazyState.Size size = group.size();
             stateBytes += size.bytes();
+            keptTotalsBytes += size.keptTotalsBytes();
             pieceBytes += group.applier.pieces.bytes();
             group.offer.observe(size.charges(), now);
             group.offer.expect(group.applier.pieces.bytes());
@@ -303,7 +305,7 @@ public final class Replicas implements ReplicaKeeper {
             unsavedBytes += Math.max(0, group.stateBytes() - snapshotBytes);
         }
         // The log is freed only once every group has a new snapshot, and each is written beside its old one.
-        budget.condition().update(now, stateBytes, unsavedBytes, largestSnapshot);
+        budget.condition().update(now, stateBytes, keptTotalsBytes, unsavedBytes, largestSnapshot);
         budget.memory().divide(stateBytes + pieceBytes, budget.condition(), offers, now);
         missedEntries.tick(now);
         offeredCalls.tick();

@@ -484,6 +484,11 @@ public enum LogRules {
         return isSince(6);
     }
 
+    /** Before, every round needed free room to send its total, even beside a kept one as long. */
+    public boolean trustsKeptTotals() {
+        return isSince(6);
+    }
+
     /** Before, a group heard of a quota only once it had been passed. */
     public boolean knowsRoomOfQuotas() {
         return isSince(6);

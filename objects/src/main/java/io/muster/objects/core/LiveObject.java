@@ -97,6 +97,9 @@ public interface LiveObject {
         /** The least that the round of such a call must hold before it can end. It is the same on every replica. */
         long bytesOfRound(ByteReader arguments);
 
+        /** The heap of the finished rounds that it keeps. */
+        long keptTotalsBytes();
+
         /** A copy of the set of parties that have counted in a round, or null if no more can with those terms. */
         @Nullable
         BitSet countedParties(long round, int termsHash);

@@ -1,6 +1,7 @@
 package io.muster.objects.rendezvous;
 
 import io.muster.objects.compat.LogRules;
+import io.muster.objects.core.Invocation;
 import io.muster.objects.core.RecordRuns;
 import io.muster.objects.core.SavedSums;
 import io.muster.objects.rendezvous.Contribution.Terms;
@@ -11,6 +12,7 @@ import io.muster.objects.vectors.NarrowForm;
 import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,9 @@ final class FinishedRounds {
     private static final int MOST_KEPT = 64;
     private static final long MOST_KEPT_BYTES = 64 << 20;
     private static final long NOT_SET = -1;
+
+    /** Gathered values differ a little from round to round. */
+    private static final int LONGER_BY_ONE_IN = 16;
 
     /** A shorter total is not worth the time. */
     private static final int LEAST_NARROWED_BYTES = 32 << 10;
@@ -117,6 +122,18 @@ final class FinishedRounds {
     /** The heap of all the rounds that it has ever let go. */
     long forgottenBytes() {
         return forgottenBytes;
+    }
+
+    /** Throws {@code Refusal} unless a total of this length could be sent. A kept one of about that length has shown it. */
+    void requireRoomToSend(long resultBytes, Invocation call) {
+        if (resultBytes > Limits.MODEST_PAYLOAD_BYTES && !(call.rules().trustsKeptTotals() && hasAbout(resultBytes))) {
+            call.requireRoomToSend(resultBytes);
+        }
+    }
+
+    private boolean hasAbout(long resultBytes) {
+        return rounds.values().stream()
+                .anyMatch(round -> resultBytes <= round.length + round.length / LONGER_BY_ONE_IN);
     }
 
     void add(Round round) {

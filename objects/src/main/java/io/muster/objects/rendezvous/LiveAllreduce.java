@@ -176,6 +176,11 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         return round == null ? 0 : round.leastBytes();
     }
 
+    @Override
+    public long keptTotalsBytes() {
+        return finished.bytes();
+    }
+
     private boolean failWithout(RefusedParty refused, String cause, Context context) {
         OpenRound round = open.get(refused.round());
         if (abortMessage != null || isOver(refused.round()) || (round != null && round.has(refused.party()))) {
@@ -299,10 +304,10 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
                     Status.TOO_LARGE,
                     MAX_OPEN_ROUNDS + " rounds are unfinished, the first of them round " + open.firstKey());
         }
-        OpenRound round = before == null ? OpenRound.of(given, call) : before;
+        OpenRound round = before == null ? OpenRound.of(given, finished, call) : before;
         long bytesBefore = before == null ? 0 : before.bytes();
         if (before != null) {
-            before.add(given, call);
+            before.add(given, finished, call);
         }
         open.put(round.number, round);
         openBytes += round.bytes() - bytesBefore;

@@ -35,19 +35,19 @@ final class OpenGather extends OpenRound {
         Arrays.fill(values, CommonResults.NULL);
     }
 
-    static OpenGather of(PartyValue first, Invocation call) {
+    static OpenGather of(PartyValue first, FinishedRounds earlier, Invocation call) {
         call.reserve((long) HEAP_BYTES_PER_PARTY * first.terms().parties());
         OpenGather round = new OpenGather(first.round(), first.terms(), new BitSet());
-        round.collect(first, call);
+        round.collect(first, earlier, call);
         return round;
     }
 
     @Override
-    void collect(Contribution more, Invocation call) {
+    void collect(Contribution more, FinishedRounds earlier, Invocation call) {
         byte[] value = ((PartyValue) more).result();
         boolean isLast = count() + 1 == terms.parties();
         call.reserve(value.length + (isLast && isAllgather() && fits() ? givenBytes : 0));
-        call.requireRoomToSend(isLast && isAllgather() && fits() ? givenBytes + value.length : 0);
+        earlier.requireRoomToSend(isLast && isAllgather() && fits() ? givenBytes + value.length : 0, call);
         if (isAllgather()) {
             givenBytes += value.length - 1;
         }

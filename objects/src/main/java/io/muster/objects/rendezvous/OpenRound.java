@@ -28,26 +28,26 @@ abstract sealed class OpenRound permits OpenSum, OpenGather {
     }
 
     /** Begins a round, or refuses. */
-    static OpenRound of(Contribution first, Invocation call) {
+    static OpenRound of(Contribution first, FinishedRounds earlier, Invocation call) {
         reserveFingerprints(first.terms(), call);
         OpenRound round = first instanceof PartyValue value
-                ? OpenGather.of(value, call)
-                : OpenSum.of((Contributions) first, call);
+                ? OpenGather.of(value, earlier, call)
+                : OpenSum.of((Contributions) first, earlier, call);
         round.count(first, call);
         return round;
     }
 
     /** Adds parties that have not counted and have the round's terms, or refuses them all. */
-    final void add(Contribution more, Invocation call) {
+    final void add(Contribution more, FinishedRounds earlier, Invocation call) {
         if (fingerprints.length == 0) {
             reserveFingerprints(terms, call);
         }
-        collect(more, call);
+        collect(more, earlier, call);
         count(more, call);
     }
 
     /** Takes in what they brought, or refuses and changes nothing. */
-    abstract void collect(Contribution more, Invocation call);
+    abstract void collect(Contribution more, FinishedRounds earlier, Invocation call);
 
     /** Once all have counted: what they get, which is an error if it does not fit. */
     abstract byte[] result();

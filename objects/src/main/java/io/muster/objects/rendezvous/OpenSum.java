@@ -29,12 +29,12 @@ final class OpenSum extends OpenRound {
         this.accumulator = accumulator;
     }
 
-    static OpenSum of(Contributions first, Invocation call) {
+    static OpenSum of(Contributions first, FinishedRounds earlier, Invocation call) {
         Contributions.Target target = first.target();
         Addend total = first.addend();
         total.checkOverflow(null, "round " + target.round(), true);
         call.reserve(bytesToOpen(first));
-        call.requireRoomToSend(total.resultBytes());
+        earlier.requireRoomToSend(total.resultBytes(), call);
         return new OpenSum(target.round(), target.parties(), target.merge(), new BitSet(), total.toAccumulator());
     }
 
@@ -49,7 +49,7 @@ final class OpenSum extends OpenRound {
     }
 
     @Override
-    void collect(Contribution more, Invocation call) {
+    void collect(Contribution more, FinishedRounds earlier, Invocation call) {
         Addend total = ((Contributions) more).addend();
         Accumulator sum = total.open(accumulator);
         carries = call.rules().keepsOnlyTrueCarries()

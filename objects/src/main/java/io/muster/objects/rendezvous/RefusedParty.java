@@ -33,6 +33,12 @@ public record RefusedParty(long party, long round) {
         }
     }
 
+    /** The start of the call is enough. */
+    public static boolean isContribution(CallView call) {
+        return call.type().toString().equals(LiveAllreduce.TYPE.name())
+                && CONTRIBUTIONS.contains(call.method().toString());
+    }
+
     /** The method {@code fail} is a contribution that is always refused. */
     static Refusal refusalIn(Arguments arguments) {
         arguments.integer("PARTIES");
@@ -58,15 +64,15 @@ public record RefusedParty(long party, long round) {
      * if the call is no contribution. The start of the call is enough.
      */
     public static @Nullable ByteWriter notice(CallView call, String cause) {
-        String type = call.type().toString();
-        if (!type.equals("allreduce") || !CONTRIBUTIONS.contains(call.method().toString())) {
+        if (!isContribution(call)) {
             return null;
         }
         RefusedParty refused = read(call.arguments());
         if (refused == null) {
             return null;
         }
-        ByteWriter out = Operation.begin(new ByteWriter(), type, call.name().toString(), "fail");
+        ByteWriter out = Operation.begin(
+                new ByteWriter(), LiveAllreduce.TYPE.name(), call.name().toString(), "fail");
         for (Object argument : new Object[] {0, refused.party, refused.round, cause}) {
             Values.write(out, argument);
         }

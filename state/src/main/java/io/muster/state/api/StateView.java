@@ -55,6 +55,9 @@ public interface StateView {
     /** An estimate of the heap held, in constant time. */
     long bytes();
 
+    /** The part of that which the finished rounds of large allreduces take. */
+    long keptTotalsBytes();
+
     /** About how much work a call's reads of whole maps would be, counted in bytes of copying. */
     long workOfWholeReads(CallView call);
 

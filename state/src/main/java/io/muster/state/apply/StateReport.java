@@ -139,6 +139,11 @@ record StateReport(
     }
 
     @Override
+    public long keptTotalsBytes() {
+        return namespaces.keptTotalsBytes();
+    }
+
+    @Override
     public long workOfWholeReads(CallView call) {
         return wholeReads.workOf(call);
     }

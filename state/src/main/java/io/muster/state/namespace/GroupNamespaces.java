@@ -50,6 +50,7 @@ public final class GroupNamespaces {
     private long bytes;
     private long objectCount;
     private long waiterCount;
+    private long keptTotalsBytes;
 
     public GroupNamespaces(GroupClocks clocks) {
         this(clocks, new CopyOnWrite());
@@ -161,7 +162,7 @@ public final class GroupNamespaces {
         NamespaceState space = byGeneration.remove(generation);
         if (space != null) {
             snapshots.onDropped(generation, space.countedBytes);
-            count(space, 0, 0, 0);
+            count(space, 0, 0, 0, 0);
             schedule.remove(space);
             answerWaiters(space, wasDropped(generation), replies);
         }
@@ -194,6 +195,11 @@ public final class GroupNamespaces {
     public long bytes() {
         settle();
         return bytes;
+    }
+
+    public long keptTotalsBytes() {
+        settle();
+        return keptTotalsBytes;
     }
 
     public long objectCount() {
@@ -256,7 +262,7 @@ public final class GroupNamespaces {
             return;
         }
         changing = null;
-        count(space, space.bytes(), space.objects.size(), space.room.waiterCount());
+        count(space, space.bytes(), space.objects.size(), space.room.waiterCount(), space.objects.keptTotalsBytes());
         long dueAt = space.dueAt();
         if (dueAt != space.scheduledAt) {
             schedule.remove(space);
@@ -270,10 +276,12 @@ public final class GroupNamespaces {
         }
     }
 
-    private void count(NamespaceState space, long newBytes, long newObjects, long newWaiters) {
+    private void count(NamespaceState space, long newBytes, long newObjects, long newWaiters, long newKeptTotals) {
         bytes += newBytes - space.countedBytes;
         objectCount += newObjects - space.countedObjects;
         waiterCount += newWaiters - space.countedWaiters;
+        keptTotalsBytes += newKeptTotals - space.countedKeptTotals;
+        space.countedKeptTotals = newKeptTotals;
         space.countedBytes = newBytes;
         space.countedObjects = newObjects;
         space.countedWaiters = newWaiters;

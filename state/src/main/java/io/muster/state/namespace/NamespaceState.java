@@ -43,6 +43,7 @@ public final class NamespaceState {
     long countedBytes;
     long countedObjects;
     long countedWaiters;
+    long countedKeptTotals;
     public long scheduledAt = GroupClocks.NEVER;
 
     NamespaceState(long generation, GroupClocks clocks, CopyOnWrite snapshots) {

@@ -43,6 +43,11 @@ public final class StoredObject extends Item {
     }
 
     @Override
+    public long keptTotalsBytes() {
+        return live instanceof LiveObject.Collective collective ? collective.keptTotalsBytes() : 0;
+    }
+
+    @Override
     public SavedItem save(long namespace) {
         return new SavedObject(namespace, this);
     }

@@ -43,6 +43,11 @@ public abstract class Item {
     /** An estimate of the heap held, in constant time. */
     public abstract long bytes();
 
+    /** The part of {@link #bytes} that finished rounds take. */
+    public long keptTotalsBytes() {
+        return 0;
+    }
+
     /** Fixes the item as it is now, to be written later. */
     public abstract SavedItem save(long namespace);
 }

@@ -16,6 +16,7 @@ public final class KeyTable<T extends Item> {
 
     private final LongArrayList firstKeys = LongArrayList.of(0);
     private final List<Segment<T>> segments = new ArrayList<>(List.of(new Segment<>()));
+    private final KeptTotals keptTotals = new KeptTotals();
     private long size;
     private long weight;
 
@@ -25,6 +26,11 @@ public final class KeyTable<T extends Item> {
 
     public long bytes() {
         return weight;
+    }
+
+    /** Of its large items. */
+    public long keptTotalsBytes() {
+        return keptTotals.bytes();
     }
 
     public @Nullable T find(long key, byte[] name, int offset, int length) {
@@ -53,6 +59,7 @@ public final class KeyTable<T extends Item> {
         segments.get(index).add(key, item);
         size++;
         weight += item.weight;
+        keptTotals.note(key, item, 0);
     }
 
     public void remove(long key, T item) {
@@ -60,6 +67,7 @@ public final class KeyTable<T extends Item> {
         segments.get(index).remove(key, item);
         size--;
         weight -= item.weight;
+        keptTotals.forget(key);
         if (segments.get(index).size() == 0 && index > 0) {
             segments.remove(index);
             firstKeys.removeLong(index);
@@ -74,6 +82,7 @@ public final class KeyTable<T extends Item> {
             segments.get(indexOf(key)).weight += gain;
             weight += gain;
         }
+        keptTotals.note(key, item, item.weight - gain);
     }
 
     /** Visits the whole segment that covers a key, in no set order. Returns the next one's first key or END. */
@@ -110,6 +119,7 @@ public final class KeyTable<T extends Item> {
         }
         size -= upper.size;
         weight -= upper.weight;
+        keptTotals.splitOff(first, upper.keptTotals);
     }
 
     /** A binary search by arithmetic alone, since no processor can predict a branch on a hash. */

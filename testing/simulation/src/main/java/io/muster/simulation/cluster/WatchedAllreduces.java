@@ -65,6 +65,11 @@ final class WatchedAllreduces {
         }
 
         @Override
+        public long keptTotalsBytes() {
+            return real.keptTotalsBytes();
+        }
+
+        @Override
         public boolean onRefusal(ByteReader arguments, String cause, Context context) {
             ByteReader unread = arguments.duplicate();
             long forgotten = real.forgottenBytes();

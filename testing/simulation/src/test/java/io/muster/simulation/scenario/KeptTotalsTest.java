@@ -33,21 +33,53 @@ class KeptTotalsTest extends Story {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a long call needs 5.3 times its size beside the two totals that are always kept",
-            withExceptions = AssertionError.class)
     void ifANodeTookTheFirstRound() {
         Muster worker = clientOnlyOf(a).muster();
         assertRoundsEnd(worker, 4, 18 * MIB);
     }
 
+    @Test
+    void butOtherDataInTheirPlaceStillKeepsALongCallOut() {
+        Muster worker = clientOnlyOf(a).muster();
+        assertRoundsEnd(worker, 2, 18 * MIB);
+        valueOf(worker.callAsync("allreduce", "gradient", "delete"));
+        fill(worker, 48);
+
+        assertThat(contribute(worker, 0, 0, vectorOf(18 * MIB))).asString().contains("short of room");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the two totals that are always kept bring the node to its limit",
+            withExceptions = AssertionError.class)
+    void evenOnANearlyFullNode() {
+        Muster worker = clientOnlyOf(a).muster();
+        fill(worker, 72);
+        assertRoundsEnd(worker, 4, 15 * MIB);
+    }
+
+    private void fill(Muster worker, int mebibytes) {
+        for (int key = 0; key < mebibytes / 4; key++) {
+            valueOf(worker.callAsync("map", "filler", "set", "k" + key, new byte[4 * MIB]));
+        }
+        world.runFor(500 * MILLISECOND);
+    }
+
+    private static long[] vectorOf(int bytes) {
+        return new Random(1).longs(bytes / Long.BYTES, 1L << 40, 1L << 50).toArray();
+    }
+
+    /** Returns the refusal, or null. */
+    private Object contribute(Muster worker, int party, int round, long[] vector) {
+        var call = worker.callAsync("allreduce", "gradient", "contribute", 2, party, round, "sum", vector);
+        return valueOf(call.exceptionally(refusal -> refusal));
+    }
+
     private void assertRoundsEnd(Muster worker, int rounds, int bytes) {
-        long[] vector =
-                new Random(1).longs(bytes / Long.BYTES, 1L << 40, 1L << 50).toArray();
+        long[] vector = vectorOf(bytes);
         for (int round = 0; round < rounds; round++) {
             for (int party = 0; party < 2; party++) {
-                var call = worker.callAsync("allreduce", "gradient", "contribute", 2, party, round, "sum", vector);
-                assertThat(valueOf(call.exceptionally(refusal -> refusal)))
+                assertThat(contribute(worker, party, round, vector))
                         .as("round %d", round)
                         .isNull();
             }
