@@ -25,7 +25,7 @@ leaves a total and its record, but never more than three arrays of L (`RoundLeft
 The object asks for no room to send a total if it keeps one about as long (`LogRules.trustsKeptTotals`). The room for data is checked as before, so no node holds more than it could.
 Other data needs a larger heap, so the tightest case is the smallest heap that takes a first round.
 
-Each row is one run on three real nodes, without faults. No node died. Once they had been filled further, the nodes of the first four rows refused rounds with `FULL`.
+Each figure is one run on three real nodes, without faults. No node died. The nodes of the first four rows were then filled, and refused rounds with `FULL`.
 
 | Heap | Other data, MiB | Parties and MiB | Rounds that ended |
 |---|---|---|---|
@@ -33,11 +33,14 @@ Each row is one run on three real nodes, without faults. No node died. Once they
 | 512 MiB | 0 | 3 of 35 | 5 of 5 |
 | 512 MiB | 92, then 117 | 4 of 20 | 7 of 7 |
 | 1 GiB | 65 | 2 of 64 | 5 of 5 |
+| 1 GiB | 0 | 3 of 64 | 5 of 5 |
 | 512 MiB | 0 | 2 of 19, gathered | 5 of 5 |
 | 256 MiB | 15, added after five rounds | 3 of 16 | 1 of 2 |
 | 256 MiB | 0 | 1 of 18 | 3 of 5 |
 
-**What is left.** The last two rows. A later round counts about five times its size as data: two totals, a record, the open sum and the arriving pieces. A first round needs less if it has one party or
+Nor did any die when several allreduces together asked for more than fits, and most rounds were refused: two of 14 MiB on 256 MiB beside 35 MiB, and three of 30 MiB on 512 MiB.
+
+**What is left.** The table's last two rows. A later round counts about five times its size as data: two totals, a record, the open sum and the arriving pieces. A first round needs less if it has one party or
 at most 16 MiB. Only holding more than the limit, or fewer totals than are promised, would close that gap. Tasks' contributions take another path, which was neither changed nor tried.
 
 **Cost.** An acknowledgement is about five bytes longer.
