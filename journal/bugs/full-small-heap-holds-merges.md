@@ -23,6 +23,25 @@ calls trickle in until the next full collection, for which a tenth of the time i
 | Refuse by size at the door of a full node | Merges into keys that exist add nothing, and must succeed. 553 did in one run. |
 | A shorter gap after a shorter call | It lets the heap rise by about 24 MiB, where [the margin is thin](buffers-together-kill-node.md), and only moves the number of writers at which deadlines pass. |
 
-A fix must make a long call leave less garbage, so that the total is seldom passed.
+**Two attempts, neither kept.** The collector's log shows that all of the garbage is long arrays, which G1 frees in a young collection too: in 3 to 10 ms, against 70 for a full one.
+But such a load never fills eden, and the JVM has no call for a young collection. So `HeapMemory` filled eden with garbage, and collected in full only if that left the heap past its total.
+We also saw that a refused sender keeps no place in a line, so the longest wait is about three times the mean. So `Inlets` reviewed those that had been served last.
+
+Each figure is one run of 15 s, with 48 workers that merge floats into one full node. They shared three cores of a machine with a load of 110 to 290, at times with other tests.
+
+| Build | Calls | Longest, s |
+|---|---|---|
+| Unchanged | 135, 136, 142, 133 | 16.9, 14.2, 17.3, 16.8 |
+| Young collections, for a tenth of the time | 167 | 9.9 |
+| The same, for half of the time | 174 | 10.6 |
+| That, and reviews in turn | 169, 185 | 7.4, 7.1 |
+| Reviews in turn alone | 120, 125 | 11.6, 13.9 |
+| Both changes, on a node that is a third full | 532 | 4.8 |
+
+Young collections took the place of nearly all full ones (1 or 2 against 33), but let in only a quarter more calls. We think that the next bound is the room above the data, which holds about three calls in flight.
+Filling eden also drove the heap to 255 of 256 MiB, and every other such collection failed to evacuate. No node died, but that is too near the edge for a change that only doubles the number of writers at which deadlines pass.
+Reviews in turn gain little alone, perhaps because a sender that has just been answered asks again before the next review.
+
+A fix must make a long call take less heap while it is in flight, and should keep refused senders in a true line.
 
 **Test.** `HeapMemoryTest.fortyEightMergesEnterAFullHeapWithinTheirDeadline` is expected to fail. It is a model, in which only full collections free garbage.
