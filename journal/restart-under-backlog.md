@@ -32,3 +32,19 @@ With all three and the same spinning processes, elections began about 20 s after
 | Sending such a node only a few calls | If those all wait, the call that would end their wait is never sent. |
 
 A node with one or two cores still serves clients on its node thread, so its links share that thread's time with them.
+
+## Does it still hang? (C13)
+
+The scenario itself could not tell on three cores of a busy machine. With no spinning process, but a build on the same cores, its seven nodes were overloaded, and it was stuck at "groups split and move", before the restart.
+
+So we ran only the restart. Six nodes of one core each, with 25 groups, took 4,000 calls a second from `muster faults --cluster`. All were killed, and started 15 s later. They shared two cores with the load and the spinning processes.
+
+| Build | Spinning processes | First primary, s | All 25, s | A new client is answered, s |
+|---|---|---|---|---|
+| 0.4.0, which lacks the three changes | 4 | 113 | 13 of them by 120 | Not by 126 |
+| 0.5.0 | 4 | 24 | 26 | 35 |
+| This release | 4 | 53 | 58 | 68 |
+| This release | 0 | 21 | 36 | 46 |
+
+It hung in neither 0.5.0 nor this release, so nothing was changed. Each row is one run, at a load of 110 to 160, and other tests of ours used the same cores, most heavily in the first and third.
+So the times do not compare the releases, and 0.4.0's may be partly starvation. That this release is slower than 0.5.0 is neither shown nor ruled out.
