@@ -138,3 +138,15 @@ and at least one of these two must wait for a group that it does not use.
 Registration is what is left to try. A first run would pay a round trip for each new range, and would then need its name's group in the middle of its work, as it
 does not now. Calls take shortcuts past their homes, so clients must register, and Python's has no XXH3 with which to find a name's slot. Snapshots must hold the ranges.
 A restore must widen them to all slots, since after a salvage the name's group can be older than the rest.
+
+### What registration would have to change
+
+This comes from reading the code with a view to building it. None of it was built or run, so registration is still untried.
+
+- Clients need not find slots. A group could answer a new numbered call of a name that it does not know with "register first" and its own range. The client would register that under its turn, and send the call again.
+- A group that no takeover has raised still has turn 1. So it may accept only a call that says that it is registered, and the name's group must refuse a registration under an old turn.
+- `TurnDesk` makes one round at a time in each namespace, and a round ends only when all its groups have answered. One worker that has used a dead group would hold up every other
+  takeover through that relay, so rounds must be kept for each range.
+- A takeover's answer names the eras of all groups. That must be narrowed to the registered ranges too.
+- `$raise-turns` is also how a run learns of an earlier release's records, and of a higher floor. A name that began under an earlier release has no ranges, and must count as using all slots.
+- The name's group stays necessary, by the proof above. So both tests that are expected to fail would still fail for a name whose own group is down, and the README's row could only be narrowed.

@@ -8,12 +8,14 @@ import sys
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 from conftest import eventually, fails_with
 
 import muster
 from muster import OutcomeUnknownError, Status
+from muster._engine.named_takes import StepTake
 from muster._engine.release_notes import ReleaseNotes
 from muster._wire.frames import Result
 
@@ -412,6 +414,31 @@ def test_a_rerun_that_releases_a_confirmed_item_cannot_pass_it(run, client):
         with jobs.receive() as job:
             assert job == "a"
         assert jobs.take() == "b"
+
+
+def test_an_interrupt_does_not_give_up_again_a_step_that_has_been_repeated(run, client, monkeypatch):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    def interrupt_ask(take):
+        next(ask(take))
+        interrupt()
+
+    def slow_release(take):
+        while is_slow and take.is_abandoned:
+            yield
+        yield from release(take)
+
+    ask, release, is_slow = StepTake.ask_for_sure_grant, StepTake.release, True
+    monkeypatch.setattr(StepTake, "release", slow_release)
+    with worker(run) as me:
+        with mock.patch.object(StepTake, "ask_for_sure_grant", interrupt_ask), pytest.raises(KeyboardInterrupt):
+            me.step("job").queue("jobs").receive()
+        assert me.step("job").queue("jobs").receive(limit=0).value is None
+        with mock.patch.object(me._session.driver().engine, "submit", interrupt), pytest.raises(KeyboardInterrupt):
+            me.unrecorded().counter("c").get()
+        is_slow = False
+        assert me.counter("c").add() == 1
 
 
 def test_a_released_item_is_recorded_after_a_twin_has_taken_the_turn(run, client):

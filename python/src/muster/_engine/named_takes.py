@@ -78,21 +78,30 @@ class _NamedTake(Recorded, Leasing):
         self._given = LeaseName(self._target, result.value[0])
         return self.settle(result)[1]
 
-    def wind_up(self) -> Course[None]:
-        has_outcome = not self.is_abandoned and (self.is_settled or self.request.error is None)
+    def _has_outcome(self) -> bool:
+        return not self.is_abandoned and (self.is_settled or self.request.error is None)
+
+    def _place(self) -> object:
+        options = self.request.options
+        return self._first if isinstance(self, Numbered) else (options.step, options.sequence)
+
+    def leave_program(self) -> None:
+        has_outcome = self._has_outcome()
         self.leave(has_failed=not has_outcome)
         if not has_outcome and self._given is not None:
             self.program.items.pop(self._given, None)
             self._held.forget(self._given)
         # A caller that has left gets no error, so the closer is told of the item unless a repeat has fetched it.
-        owed, options = self.procedures.owed, self.request.options
-        place = self._first if isinstance(self, Numbered) else (options.step, options.sequence)
+        owed, place = self.procedures.owed, self._place()
         if has_outcome:
             self._paid = self._paid or owed.get(place)
             owed.pop(place, None)
         elif self.is_abandoned and (debt := self._item_at_stake() or self._paid) is not None:
             owed[place] = debt
-        if self.lease is not None and not (has_outcome and self.lease.name() == self._given):
+
+    def give_back(self) -> Course[None]:
+        owed, place = self.procedures.owed, self._place()
+        if self.lease is not None and not (self._has_outcome() and self.lease.name() == self._given):
             self._held.pop(self.lease.name(), None)
             yield from self.release()
             if self.lease.is_released and (debt := owed.get(place)) and debt.call is self.lease.confirm:
@@ -246,17 +255,21 @@ class _NamedConfirm(Recorded, Debtor):
         self.settle(result)
         return True
 
-    def wind_up(self) -> Course[None]:
-        if isinstance(self.request.error, MisuseError):
-            return
+    def wind_up(self) -> Course[None] | None:
+        return None if isinstance(self.request.error, MisuseError) else super().wind_up()
+
+    def leave_program(self) -> None:
         program, name, received = self.program, self._lease, self._received
         self._take_from_caller()
-        super().wind_up()
+        super().leave_program()
         if self._is_lost and received.if_unconfirmed is not None:
             received.if_unconfirmed.was_lost = True
             program.take_up_again(received) if self.is_in_doubt() else program.go_on_without(received)
         if not self.is_in_doubt():
             del program.unanswered_confirms[name]
+
+    def give_back(self) -> Course[None]:
+        name, received = self._lease, self._received
         self.drop_all()
         if self._is_lent and not (self.is_settled or received.is_recorded):
             release = Call(frames.operation(name.target, "release", (name.number,)))

@@ -224,12 +224,25 @@ class InLine(Procedure):
 class Recorded(InLine):
     """A request whose outcome the cluster keeps for reruns, under a number or a step key."""
 
+    #: Whether it had been abandoned when it last left the program.
+    _has_left_as: bool | None = None
+
     def work(self) -> Course[Any]:
         yield from self.enter()
         return self.settle((yield from self.record(self.request.operation, self.request.wait_limit_at)))
 
     def wind_up(self) -> Course[None] | None:
+        """An interrupt starts it again, perhaps long after later requests have built on how it left the program."""
+        if self._has_left_as is not self.is_abandoned:
+            self.leave_program()
+            self._has_left_as = self.is_abandoned
+        return self.give_back()
+
+    def leave_program(self) -> None:
         self.leave(has_failed=self.is_abandoned or not self.is_settled)
+
+    def give_back(self) -> Course[None] | None:
+        """Ends any lease that its caller does not get."""
         return None
 
     def may_have_happened(self) -> bool:
