@@ -55,9 +55,10 @@ public final class FailedStarts {
     /** Another limit means another heap, on which everything is tried again. */
     FailedStarts(ByteBuffer note, long limitBytes) {
         this.note = note;
-        if (note.getLong(LIMIT_AT) != limitBytes) {
+        long mark = ~limitBytes; // Version 5 has the plain limit there, and another layout.
+        if (note.getLong(LIMIT_AT) != mark) {
             note.put(0, new byte[note.capacity()]);
-            note.putLong(LIMIT_AT, limitBytes);
+            note.putLong(LIMIT_AT, mark);
         }
         note.putInt(OVERFULL_DEATHS_AT, note.get(OVERFULL_AT) == 0 ? 0 : note.getInt(OVERFULL_DEATHS_AT) + 1);
         boolean wasStopped = note.get(STOPPED_AT) != 0;

@@ -44,6 +44,13 @@ class FailedStartsTest {
         start().begin(GROUP, 1);
     }
 
+    @Test
+    void aStepThatVersion5NotedIsNoCeiling() {
+        long limit = 1 << 30;
+        note.putLong(0, limit).putLong(32, 4711).putLong(40, 7); // Its second row: an entry of group 7.
+        assertThat(new FailedStarts(note, limit).ceilingBytes()).isEqualTo(Long.MAX_VALUE);
+    }
+
     private FailedStarts start() {
         return new FailedStarts(note, 1 << 20);
     }
