@@ -2,6 +2,7 @@ package io.muster.simulation.check;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.Operation;
 import io.muster.protocol.Values;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** The requests for leases that takes and polls make inside their clients: when each was sent and logged, and ran out. */
 public final class Receives {
     private static final Set<String> REQUESTS = Set.of("receive", "try-receive");
+
+    /** A backup's, during which leases do not age. */
+    static final long LONGEST_PAUSE_MILLIS = 2000;
 
     private final Map<String, Receive> byKey = new HashMap<>();
     private final LongSupplier nextInstant;
@@ -85,9 +89,13 @@ public final class Receives {
     public final class LogReader {
         private final Map<Receive, Long> expiries = new HashMap<>();
         private final Set<Receive> requested = new HashSet<>();
+        private final Set<String> pauses = new HashSet<>();
         private long groupMillis;
 
         public void apply(CallView call) {
+            if (!expiries.isEmpty() && isNewPause(call)) {
+                expiries.replaceAll((_, expiry) -> expiry + LONGEST_PAUSE_MILLIS);
+            }
             Receive receive = byKey.isEmpty() ? null : renewedBy(call);
             if (receive != null) {
                 expiries.put(receive, groupMillis + LeaseLedger.TERM_MILLIS);
@@ -97,6 +105,12 @@ public final class Receives {
                     receive.isCopied |= !requested.add(receive);
                 }
             }
+        }
+
+        private boolean isNewPause(CallView call) {
+            return call.type().toString().equals(Operation.RANGE_TYPE)
+                    && call.method().toString().equals("pause")
+                    && pauses.add(keyOf(call));
         }
 
         public void advance(long elapsedMillis) {

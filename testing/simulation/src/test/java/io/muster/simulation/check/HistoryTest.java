@@ -316,6 +316,20 @@ class HistoryTest {
         isBrokenBy(() -> answer(sendAndLog(POLL), null), "not linearizable");
     }
 
+    /** Seed 1200021637. */
+    @Test
+    void andForAsLongAsABackupCanPauseItsGroup() {
+        fail(sendAndLog(TAKE), Status.NO_ANSWER);
+        call(put(1), 1);
+        CallView pause = callOf(Operation.RANGE_TYPE, "range", "pause", 7);
+        replica.apply(pause);
+        replica.apply(pause);
+        replica.advance(LeaseLedger.TERM_MILLIS + Receives.LONGEST_PAUSE_MILLIS);
+        answer(sendAndLog(POLL), null);
+        replica.advance(1);
+        isBrokenBy(() -> answer(sendAndLog(POLL), null), "not linearizable");
+    }
+
     @Test
     void aTakeThatAskedOnceDoesNotWaitBesideAFreeItemUntilADelete() {
         putMoreThanStraysCanHold();
@@ -388,9 +402,13 @@ class HistoryTest {
     }
 
     private static CallView receive(long key) {
+        return callOf("queue", "jobs", "receive", key);
+    }
+
+    private static CallView callOf(String type, String name, String method, long argument) {
         ByteWriter out = new ByteWriter();
         CallHeader.unrecorded(out, 0, RUN);
-        Values.write(Operation.begin(out, "queue", "jobs", "receive"), key);
+        Values.write(Operation.begin(out, type, name, method), argument);
         return new CallView().wrap(out.array(), 0, out.size());
     }
 
