@@ -832,6 +832,11 @@ def test_joblibs_initializer_is_refused(name, is_in_config):
         joblib.Parallel(**for_parallel)([joblib.delayed(int)()])
 
 
+def test_imports_work_after_the_witness_is_reloaded():
+    program = "import importlib, muster; importlib.reload(muster._import_witness); import wave; print(wave.__name__)"
+    assert output_of(python("-c", program)) == "wave\n"
+
+
 def test_imports_work_beside_another_finder_that_asks_all_the_rest():
     program = """
 import sys

@@ -224,6 +224,18 @@ print("no child is left")
     assert output_of(python("-c", program)) == "no child is left\n"
 
 
+def test_the_reaper_does_not_use_a_programs_mock_of_sleep():
+    program = """
+import ctypes, threading, unittest.mock
+ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)
+import muster
+with unittest.mock.patch("time.sleep") as sleep:
+    threading.Event().wait(2.5)
+print(sleep.call_count)
+"""
+    assert output_of(python("-c", program)) == "0\n"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its parent can reap a process")
 def test_nor_do_they_to_one_that_never_imports_muster(run):
     job = f"import muster, os; muster.Client(namespace={run!r}).tasks('t', 1).run(id); os._exit(0)"

@@ -65,11 +65,11 @@ def _note(spec: ModuleSpec | None) -> None:
             witnessed[spec.name] = spec, digest_on_disk(spec)
 
 
-def _create_module(loader: Any, spec: Any) -> Any:
+def _create_module(loader: Any, spec: Any, _plain: Any = SourceFileLoader.create_module) -> Any:
     """A module that is loaded by its path passes no finder. Its name may be another's, so its spec keeps the note."""
     if witnessed.get(spec.name, (None,))[0] is not spec and not is_standard(spec) and not installation_of(spec):
         spec._muster_digest = digest_on_disk(spec)
-    return _create_plain_module(loader, spec)
+    return _plain(loader, spec)
 
 
 def digest_when_loaded(spec: ModuleSpec) -> str | None:
@@ -95,7 +95,6 @@ def is_standard(spec: ModuleSpec) -> bool:
 
 _witness = _Witness()
 sys.meta_path.insert(0, _witness)
-_create_plain_module = SourceFileLoader.create_module
 SourceFileLoader.create_module = _create_module  # type: ignore[method-assign, assignment]
 os.register_at_fork(after_in_child=_witness._searches.clear)
 for _name in "muster", "muster._typing", __name__:  # They have only just been read.

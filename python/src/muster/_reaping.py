@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-import _thread
 import os
 import posix  # Gevent leaves its `waitpid` alone.
 import sys
-import time
+from _thread import start_new_thread
 from contextlib import suppress
+from time import sleep  # A program may replace it later, with a mock or with one for green threads.
 
 #: All that Linux still tells of a process that has ended.
 PROCESS_NAME = "muster-standby"
@@ -60,12 +60,12 @@ def _reap_from_now_on() -> None:
     def reap() -> None:
         while os.getpid() == adopter:  # A green thread lives on in a forked child.
             reap_standbys()
-            time.sleep(_LOOK_EVERY_SECONDS)
+            sleep(_LOOK_EVERY_SECONDS)
 
     if (adopter := os.getpid()) not in _reaping and _adopts_orphans():
         _reaping.add(adopter)
         with suppress(RuntimeError):  # It has no thread to spare, or is exiting.
-            _thread.start_new_thread(reap, ())
+            start_new_thread(reap, ())
 
 
 _reap_from_now_on()

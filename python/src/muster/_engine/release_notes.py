@@ -82,11 +82,11 @@ class ReleaseNotes:
     def unspent(
         self, reader: Procedure, names: list[str], spent_attempts: Counter[int], job: str = ""
     ) -> Course[list[tuple[str, Unconfirmed]]]:
-        """Each step's earlier attempts come first. A job that is run again must repeat those that it has signed."""
-        found = []
+        """Each step's earlier attempts come first. A job that is run again must repeat those that a try signed."""
+        found, listed = [], set(names)
         for attempt, name in sorted((int(name.split("/")[1]), name) for name in names if not name.startswith(_RESUMED)):
-            key, _, signer = name.split("/")
-            if attempt < spent_attempts[int(key, 16)] or (job and signer == job):
+            key = name.split("/")[0]
+            if attempt < spent_attempts[int(key, 16)] or (job and f"{key}/{attempt}/{job}" in listed):
                 continue
             if (note := (yield from self._call(reader, "get", name))) is not None:
                 step, item = note[0], Unconfirmed.from_fields(note[1])

@@ -114,6 +114,24 @@ class TrialTest {
         assertThat(machine.trial.id()).isNotZero().isNotEqualTo(first);
     }
 
+    /** It deletes them in the order of their names. */
+    @Test
+    void aTrialWhoseFilesRelease050HasBegunToDeleteIsNotResumed() throws IOException {
+        runEarlierRelease(1);
+        machine.start();
+        long first = machine.trial.id();
+        machine.commit(77, 1, "on trial");
+        crash(false);
+        machine.disk.delete(
+                machine.files("trial-").stream().sorted().findFirst().orElseThrow());
+
+        Contents contents = machine.start();
+
+        assertThat(machine.trial.id()).isNotEqualTo(first);
+        assertThat(contents.damaged()).isFalse();
+        assertThat(Model.of(contents)).isEqualTo(old);
+    }
+
     @Test
     void aTrialIsResumedWithoutAMarkUntilItIsAbandoned() {
         runEarlierRelease(1);
@@ -290,7 +308,8 @@ class TrialTest {
 
     private void nameTrialAsRelease050Did() throws IOException {
         for (String name : machine.files("trial-")) {
-            machine.disk.rename(name, name.replaceFirst("-[0-9]+-", "-"));
+            machine.disk.rename(
+                    name, name.replaceFirst("-[0-9]+-at-", "-of-").replaceFirst("^trial-[0-9]+-", "trial-"));
         }
     }
 

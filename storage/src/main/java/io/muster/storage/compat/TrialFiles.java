@@ -37,9 +37,9 @@ record TrialFiles(Disk disk, String prefix) {
         return prefix + "damaged-";
     }
 
-    /** Before the end of the old log and the trial's id. The other files mean nothing without it. */
+    /** Before the end of the old log and the trial's id. The other files mean nothing without it, so it sorts first: release 0.5.0 deletes them in that order. */
     String marker() {
-        return prefix + "of-";
+        return prefix + (prefix.equals(ANY) ? "of-" : "at-");
     }
 
     /** What follows a start in the names that have it, sorted. */

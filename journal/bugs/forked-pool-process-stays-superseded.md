@@ -1,0 +1,11 @@
+# A fork whose try has lost refuses all later jobs
+
+**Found by** the tester of the fixes to named workers, in the case `v-last-forked-pool-process-stays-superseded`. It came with 876d8aef5, which ended a change that was made twice.
+
+**How it showed.** A pool's forks used the named client that they had inherited. After two tries of one job had overlapped, the process of the losing try failed five of six other jobs with `SUPERSEDED`.
+
+**Cause.** The losing try must not go on. A pickled client begins afresh with each job, but a fork cannot tell where a job ends.
+
+**Open, and not attempted.** To refuse only once would let a try that catches the error go on with the wrong item. To refuse only calls under that key would let it make its other steps. The old bug was worse, so its fix stays.
+
+**Test.** `test_a_fork_whose_try_has_lost_can_do_other_jobs` is expected to fail.

@@ -1,0 +1,73 @@
+"""A pool may try a named worker's job again while an earlier try still runs."""
+
+import contextlib
+import multiprocessing
+import pickle
+from concurrent.futures import ProcessPoolExecutor
+
+import pytest
+from conftest import fails_with
+
+import muster
+from muster import OutcomeUnknownError, Status
+
+
+def in_a_new_process(function, *arguments):
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        return pool.submit(function, *arguments).result()
+
+
+def peek_and_receive(job):
+    me = pickle.loads(job)
+    queue = me.step("item").queue("jobs")
+    first = queue.receive()
+    me.queue("jobs").release(first.lease)
+    me.step("skip").queue("jobs").take()
+    with queue.receive() as second:
+        return first.value, second
+
+
+def test_a_third_try_gets_the_items_of_the_one_that_was_recorded(run, client):
+    for item in range(3):
+        client.queue("jobs").put(item)
+    with muster.Client(namespace=run, name="ada") as me:
+        job = pickle.dumps(me)
+        slow = pickle.loads(job)
+        held = slow.step("item").queue("jobs").receive()
+        recorded = in_a_new_process(peek_and_receive, job)
+        slow.queue("jobs").release(held.lease)
+        with fails_with(OutcomeUnknownError, Status.SUPERSEDED):
+            slow.step("peek").counter("peeks").add()
+
+        assert in_a_new_process(peek_and_receive, job) == recorded
+
+
+def lose_a_try_and_do_another_job(me, holds, was_tried_again, outcomes):
+    held = me.step("job 1").queue("jobs").receive()
+    holds.set()
+    was_tried_again.wait()
+    me.queue("jobs").release(held.lease)
+    with contextlib.suppress(OutcomeUnknownError):
+        me.step("job 1 ends").counter("ends").add()
+    try:
+        outcomes.put(me.step("job 2").counter("others").add())
+    except OutcomeUnknownError as error:
+        outcomes.put(error.status)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fork cannot tell where the losing try ends")
+def test_a_fork_whose_try_has_lost_can_do_other_jobs(run, client):
+    for item in range(2):
+        client.queue("jobs").put(item)
+    forks = multiprocessing.get_context("fork")
+    holds, was_tried_again, outcomes = forks.Event(), forks.Event(), forks.Queue()
+    with muster.Client(namespace=run, name="ada") as me:
+        fork = forks.Process(target=lose_a_try_and_do_another_job, args=(me, holds, was_tried_again, outcomes))
+        fork.start()
+        holds.wait(60)
+        with me.step("job 1").queue("jobs").receive():
+            pass
+        was_tried_again.set()
+        outcome = outcomes.get(timeout=60)
+        fork.join()
+    assert outcome == 1
