@@ -7,7 +7,7 @@
 **Cause.** Whether a replica has built the index depends on when it last loaded a snapshot, so the index cannot be in a footprint. The time had three causes. A home
 sent its worker back while the last try's pieces were still being discarded, so the group saw two batches and indexed both. The index copied two arrays for each key. And the home read the batch about 26 times.
 
-**Fix.** Every staged merge reserves what its keys could take in the index, whether or not that is ever built: 24 bytes a key, and 192 more for a value that is not short, which may have a shape of its own.
+**Fix.** Every staged merge reserves what its keys could take in the index, whether or not that is ever built: 24 bytes a key, and 192 more for a value that is not short, which may have a shape of its own ([now once for each shape of a call](small-task-gets-full.md)).
 That is part of the write's room, so it is the same on every replica and older pieces weigh what they did. The room that a write reserves for new keys is unused while it is staged, so it serves for both.
 A home discards a refused batch before it tells its workers. The index is now flat tables of numbers that also shrink (`KeyCounts`). The home first compares fingerprints (`MergedShapes`),
 and follows the keys themselves only if one may get two shapes.

@@ -166,7 +166,7 @@ public final class Layout {
 
     @Override
     public int hashCode() {
-        return 31 * length + type.code();
+        return 31 * (31 * length + type.code()) + Arrays.hashCode(shape);
     }
 
     /** For error messages. */

@@ -38,7 +38,7 @@ final class MergeForecast implements Forecast {
     private @Nullable String mismatch;
     private long longestNewValue;
     private long keys;
-    private long longValues;
+    private long shapes;
 
     MergeForecast(Entries map, LogRules rules) {
         this.map = map;
@@ -56,7 +56,7 @@ final class MergeForecast implements Forecast {
         }
         List<Merges.Part> parts = Merges.read(method, in, rules.sums()).parts();
         keys += parts.size();
-        longValues += parts.size();
+        shapes += parts.stream().map(part -> part.addend().layout()).distinct().count();
         long room = Merges.roomForOldValues(parts.size());
         for (Merges.Part part : parts) {
             room += roomFor(part.key(), part.addend());
@@ -100,10 +100,10 @@ final class MergeForecast implements Forecast {
         keys++;
     }
 
-    /** Short values have few shapes, but any other may have its own. */
+    /** Short values have few shapes. Any other call pays for each of its own, as it may outlast the calls that share them. */
     @Override
     public long bytesToCheck() {
-        return BYTES_TO_CHECK_KEY * keys + BYTES_TO_CHECK_SHAPE * longValues;
+        return BYTES_TO_CHECK_KEY * keys + BYTES_TO_CHECK_SHAPE * shapes;
     }
 
     void noteShape(Key key, Layout given, @Nullable Object held) {

@@ -3,6 +3,7 @@ package io.muster.state.apply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.CallView;
+import io.muster.protocol.NdArray;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import io.muster.state.api.AbandonedBatch;
@@ -141,6 +142,32 @@ class PieceShapesTest extends StagingStory {
         stage(doubles);
         assertThat(replica.state.view().bytes() - before)
                 .isGreaterThan(longs.argumentsLength() + doubles.argumentsLength() + 24 * 10_000);
+    }
+
+    @Test
+    void eachShapeOfACallIsCountedOnce() {
+        long short63 = roomBesideManyCounts(Map.of("v", new long[63]));
+        assertThat(roomBesideManyCounts(Map.of("v", new long[64]))).isBetween(short63, short63 + 2000);
+        Map<String, Object> alike = new TreeMap<>();
+        Map<String, Object> unlike = new TreeMap<>();
+        for (int i = 0; i < 100; i++) {
+            alike.put("v" + i, NdArray.of(new long[0], 0, 1));
+            unlike.put("v" + i, NdArray.of(new long[0], 0, 1 + i));
+        }
+        assertThat(roomBesideManyCounts(unlike) - roomBesideManyCounts(alike)).isGreaterThan(99 * 190);
+    }
+
+    /** All keys exist, so the write reserves nothing but the check's room. */
+    private long roomBesideManyCounts(Map<String, Object> others) {
+        Map<String, Object> values = new TreeMap<>(others);
+        IntStream.range(0, 5000).forEach(i -> values.put("k" + i, 1));
+        assertThat(apply(stage(write("map", "delete")))).isNull();
+        assertThat(apply(stage(write("map", "merge-all", values)))).isNull();
+        long before = replica.state.view().bytes();
+        Object staged = stage(write("map", "merge-all", values));
+        long room = replica.state.view().bytes() - before;
+        assertThat(apply(staged)).isNull();
+        return room;
     }
 
     @Test
