@@ -38,7 +38,7 @@ A program that changes what sorts an item while it is in a collection used to be
 
 **Old states.** 17,400 states that 0.5.0 wrote for 600 generated classes were given their next call. No class that follows the manual failed a
 call that 0.5.0 had answered. Of the other classes, those whose initial values do not come back must be deployed again. One more no longer opened: its
-`PriorityQueue`, in a wrapper, held an item on which its comparator threw. 0.5.0 had read it as a plain queue. It is kept until a deploy gives it an order that fits.
+`PriorityQueue`, in a wrapper, held an item on which its comparator threw. 0.5.0 had read it as a plain queue. Both were [mended later](normalizing-record-locks-object.md), with other objects that the trial had locked.
 
 **Not covered.** An item that is changed inside a hash set is found again after the call, where the plain object's behaviour is unspecified.
 

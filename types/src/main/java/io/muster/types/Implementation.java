@@ -10,6 +10,7 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.util.Arrays;
 import java.util.Map;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The class behind a type. Each call gets an instance of its own, made from the object's stored fields, so a call that
- * throws or waits leaves nothing behind. No state is stored until it has been restored on trial, and has come back the same.
+ * throws or waits leaves nothing behind. Each new state is restored on trial, and is refused if the call has made a field
+ * that does not come back the same.
  */
 final class Implementation {
     private static final int MAX_STATE_BYTES = 1 << 20;
@@ -50,7 +52,7 @@ final class Implementation {
         Meter.current().reset();
         StoredFields.Instance blank = fields.restore(construct(), Program.BLANK);
         try {
-            requireComesBack(blank, blank.save());
+            requireComesBack(Program.BLANK, blank, blank.save());
             return null;
         } catch (IllegalArgumentException e) {
             return "its initial values cannot be stored: " + e.getMessage();
@@ -107,7 +109,7 @@ final class Implementation {
         byte[] after = instance.save();
         requireWithin("the object's fields", after, MAX_STATE_BYTES);
         try {
-            requireComesBack(instance, after);
+            requireComesBack(state, instance, after);
         } catch (IllegalArgumentException e) {
             String why = "would leave fields that cannot be stored: " + e.getMessage();
             return new Outcome(failure(signature.method().getName(), why), state);
@@ -115,12 +117,33 @@ final class Implementation {
         return new Outcome(result, Arrays.equals(after, state) ? state : after);
     }
 
-    private void requireComesBack(StoredFields.Instance live, byte[] state) throws ReflectiveOperationException {
+    /** A field that already did not come back, as a release may have stored it, would otherwise fail every call. */
+    private void requireComesBack(byte[] before, StoredFields.Instance live, byte[] after)
+            throws ReflectiveOperationException {
+        Map<Field, String> differences = differencesOnTrial(live, after);
         Meter meter = Meter.current();
-        if (meter.overrun() == null) { // The call fails anyway if there is one.
+        if (!differences.isEmpty() && !Arrays.equals(before, Program.BLANK) && meter.overrun() == null) {
             meter.beginTrial();
-            live.requireLike(fields.restore(construct(), state));
+            StoredFields.Instance untouched = fields.restore(construct(), before);
+            differences
+                    .keySet()
+                    .removeAll(differencesOnTrial(untouched, untouched.save()).keySet());
         }
+        if (!differences.isEmpty()) {
+            throw new IllegalArgumentException(differences.values().iterator().next());
+        }
+    }
+
+    /** None if a limit has been passed, as the call then fails anyway. */
+    private Map<Field, String> differencesOnTrial(StoredFields.Instance live, byte[] state)
+            throws ReflectiveOperationException {
+        Meter meter = Meter.current();
+        if (meter.overrun() != null) {
+            return Map.of();
+        }
+        meter.beginTrial();
+        StoredFields.Instance restored = fields.restore(construct(), state);
+        return meter.overrun() == null ? live.differencesFrom(restored) : Map.of();
     }
 
     private static @Nullable Object[] decode(Contract.Signature signature, ByteReader in) {

@@ -106,7 +106,7 @@ final class InitialValues {
         return constructor.newInstance(components.toArray());
     }
 
-    private static boolean isContainer(Object value) {
+    static boolean isContainer(Object value) {
         return value instanceof Collection || value instanceof Map || isArray(value);
     }
 

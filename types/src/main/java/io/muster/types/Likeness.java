@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -18,8 +19,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the values of a live instance with those that were restored from its state. It goes by structure, and asks none
- * of the deployed code's own {@code equals} or comparators. Each difference is the end of a sentence about a field.
+ * Compares the values of a live instance with those that were restored from its state. It goes by structure, and never
+ * asks the deployed code's {@code equals}. What that code does by itself is no difference: a record's {@link Remaking}, a
+ * comparator's cache, or the order that it gives to ties. Each difference is the end of a sentence about a field.
  */
 final class Likeness {
     private static final Pattern UNCHANGEABLE = Pattern.compile(
@@ -28,10 +30,18 @@ final class Likeness {
     /** For each restored container, the live one for which it stands. */
     private final IdentityHashMap<Object, Object> originals = new IdentityHashMap<>();
 
+    private final Remaking remaking = new Remaking();
+    private final Object liveInstance;
+
+    /** The containers that the constructor gave to the live instance's fields. */
+    private final Set<Object> initial;
+
     private boolean isInComparator;
     private Set<Object> stored = Set.of();
 
-    Likeness(Object liveInstance, Object restoredInstance) {
+    Likeness(Object liveInstance, Object restoredInstance, Set<Object> initial) {
+        this.liveInstance = liveInstance;
+        this.initial = initial;
         originals.put(restoredInstance, liveInstance);
     }
 
@@ -68,7 +78,16 @@ final class Likeness {
             return Objects.deepEquals(live, restored) ? null : "an array would come back with other elements";
         }
         for (Field field : Reach.fieldsOf(live)) {
+            if (isInComparator && !isItem(live) && !readsFields(field.get(live))) {
+                continue;
+            }
             String difference = difference(field.get(live), field.get(restored));
+            if (difference != null && !isInComparator && live instanceof Record record) {
+                // Its constructor may have changed the live value in place.
+                difference = remaking.changedIn(record).contains(field)
+                        ? null
+                        : difference(field.get(live), field.get(restored));
+            }
             if (difference != null) {
                 return live instanceof Record ? "in " + field.getName() + ", " + difference : difference;
             }
@@ -102,6 +121,23 @@ final class Likeness {
                         + " `this`, or containers that they always hold";
     }
 
+    private static boolean isItem(Object value) {
+        return value instanceof Record && !(value instanceof Comparator);
+    }
+
+    /** Whatever else a comparator holds is its own, and the constructor gives it again. */
+    private boolean readsFields(@Nullable Object part) throws IllegalAccessException {
+        for (Object found :
+                Reach.from(part, value -> isSame(value, liveInstance) || InitialValues.isContainer(value))) {
+            for (Object level = found; level != null; level = Backing.of(level)) {
+                if (isSame(level, liveInstance) || initial.contains(level) || stored.contains(level)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     private @Nullable String differenceOfContainers(Object live, Object restored) throws IllegalAccessException {
         ContainerKind kind = ContainerKind.of(live);
         if (!kind.mayComeBackAs(ContainerKind.of(restored))) {
@@ -119,15 +155,37 @@ final class Likeness {
             return lost(live.size(), restored.size());
         }
         Iterator<?> others = restored.iterator();
+        boolean hasSameItems = false;
         for (Object item : live) {
-            String difference = difference(item, others.next());
-            if (difference != null) {
-                return differenceInAnyOrder(live, restored) != null
-                        ? difference
-                        : "its items would come back in another order: take an item out before you change what sorts it";
+            Object other = others.next();
+            String difference = difference(item, other);
+            if (difference == null) {
+                continue;
+            }
+            hasSameItems = hasSameItems || differenceInAnyOrder(live, restored) == null;
+            if (!hasSameItems) {
+                return difference;
+            } else if (!tie(Order.of(live), item, other)) {
+                return "its items would come back in another order: take an item out before you change what sorts it";
             }
         }
         return null;
+    }
+
+    /** A comparator that never gives 0, as {@code a > b ? 1 : -1}, says the same of a tie both ways, and so swaps it. */
+    @SuppressWarnings("unchecked") // They are the items of a sorted container.
+    private static boolean tie(@Nullable Order order, @Nullable Object one, @Nullable Object other) {
+        if (order == null) {
+            return false;
+        }
+        Comparator<Object> by =
+                Objects.requireNonNullElse(order.comparator(), (a, b) -> ((Comparable<Object>) a).compareTo(b));
+        Meter.current().beginTrial(); // The time that comparing has taken is not the comparator's.
+        try {
+            return Integer.signum(by.compare(one, other)) == Integer.signum(by.compare(other, one));
+        } catch (RuntimeException _) {
+            return false;
+        }
     }
 
     private @Nullable String differenceInAnyOrder(Collection<?> live, Collection<?> restored)
@@ -140,19 +198,30 @@ final class Likeness {
             unmatched.computeIfAbsent(hash(item), _ -> new ArrayList<>(1)).add(item);
         }
         for (Object item : live) {
-            List<@Nullable Object> candidates = unmatched.getOrDefault(hash(item), List.of());
-            String difference = "an item would come back changed";
-            for (int i = candidates.size() - 1; i >= 0 && difference != null; i--) {
-                difference = difference(item, candidates.get(i));
-                if (difference == null) {
-                    candidates.remove(i);
-                }
+            String difference = match(item, unmatched);
+            if (difference != null) {
+                // As above, a constructor may change it in place.
+                difference = remaking.changesAnythingIn(item) ? null : match(item, unmatched);
             }
             if (difference != null) {
                 return difference;
             }
         }
         return null;
+    }
+
+    /** Takes out an item that is like it, or else says how they differ. */
+    private @Nullable String match(@Nullable Object item, Map<Long, List<@Nullable Object>> unmatched)
+            throws IllegalAccessException {
+        List<@Nullable Object> candidates = unmatched.getOrDefault(hash(item), List.of());
+        String difference = "an item would come back changed";
+        for (int i = candidates.size() - 1; i >= 0 && difference != null; i--) {
+            difference = difference(item, candidates.get(i));
+            if (difference == null) {
+                candidates.remove(i);
+            }
+        }
+        return difference;
     }
 
     private @Nullable String differenceOfEntries(Map<?, ?> live, Map<?, ?> restored) throws IllegalAccessException {
@@ -202,7 +271,7 @@ final class Likeness {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private static boolean isSame(Object one, @Nullable Object other) {
+    static boolean isSame(@Nullable Object one, @Nullable Object other) {
         return one == other;
     }
 

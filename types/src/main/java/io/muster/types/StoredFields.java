@@ -1,5 +1,6 @@
 package io.muster.types;
 
+import io.muster.client.types.Backing;
 import io.muster.client.types.Boxes;
 import io.muster.client.types.Conversion;
 import io.muster.client.types.Order;
@@ -10,13 +11,16 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -200,6 +204,7 @@ final class StoredFields implements Conversion.Past {
     final class Instance {
         final Object object;
 
+        private final Map<Field, @Nullable Object> constructed = new HashMap<>();
         private final Map<Field, Order> initialOrders = new HashMap<>();
 
         /** The containers that stay as they were stored, because their items tie in their field's order. */
@@ -208,7 +213,6 @@ final class StoredFields implements Conversion.Past {
         private Instance(Object object, InitialValues initial, Map<String, @Nullable Object> values)
                 throws ReflectiveOperationException {
             this.object = object;
-            Map<Field, @Nullable Object> constructed = new HashMap<>();
             Map<Field, List<?>> unsorted = new HashMap<>();
             for (StoredField stored : fields.values()) {
                 Field field = stored.field;
@@ -248,6 +252,13 @@ final class StoredFields implements Conversion.Past {
                     field.set(object, InitialValues.refill(constructed.get(field), field.get(object)));
                 }
             }
+            // A comparator may count in a field, and the sorting above was no call's.
+            for (StoredField stored : fields.values()) {
+                String name = stored.field.getName();
+                if (!initialOrders.isEmpty() && stored.field.getType().isPrimitive() && values.containsKey(name)) {
+                    set(stored, values.get(name), null);
+                }
+            }
         }
 
         private static boolean hasInitialOrder(Field field, Map<String, @Nullable Object> values) {
@@ -270,6 +281,9 @@ final class StoredFields implements Conversion.Past {
             try {
                 sorted = order.fill(contents);
             } catch (RuntimeException e) {
+                if (hidesOrder(constructed.get(field))) {
+                    return false;
+                }
                 throw new Misfit(field.getName() + ": sorting it threw " + e, e);
             }
             if (sizeOf(sorted) < sizeOf(contents)) {
@@ -277,6 +291,11 @@ final class StoredFields implements Conversion.Past {
             }
             field.set(object, sorted);
             return true;
+        }
+
+        /** Release 0.5.0 took such a wrapper for a plain list or queue, and so stored items that its order refuses. */
+        private static boolean hidesOrder(@Nullable Object initial) {
+            return !(initial instanceof Set || initial instanceof Map || initial instanceof PriorityQueue);
         }
 
         private static int sizeOf(Object container) {
@@ -317,37 +336,45 @@ final class StoredFields implements Conversion.Past {
             return (lastChangedIn == 0 ? out : out.varint(lastChangedIn)).toArray();
         }
 
-        /** Throws {@link IllegalArgumentException}, naming the field, unless the other instance would act as this one. */
-        void requireLike(Instance restored) throws IllegalAccessException {
-            Likeness likeness = new Likeness(object, restored.object);
-            for (StoredField stored : fields.values()) {
-                Object live = stored.field.get(object);
-                Object other = stored.field.get(restored.object);
-                try {
-                    refuse(
-                            isTied(stored.field)
-                                    ? likeness.differenceOfContents(live, other)
-                                    : likeness.difference(live, other));
-                } catch (IllegalArgumentException e) {
-                    throw blame(stored.field, e);
+        /** For each field in which the other instance would not act as this one, a sentence that names it and says why. */
+        Map<Field, String> differencesFrom(Instance restored) throws IllegalAccessException {
+            Likeness likeness = new Likeness(object, restored.object, initialContainers());
+            Map<Field, String> differences = new LinkedHashMap<>();
+            for (boolean ofComparators : new boolean[] {false, true}) {
+                for (StoredField stored : fields.values()) {
+                    String difference = difference(likeness, stored.field, restored, ofComparators);
+                    if (difference != null) {
+                        differences.putIfAbsent(stored.field, blame(stored.field, difference));
+                    }
                 }
             }
-            for (StoredField stored : fields.values()) {
-                try {
-                    if (!isTied(stored.field)) {
-                        refuse(likeness.differenceOfComparators(
-                                Order.of(stored.field.get(object)), Order.of(stored.field.get(restored.object))));
-                    }
-                } catch (IllegalArgumentException e) {
-                    throw blame(stored.field, e);
+            return differences;
+        }
+
+        private @Nullable String difference(Likeness likeness, Field field, Instance restored, boolean ofComparators)
+                throws IllegalAccessException {
+            Object live = field.get(object);
+            Object other = field.get(restored.object);
+            try {
+                if (ofComparators) {
+                    return isTied(field) ? null : likeness.differenceOfComparators(Order.of(live), Order.of(other));
                 }
+                return isTied(field) ? likeness.differenceOfContents(live, other) : likeness.difference(live, other);
+            } catch (IllegalArgumentException e) {
+                return String.valueOf(e.getMessage());
             }
         }
 
-        private static void refuse(@Nullable String difference) {
-            if (difference != null) {
-                throw new IllegalArgumentException(difference);
+        private Set<Object> initialContainers() throws IllegalAccessException {
+            Set<Object> containers = Collections.newSetFromMap(new IdentityHashMap<>());
+            for (Object value : constructed.values()) {
+                for (Object container : Reach.from(value, InitialValues::isContainer)) {
+                    for (Object level = container; level != null; level = Backing.of(level)) {
+                        containers.add(level);
+                    }
+                }
             }
+            return containers;
         }
 
         @SuppressWarnings("ReferenceEquality") // A container that a method put there keeps its own order.
@@ -393,7 +420,10 @@ final class StoredFields implements Conversion.Past {
     }
 
     private static IllegalArgumentException blame(Field field, IllegalArgumentException cause) {
-        return new IllegalArgumentException(
-                field.getDeclaringClass().getName() + "." + field.getName() + ": " + cause.getMessage(), cause);
+        return new IllegalArgumentException(blame(field, String.valueOf(cause.getMessage())), cause);
+    }
+
+    private static String blame(Field field, String why) {
+        return field.getDeclaringClass().getName() + "." + field.getName() + ": " + why;
     }
 }

@@ -5,6 +5,7 @@ import io.muster.client.types.SharedType;
 import io.muster.ext.deployed.Program;
 import io.muster.protocol.ByteReader;
 import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -72,7 +73,10 @@ public final class TypeJar implements Program {
     @Override
     public Run run(String type, byte[] state, String method, ByteReader arguments) {
         String flaw = flaws.get(type);
-        if (flaw != null) {
+        // A stored object has left its initial values behind, so only a transient field can still harm it.
+        if (flaw != null
+                && (Arrays.equals(state, Program.BLANK)
+                        || Objects.requireNonNull(types.get(type)).fields.transientField() != null)) {
             return Program.failing("type '" + type + "' must be deployed again, as " + flaw)
                     .run(type, state, method, arguments);
         }

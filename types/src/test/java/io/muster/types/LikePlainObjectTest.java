@@ -73,6 +73,14 @@ class LikePlainObjectTest {
     List<Long> rank = List.of(3L, 1L, 4L, 0L, 2L); Set<Long> f = new TreeSet<>(Comparator.comparing(rank::indexOf)); | f.add(n); return "" + f;
     record R(List<Long> a, Set<Long> b, Map<Long, Long> c) { R { a = List.copyOf(a); b = Set.copyOf(b); c = Map.copyOf(c); } } List<R> f = new ArrayList<>(); | f.add(new R(List.of(n), Set.of(n, 9L, 8L), Map.of(n, n))); return "" + f.size();
     List<Long> f = new ArrayList<>(List.of(1L, 2L)); | f.add(n); f = f.subList(1, f.size()).reversed(); return "" + f;
+    record U(double x, double y) { U { double s = Math.hypot(x, y); x /= s; y /= s; } } List<U> f = new ArrayList<>(); Set<U> g = new HashSet<>(); Set<U> h = new TreeSet<>(Comparator.comparing(U::x)); | for (int i = 0; i < 50; i++) { U u = new U(50 * n + i, 7); f.add(u); g.add(u); h.add(u); } return f.size() + " " + g.size() + h.size();
+    record W(double[] p) { W { double s = p[0] + p[1] + p[2]; for (int i = 0; i < 3; i++) p[i] /= s; } } List<W> f = new ArrayList<>(); Set<W> g = new HashSet<>(); | for (int i = 0; i < 50; i++) { f.add(new W(new double[] {n, i, 0.3})); g.add(new W(new double[] {n, i, 0.3})); } return f.size() + " " + g.size();
+    record R(List<Long> a, String b) { public List<Long> a() { return a == null ? List.of() : a; } public String b() { return b == null ? "" : b; } } R f; | f = new R(null, null); return f.a() + f.b();
+    record T(long p, long id) {} Queue<T> f = new PriorityQueue<>((a, b) -> a.p > b.p ? 1 : -1); | f.add(new T(n / 2, n)); return f.peek().p + " " + f.size();
+    record T(long p, long id) implements Comparable<T> { public int compareTo(T o) { return p > o.p ? 1 : -1; } } Set<T> f = new TreeSet<>(); | f.add(new T(n / 2, n)); return "" + f.size();
+    static Comparator<String> by() { Map<String, Integer> memo = new HashMap<>(); return Comparator.comparing(s -> memo.computeIfAbsent(s, Integer::parseInt)); } Queue<String> f = new PriorityQueue<>(by()); | f.add("" + (20 - n)); f.add("" + (40 - n)); return f.poll();
+    Set<Long> f = new TreeSet<>(new Comparator<Long>() { long asked; public int compare(Long a, Long b) { asked++; return b.compareTo(a); } }); | f.add(n); return "" + f;
+    long asked, seen; Set<Long> f = new TreeSet<>((a, b) -> { asked++; return b.compareTo(a); }); | long between = asked - seen; f.add(n); seen = asked; return between + " " + f;
     """)
     void whatTheManualAllowsIsKept(String fields, String body) throws Exception {
         assertThat(refusalsOf(fields, body)).isEmpty();
@@ -87,6 +95,8 @@ class LikePlainObjectTest {
     record R(List<Long> a) { R { if (a.isEmpty()) throw new IllegalStateException("empty"); } } R f = new R(new ArrayList<>(List.of(1L))); | if (n == 2) f.a().clear(); return "" + f; | empty
     record R(long cents) { R { cents *= 100; } } R f; | if (n == 2) f = new R(1); return "" + f; | in cents, the Long 100 would come back as the Long 10000
     Set<List<Long>> f = new HashSet<>(List.of(new ArrayList<>(), new ArrayList<>(List.of(1L)))); | if (n == 2) f.forEach(List::clear); return "" + f.size(); | 2 items would come back as 1
+    record R(String a, Object b) { public String a() { return a == null ? "" : a; } } R f; | f = new R(null, n == 2 ? new TreeMap<>(Collections.reverseOrder()) : n); return ""; | in b, a map in reverse order
+    Map<Long, Long> m = new TreeMap<>(); Queue<Long> f = Collections.checkedQueue(new PriorityQueue<>(Comparator.comparing(m::get)), Long.class); | if (n == 2) m.remove(1L); else { m.put(n, -n); f.add(n); } return "" + f; | would come back as a list
     Object f = 1L; | if (n == 2) f = new ArrayList<Long>() { public int size() { return 0; } }; return ""; | use one of the JDK's collections
     """)
     void aCallWhoseStateWouldNotComeBackIsRefused(String fields, String body, String why) throws Exception {
@@ -101,6 +111,33 @@ class LikePlainObjectTest {
     void aDeployIsRefusedIfItsInitialValuesWouldNotComeBack(String field) throws IOException {
         TypeJar jar = new TypeJar(Jars.probe(scratch, field + "public long poke(long n) { return n; }"));
         assertThat(jar.flaws().get("probe")).contains("Code.few", REFUSED);
+    }
+
+    /** The first class writes the state that release 0.5.0 wrote for the second, as it made no trial. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    record R(long cents) {} R f = new R(1); | record R(long cents) { R { cents *= 100; } } R f;
+    List<Long> f = List.of(1L); | List<Long> f = new ArrayList<>() { public boolean add(Long x) { return false; } };
+    Queue<Long> f = new ArrayDeque<>(List.of(1L, 2L)); | Queue<Long> f = Collections.checkedQueue(new PriorityQueue<>(Comparator.comparing(x -> 1 / (x - 1))), Long.class);
+    """)
+    void whatAReleaseStoredIsNotLockedButTakesNoNewHarm(String writer, String reader) throws IOException {
+        String rest =
+                "long visits; Object g; public long poke(long n) { g = n < 0 ? new TreeMap<>(Collections.reverseOrder()) : null; return ++visits; }";
+        byte[] state = poke(new TypeJar(Jars.probe(scratch, writer + rest)), Program.BLANK, 0)
+                .state();
+        TypeJar jar = new TypeJar(Jars.probe(scratch, reader + rest));
+        for (long visits = 2; visits < 5; visits++) {
+            assertThat(poke(jar, state, -1).result()).asString(UTF_8).contains(REFUSED, "Code.g");
+            Program.Run run = poke(jar, state, 0);
+            assertThat(run.result()).isEqualTo(Values.result(visits));
+            state = run.state();
+        }
+    }
+
+    private static Program.Run poke(TypeJar jar, byte[] state, long argument) {
+        ByteWriter out = new ByteWriter();
+        Values.write(out, argument);
+        return jar.run("probe", state, "poke", new ByteReader(out.toArray()));
     }
 
     @Test
