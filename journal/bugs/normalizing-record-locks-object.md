@@ -22,6 +22,10 @@ A tolerance for doubles was the other option. It has no right size near zero, an
 **Cost.** A call that meets a difference runs such records' constructors once or twice more. One that is refused, or excused by the second rule, restores two more states.
 A field that is excused has no check but that it can be read, as in 0.5.0.
 
+**Two leads of the same test.** `Likeness` matched a set's items by the JDK's hash codes, so 8,000 longs with one code took over 200 ms. It now hashes all bits
+(`itemsWhoseHashCodesCollideAreToldApart`). And new `Integer`s in an `Object`, or `LinkedList`s as queues, take more room than in 0.5.0, which the changelog now says.
+Those that 0.5.0 stored come back as `Long`s and `ArrayDeque`s, and so do not grow.
+
 **Still refused.** A call that changes what sorts the items in a collection, so that they would move, fails in stored objects too, as when priorities age with a clock field.
 So does one that empties a cache in a field which sorting fills again. The changelog gives the step. A `transient` field still fails all calls until a deploy.
 

@@ -2,6 +2,7 @@ package io.muster.types;
 
 import io.muster.client.types.Backing;
 import io.muster.client.types.Order;
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -243,8 +244,8 @@ final class Likeness {
         return difference;
     }
 
-    /** The same for values that are alike, whatever a set's order. */
-    private static long hash(@Nullable Object value) throws IllegalAccessException {
+    /** The same for values that are alike, whatever a set's order. The JDK's collide for plain data, as {@code x << 32 | x}. */
+    static long hash(@Nullable Object value) throws IllegalAccessException {
         long hash = 0;
         if (value instanceof Map<?, ?> map) {
             for (Map.Entry<?, ?> entry : map.entrySet()) {
@@ -259,8 +260,20 @@ final class Likeness {
             for (Field field : Reach.fieldsOf(value)) {
                 hash = mix(hash + hash(field.get(value)));
             }
+        } else if (value instanceof Long whole) {
+            hash = whole;
+        } else if (value instanceof Double fraction) {
+            hash = Double.doubleToLongBits(fraction);
+        } else if (value instanceof String text) {
+            for (int i = 0; i < text.length(); i++) {
+                hash = mix(hash + text.charAt(i));
+            }
+        } else if (value != null && value.getClass().isArray()) {
+            for (int i = 0; i < Array.getLength(value); i++) {
+                hash = mix(hash + hash(Array.get(value, i)));
+            }
         } else {
-            hash = Arrays.deepHashCode(new @Nullable Object[] {value});
+            hash = Objects.hashCode(value);
         }
         return hash;
     }

@@ -140,6 +140,21 @@ class LikePlainObjectTest {
         return jar.run("probe", state, "poke", new ByteReader(out.toArray()));
     }
 
+    /** Items with one hash are compared in pairs, which would use up a call's time. */
+    @Test
+    void itemsWhoseHashCodesCollideAreToldApart() throws IllegalAccessException {
+        List<Object> items = new ArrayList<>(List.of("Aa", "BB"));
+        for (int i = 1; i < 100; i++) {
+            long diagonal = (long) i << 32 | i;
+            items.addAll(List.of(diagonal, Double.longBitsToDouble(diagonal << 1), new int[] {i, -31 * i}));
+        }
+        List<Long> hashes = new ArrayList<>();
+        for (Object item : items) {
+            hashes.add(Likeness.hash(List.of(item, item instanceof Double)));
+        }
+        assertThat(hashes).doesNotHaveDuplicates();
+    }
+
     @Test
     void whatRestoringAllocatesIsNotChargedToTheCall() {
         Meter meter = Meter.current();
