@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Remaking {
     /** A constructor may change an array in place, so none is run twice on one record. */
-    private final Map<Record, Set<Field>> known = new IdentityHashMap<>();
+    private final IdentityHashMap<Record, Set<Field>> known = new IdentityHashMap<>();
 
     /** Leaves out a whole number or a text that would change again at every call. */
     Set<Field> changedIn(Record record) throws IllegalAccessException {
