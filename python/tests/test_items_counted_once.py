@@ -1,0 +1,135 @@
+"""A run that goes on without an item must not be given an earlier round's item in a later round."""
+
+import contextlib
+import pickle
+from array import array
+
+import pytest
+from conftest import eventually, fails_with
+
+import muster
+from muster import DidNotHappenError, OutcomeUnknownError, Status
+from muster._engine.named_takes import StepConfirm
+from muster._engine.procedures import Procedure, RequestFailedError
+
+
+def worker(run):
+    return muster.Client(namespace=run, name="ada")
+
+
+@contextlib.contextmanager
+def may_be_refused():
+    try:
+        yield
+    except muster.MusterError as error:
+        if error.status not in (Status.DIVERGED, Status.SUPERSEDED):
+            raise
+
+
+def count(me, number, value):
+    me.step(f"round {number}").counter("sum").add(value)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a release is not compared with a recorded confirm")
+@pytest.mark.parametrize("way", ["numbered", "keyed"])
+def test_a_rerun_that_skips_a_confirmed_item_does_not_count_it_in_its_next_round(run, client, way):
+    def two_rounds(me):
+        """Yields where its work on an item may fail."""
+        keys = 0
+        for number in range(2):
+            with contextlib.suppress(TimeoutError):
+                with (me if way == "numbered" else me.step(f"job {keys}")).queue("jobs").receive() as value:
+                    yield
+                keys += 1
+                count(me, number, value)
+
+    for item in 1, 10:
+        client.queue("jobs").put(item)
+    with worker(run) as first:
+        rounds = two_rounds(first)
+        next(rounds), next(rounds)
+        rounds.close()
+    assert client.counter("sum").get() == 1
+    with worker(run) as rerun, may_be_refused():
+        rounds = two_rounds(rerun)
+        next(rounds)
+        rounds.throw(TimeoutError)
+        list(rounds)
+    assert client.counter("sum").get() in (1, 11)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy passes for a job that was tried twice")
+def test_an_item_that_a_copy_confirmed_late_is_not_counted_in_two_rounds(run, client, monkeypatch):
+    delayed, may_arrive = [], []
+    give_back = StepConfirm.give_back
+
+    def arrive_late(confirm):
+        while not may_arrive:
+            confirm.is_before(confirm.procedures.now + 0.01)
+            yield
+        yield from confirm.make(delayed[0])
+        yield from give_back(confirm)
+
+    def send_later(confirm, call):
+        if b"confirm-take" in call.operation:
+            delayed.append(call)
+            raise RequestFailedError(confirm.unanswered("it is delayed"))
+        Procedure.send(confirm, call)
+
+    def job(me, key):
+        item = me.step(key).queue("jobs").receive(ttl=600)
+        me.queue("jobs").confirm(item.lease)
+        return item.value
+
+    def job_that_is_delayed(me, key):
+        jobs = me.step(key).queue("jobs")
+        with monkeypatch.context() as patch:
+            patch.setattr(StepConfirm, "send", send_later)
+            patch.setattr(StepConfirm, "give_back", arrive_late)
+            with fails_with(OutcomeUnknownError, Status.NO_ANSWER):
+                job(me, key)
+        item = jobs.receive(ttl=600)
+        may_arrive.append(True)
+        eventually(lambda: delayed[0].result is not None)
+        with fails_with(DidNotHappenError, Status.LEASE_LOST):
+            jobs.confirm(item.lease)
+
+    def rounds(me, jobs):
+        keys = 0
+        for number, each in enumerate(jobs):
+            if (value := each(pickle.loads(pickle.dumps(me)), f"job {keys}")) is not None:
+                keys += 1
+                count(me, number, value)
+
+    for item in 1, 10:
+        client.queue("jobs").put(item)
+    with worker(run) as first, may_be_refused():
+        rounds(first, [job_that_is_delayed, job])
+    with worker(run) as rerun:
+        rounds(rerun, [job])
+    assert client.counter("sum").get() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="packing makes the item too large for its record")
+@pytest.mark.parametrize("way", ["numbered", "keyed"])
+def test_a_rerun_does_not_count_a_later_item_where_a_very_large_one_was_released(run, client, monkeypatch, way):
+    def one_round(me, number):
+        jobs = (me if way == "numbered" else me.step("job")).queue("jobs")
+        item = jobs.receive(ttl=600)
+        if isinstance(item.value, list):
+            jobs.release(item.lease)
+        else:
+            jobs.confirm(item.lease)
+            count(me, number, item.value)
+
+    with monkeypatch.context() as as_in_release_0_4_0:
+        as_in_release_0_4_0.setattr("muster._wire.vectors.LEAST_PACKED_LENGTH", 1 << 30)
+        client.queue("jobs").put([array("d", [0.1] * 256)] * 32_720)
+    client.queue("jobs").put(1)
+    with worker(run) as first:
+        one_round(first, 0)
+        client.queue("jobs").take()
+        one_round(first, 1)
+    with worker(run) as rerun, may_be_refused():
+        one_round(rerun, 0)
+    assert client.counter("sum").get() == 1
