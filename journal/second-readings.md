@@ -113,6 +113,7 @@ A verdict rests on reading alone, unless it names a run or a planted bug.
 | `test_an_asynchronous_worker_goes_on_renewing` in `test_copies.py` | Its lease is 10 s, where it was 3 s. But it now requires four accepted renewals by the worker itself, which outlast that lease. The standby could hide their failure from the old one. |
 | `ProgramRun`, `Journal` (216af4884, 637fab4ef) | A run that has lost an item where its twin got another now gets `SUPERSEDED` with no checkpoint, so the old check would fail sound runs. The excuse holds only from a confirm's own `LEASE_LOST` until the next item or answer, and only if another request made that call. It does not require that the other request really got something else, so a needless refusal there would pass the seeds. |
 | `StagingTest.aBatchThatBecameOverdueDuringABackupIsFoundThoughACallResetsItsTimer` (b4af08d5d) | It now runs under version 5's rules, with the same assertions. Under the new ones a pause stops the clock, so no timer falls due in it. |
+| `Receives` (7be1c999c) | Leases no longer age in a backup's pause, so the old bound would fail sound runs. An unseen grant may now hide an item for 2 s more for each pause, though most pauses are far shorter. A repeated `pause` counts once, and `HistoryTest` fails a millisecond past the bound. |
 
 ### Replaced, and as strict
 
@@ -138,18 +139,20 @@ A verdict rests on reading alone, unless it names a run or a planted bug.
 | `test_a_client_that_was_given_a_context_has_a_standby` in `test_security.py` | Stricter, by two more kinds of context. |
 | `TypeKitTest`, `InitialValuesTest` | As strict. One row moved to `LikePlainObjectTest`, where the deploy must still be refused. One message changed, and now names the field. |
 | `HeldRoundStoriesTest`, `SlowNodeStoriesTest`, `PiledWritesTest` | They lost marks of expected failure, and kept or added to those tests' assertions. |
+| `KeptTotalsTest` | `ifANodeTookTheFirstRound` lost its mark, with the same workload. A new test is expected to fail for what is left of that bug. |
 | `FakeHost`, `Replica` | Stricter. A state may weigh no more once it is loaded. |
 
-These only gained tests or assertions: `NamedClientTest`, `ConversionTest`, `HomePilesTest`, `ManyPiecesTest`, `HousekeeperTest`, `HeapMemoryTest`, `AdmissionTest`, `TurnsTest`, `SpoiledBlocksTest`, `TrialTest`, `LogStoreTest`,
+These only gained tests or assertions: `NamedClientTest`, `ConversionTest`, `HomePilesTest`, `ManyPiecesTest`, `HousekeeperTest`, `HeapMemoryTest`, `AdmissionTest`, `FailedStartsTest`, `TurnsTest`, `SpoiledBlocksTest`, `TrialTest`, `LogStoreTest`,
 `NewVersionTest`, `ConfirmsTest`, `HistoryTest`, `DiskLossesTest`, `DifferingReplicasTest`, `ExactlyOnceStoriesTest`, `StagedRoomStoriesTest`, `test_csv_shards.py`, `test_eras.py`, `test_forests.py`, `test_shard_files.py` and `test_twins.py`.
 
-These follow a signature or share code, and some gained tests too: `OffersAheadTest`, `OffersWithoutRoomTest`, `OversizeTotalsTest`, `LazyStateTest`, `OwnScoreTest`, `FakeGroup`, `FakeNode`, `Replay`, and the fault suite's
+These follow a signature or share code, and some gained tests too: `OffersAheadTest`, `OffersWithoutRoomTest`, `OversizeTotalsTest`, `LazyStateTest`, `OwnScoreTest`, `FakeGroup`, `FakeNode`, `Replay`, `WatchedAllreduces`, and the fault suite's
 `NodeMachine`, `Processes`, `Scenario` and `UserTypeFaults`.
 
 ### Expected failures
 
 No test that was expected to fail now asserts its failure as right. Each row of the README's known issues has a test that is expected to fail, and each such test has a row.
-Three cases within rows have no test of their own: a proxy that demands a client certificate, a standby that is killed as it starts, and a checkpoint that covers lost writes of others' tasks.
+Four cases within rows have no test of their own: a proxy that demands a client certificate, a standby that is killed as it starts, a checkpoint that covers lost writes of others' tasks,
+and the room that a task's contribution needs beside kept totals.
 
 ### Chance failures
 
