@@ -90,7 +90,7 @@ These verdicts rest on reading alone.
 | `Setup`, `BulkRounds` | A stricter deadline, but fewer workers on slow logs, as entry 4 asked. |
 | `History` | Stricter overall. It lets a take without an answer put back an item that was inferred from its frames. |
 
-## Since 04da412d5
+## Between 04da412d5 and 318062046
 
 This section names every test, trace and checker that was changed, also those that only gained assertions. None was deleted.
 A verdict rests on reading alone, unless it names a run or a planted bug.
@@ -140,9 +140,10 @@ A verdict rests on reading alone, unless it names a run or a planted bug.
 | `TypeKitTest`, `InitialValuesTest` | As strict. One row moved to `LikePlainObjectTest`, where the deploy must still be refused. One message changed, and now names the field. |
 | `HeldRoundStoriesTest`, `SlowNodeStoriesTest`, `PiledWritesTest` | They lost marks of expected failure, and kept or added to those tests' assertions. |
 | `KeptTotalsTest` | `ifANodeTookTheFirstRound` lost its mark, with the same workload. A new test is expected to fail for what is left of that bug. |
+| `TrialTest` (1170b6462) | As strict. Its helper that gives a trial's files the names of 0.5.0 follows a new name, and it gained tests. |
 | `FakeHost`, `Replica` | Stricter. A state may weigh no more once it is loaded. |
 
-These only gained tests or assertions: `NamedClientTest`, `ConversionTest`, `HomePilesTest`, `ManyPiecesTest`, `HousekeeperTest`, `HeapMemoryTest`, `AdmissionTest`, `FailedStartsTest`, `TurnsTest`, `SpoiledBlocksTest`, `TrialTest`, `LogStoreTest`,
+These only gained tests or assertions: `NamedClientTest`, `ConversionTest`, `HomePilesTest`, `ManyPiecesTest`, `HousekeeperTest`, `HeapMemoryTest`, `AdmissionTest`, `FailedStartsTest`, `TurnsTest`, `SpoiledBlocksTest`, `LogStoreTest`, `LikePlainObjectTest`,
 `NewVersionTest`, `ConfirmsTest`, `HistoryTest`, `DiskLossesTest`, `DifferingReplicasTest`, `ExactlyOnceStoriesTest`, `StagedRoomStoriesTest`, `test_csv_shards.py`, `test_eras.py`, `test_forests.py`, `test_shard_files.py` and `test_twins.py`.
 
 These follow a signature or share code, and some gained tests too: `OffersAheadTest`, `OffersWithoutRoomTest`, `OversizeTotalsTest`, `LazyStateTest`, `OwnScoreTest`, `FakeGroup`, `FakeNode`, `Replay`, `WatchedAllreduces`, and the fault suite's
@@ -158,4 +159,4 @@ and the room that a task's contribution needs beside kept totals.
 
 At a load of about 150, with the tests and their nodes confined to two cores, these passed once: `test_standby.py`, `test_twins.py`, `test_reruns.py`, `test_run_drivers.py`, `test_eras.py`,
 and the new or changed tests of renewals, contexts, small heaps and a resume over a quota. `test_nor_do_they_to_one_that_never_imports_muster` failed as expected in 25 runs of 25.
-The new Java tests use simulated time or wait for an event, but for a limit of 60 s in `FolderEditTest`.
+The new Java tests use simulated time or wait for an event, but for a limit of 60 s in `FolderEditTest`. Python tests that were added after 1531670d2 were only read.
