@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deployed object answers as the same class does as a plain object, or else refuses the call and changes nothing. */
 class LikePlainObjectTest {
@@ -132,6 +133,14 @@ class LikePlainObjectTest {
             assertThat(run.result()).isEqualTo(Values.result(visits));
             state = run.state();
         }
+    }
+
+    @Test
+    @ExpectedToFail("the view has the comparator of its set, which cannot be stored")
+    void aViewOfASetWithAComparatorIsKept() throws Exception {
+        String fields = "Set<Long> all = new TreeSet<>(Comparator.comparing(x -> -x)); Collection<Long> f;";
+        assertThat(refusalsOf(fields, "all.add(n); f = Collections.unmodifiableCollection(all); return \"\" + f;"))
+                .isEmpty();
     }
 
     private static Program.Run poke(TypeJar jar, byte[] state, long argument) {

@@ -35,7 +35,7 @@ public final class Receives {
 
         long expired = Exchange.NEVER;
 
-        /** Its client sent it again, or one replica applied it twice. */
+        /** Its client sent it again, one replica applied it twice, or a primary answered a copy without logging it. */
         boolean isCopied;
 
         Receive(String caller, String queue, long sent) {
@@ -58,6 +58,13 @@ public final class Receives {
             } else {
                 earlier.isCopied = true;
             }
+        }
+    }
+
+    public void answeredFromRecord(CallView call) {
+        Receive receive = REQUESTS.contains(call.method().toString()) ? byKey.get(keyOf(call)) : null;
+        if (receive != null) {
+            receive.isCopied = true;
         }
     }
 

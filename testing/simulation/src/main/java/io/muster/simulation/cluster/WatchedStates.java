@@ -267,6 +267,7 @@ final class WatchedStates implements GroupState.Factory {
         public boolean answerRetry(Envelope envelope, Replies replies) {
             boolean answered = state.answerRetry(envelope, replies);
             if (answered) {
+                history.receives.answeredFromRecord(envelope.call());
                 machine.reached(Moment.RETRY_RECOGNISED);
             }
             return answered;

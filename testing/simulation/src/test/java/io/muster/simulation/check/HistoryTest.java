@@ -350,6 +350,12 @@ class HistoryTest {
         onlyATakeThatAsksAgainLosesItsGrant(take -> replica.apply(receive(take.sent())));
     }
 
+    /** Seed 1200022837. */
+    @Test
+    void soDoesACopyThatIsAnsweredFromItsRecord() {
+        onlyATakeThatAsksAgainLosesItsGrant(take -> history.receives.answeredFromRecord(receive(take.sent())));
+    }
+
     @Test
     void aFurtherRequestLearnsThatADeleteTookTheGrant() {
         onlyATakeThatAsksAgainLosesItsGrant(take -> history.receives.sent(take.caller(), receive(-1)));
