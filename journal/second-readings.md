@@ -160,3 +160,15 @@ and the room that a task's contribution needs beside kept totals.
 At a load of about 150, with the tests and their nodes confined to two cores, these passed once: `test_standby.py`, `test_twins.py`, `test_reruns.py`, `test_run_drivers.py`, `test_eras.py`,
 and the new or changed tests of renewals, contexts, small heaps and a resume over a quota. `test_nor_do_they_to_one_that_never_imports_muster` failed as expected in 25 runs of 25.
 The new Java tests use simulated time or wait for an event, but for a limit of 60 s in `FolderEditTest`. Python tests that were added after 1531670d2 were only read.
+
+## Between 318062046 and a254e6946
+
+This section names every test and checker that was changed. None was deleted. Every verdict rests on reading alone.
+
+| Check | Verdict |
+|---|---|
+| `Receives`, `WatchedStates` (a254e6946) | The old ones were wrong. A home can send a request again and a primary can answer it from its record, so that neither the client nor the log shows the copy. Such a take can rightly end with `DELETED`. The new ones are a little looser than that needs. `answerRetry` also returns true when it refuses a resent call, as a paused group or the wrong group does, and that now counts as a copy though no record was read. It excuses only a `DELETED` for that one take, as a client's own resend already did. Counting only the answers that come from a record would close the gap. |
+| `HistoryTest` | It only gained a test, which also requires that a take with no copy fails the check. It calls `Receives` directly, so only seed 1200022837 covers the line in `WatchedStates`. |
+| `LikePlainObjectTest` | It only gained a test that is expected to fail. That asserts the right behaviour, and has its row in the README. |
+
+Neither new test uses a real clock, so load should not fail them.
